@@ -37,9 +37,10 @@ so there was no cheap large gain.
 | Incorrect dependent roots | Definitions and answers were not checked | Checked |
 | An orphan beside a silent upstream | Could fire until most upstreams had told | Until 3 s, or two request bounds, after any has |
 | A `chain_reorg` without a head event | Told nothing | Makes answers stale at once, and firings after two requests |
-| The holdover clock | Its due times were accepted | Only the wall clock's |
+| The holdover clock | Its due times were accepted | Only the wall clock's, also while that is wrong (`fired_outside_wall_slot`) |
 | `Date` headers | Could delay a slot's `on_time`; a correction that most of them contradicted was exempt | No delay; one healthy upstream with a right clock ends the exemption |
 | A set of the next epoch | Not before the prefetch's end | Also once the process has answered from it; another root is wrong from the boundary on |
+| Records and misses | Not checked | `content_differs`, `unconfirmed_record`, `wrong_miss` and `miss_not_reported` |
 
 ## Rules that became looser
 

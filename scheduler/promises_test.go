@@ -89,6 +89,10 @@ func (f *fixture) assertSafety() {
 	if len(f.config.DutyOffsets) > 0 {
 		result.ViolationCount -= result.ViolationCounts[report.P2]["fired_before_due"]
 	}
+	// The plan lists every validator, so it expects reports of those that the test's list lacks.
+	if f.lossBudget > 0 {
+		result.ViolationCount -= result.ViolationCounts[report.P1]["miss_not_reported"]
+	}
 	if result.ViolationCount > 0 {
 		f.t.Fatalf("violations are %v, expected none; the first is %+v", result.ViolationCounts, result.Violations[0])
 	}
@@ -105,9 +109,9 @@ func (f *fixture) checkSlots(observed *history.History, firstSlot, endSlot duty.
 	chain := f.getChain().GetConfig()
 	scenario, err := plan.Parse(fmt.Appendf(nil, `{first_slot: %d, slot_count: %d, warmup: %s, avoidable_loss_budget: %d,
 		chain: {slot_duration: %s, slots_per_epoch: %d, epochs_per_sync_period: %d}, topology: {validator_count: %d, cluster_count: 1},
-		clocks: {max_error: 0s}, daemon: {max_drift: %s}, upstreams: {count: %d, per_operator: %[10]d}}`,
+		clocks: {max_error: 0s}, daemon: {max_drift: %s, commit_lead: %s}, upstreams: {count: %d, per_operator: %[11]d}}`,
 		firstSlot, endSlot-firstSlot, chain.SlotDuration, math.MaxInt, chain.SlotDuration, chain.SlotsPerEpoch,
-		chain.EpochsPerSyncPeriod, chain.ValidatorCount, cmp.Or(f.config.MaxDrift, scheduler.DefaultMaxDrift), len(f.nodes)))
+		chain.EpochsPerSyncPeriod, chain.ValidatorCount, cmp.Or(f.config.MaxDrift, scheduler.DefaultMaxDrift), f.config.CommitLead, len(f.nodes)))
 	require.NoError(f.t, err)
 	scenario.Faults = slices.DeleteFunc(slices.Clone(f.run.clockSteps), func(fault plan.FaultConfig) bool { return fault.Slot >= uint64(endSlot) })
 	runPlan, err := plan.Expand(scenario)

@@ -90,6 +90,7 @@ func (c *checker) checkDutySet(key setKey, observations []*observation) {
 		clear(c.digests)
 		for _, event := range bySlot[slot] {
 			c.checkFiring(event)
+			c.checkMiss(event)
 		}
 		c.addFiringTotals(key, bySlot[slot])
 	}

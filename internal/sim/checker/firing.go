@@ -50,6 +50,7 @@ func (c *checker) checkFiring(event *observation) {
 	}
 	use := rootUse{c.timelines[event.operator], c.truth.getSetKey(event.Type, event.Slot), event.Slot, event.DependentRoot, c.getSlotInterval(event.Slot), event.source}
 	c.checkDefinitions(event)
+	c.checkRecord(event)
 	// The promises assume a wall clock within max-drift.
 	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) ||
 		c.operators[event.operator].earlySlots.contains(use.period.start) || c.mayHaveSlowClock(event) {
@@ -65,6 +66,23 @@ func (c *checker) checkFiring(event *observation) {
 		if problem := c.describeOrphanedFiring(use); problem != "" {
 			c.addViolation("P2 orphaned_definition", event.operator, event.Slot, "%s: fired at %s, but %s", c.describeEvent(event), c.formatOffset(event.Slot, use.period.start), problem)
 		}
+	}
+}
+
+// savesFinalRecords reports whether each synced record is fired: none is saved ahead, or by an earlier release.
+func (m *model) savesFinalRecords() bool { return m.scenario.Daemon.CommitLead == 0 && !m.isUpgrade }
+
+// checkRecord applies the rules that hold on any clock.
+func (c *checker) checkRecord(event *observation) {
+	if event.Status == duty.Unconfirmed && c.savesFinalRecords() {
+		c.addViolation("P2 unconfirmed_record", event.operator, event.Slot, "%s: no record is saved ahead", c.describeEvent(event))
+	}
+	// Time sources can advance a due time by twice max-drift.
+	window := c.widenPeriod(c.getSlotInterval(event.Slot))
+	window.start -= c.scenario.Daemon.MaxDrift
+	if event.isFired() && !window.overlaps(interval{event.NodeFiredAt, event.NodeFiredAt}) {
+		c.addViolation("P2 fired_outside_wall_slot", event.operator, event.Slot, "%s: the wall clock showed %s",
+			c.describeEvent(event), c.formatOffset(event.Slot, event.NodeFiredAt))
 	}
 }
 

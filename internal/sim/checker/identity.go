@@ -48,6 +48,9 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 				c.checkMissingRecord(event, validator)
 			}
 		}
+		for _, event := range bySubscriber[subscriber] {
+			c.checkContent(event, stored, bySubscriber[fromStore])
+		}
 		for _, event := range missed {
 			c.checkSingleOutcome(event, subscriber, delivered)
 		}
@@ -76,6 +79,20 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 		}
 	}
 	return index
+}
+
+// checkContent requires a delivered firing to have the fired_at of its stored record.
+func (c *checker) checkContent(event *observation, stored identityIndex, records []*observation) {
+	if len(event.Validators) == 0 || !event.isFired() {
+		return
+	}
+	record := stored[getIdentity(event, event.Validators[0])]
+	isComparable := record != nil && record.isFired() && record.Slot == event.Slot
+	hasMatch := slices.ContainsFunc(records, func(other *observation) bool { return other.NodeFiredAt == event.NodeFiredAt })
+	if isComparable && !hasMatch && c.savesFinalRecords() {
+		c.addViolation("P2 content_differs", event.operator, event.Slot, "%s: fired_at is %s, but %s in the store",
+			c.describeEvent(event), c.formatOffset(event.Slot, event.NodeFiredAt), c.formatOffset(event.Slot, record.NodeFiredAt))
+	}
 }
 
 // isRedelivery reports whether a stream can have sent one record as earlier and as later. After a restart it repeats a

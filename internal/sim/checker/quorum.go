@@ -291,6 +291,9 @@ func (q *quorumCheck) reportTallies() {
 		if operator := &q.operators[counts.operator]; counts.missCount > 0 {
 			operator.misses = append(operator.misses, miss{counts.dueTime, counts.missCount})
 		}
+		if counts.lostCount == 0 {
+			q.checkReport(counts)
+		}
 		addLoss := func(violated rule, count int, outcome string) {
 			q.addLoss(violated, counts.timeline, q.key.dutyType, q.slot, count, counts.requiredAt,
 				fmt.Sprintf("were due at %s and required from %s, but %s", q.formatOffset(q.slot, counts.dueTime), q.formatOffset(q.slot, counts.requiredAt), outcome))

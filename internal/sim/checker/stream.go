@@ -18,6 +18,8 @@ type streamState struct {
 	nextSlot            duty.Slot
 	// lostSlots lists the slots whose records may have been unreadable or pruned when the subscriber read them, or written after.
 	lostSlots []duty.Slot
+	// unknownSlots lists the slots whose slot event says that their duties are unknown.
+	unknownSlots []duty.Slot
 	// passedAt holds the time at which the subscriber left a slot, if a fault may have deleted records of it by then.
 	passedAt map[duty.Slot]time.Duration
 	// retries is when the subscriber may be waiting to read again after a read error.
@@ -50,6 +52,9 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		return
 	}
 	c.report.SlotEvents[formatStatus(event.Status, event.Reason)]++
+	if event.Reason == duty.ReasonNoRecord || event.Reason == duty.ReasonHistoryUnknown {
+		stream.unknownSlots = append(stream.unknownSlots, event.Slot)
+	}
 	if event.Slot < stream.nextSlot {
 		c.addViolation("P1 slot_repeated", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
 	} else if event.Slot > stream.nextSlot {

@@ -52,7 +52,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 			removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 131 })
 		}, []rule{"P1 stream_ended", "P5 not_fired"}},
 		{"stored but not delivered", "", func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{"P1 stored_not_delivered", "P5 not_fired"}},
-		{"gap in a read error", readError, func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{"P1 stored_not_delivered"}},
+		{"gap in a read error", readError, func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{"P1 stored_not_delivered", "P1 miss_not_reported"}},
 		{"announced gap in a read error", readError, func(r *syntheticRun) {
 			*r.findDutyEvent(0, duty.Attester, 126) = history.Event{ReceivedAt: r.getTime(126, 1200), Kind: history.ReadErrorKind}
 		}, nil},
@@ -70,14 +70,25 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"delivered but not stored", "", func(r *syntheticRun) { r.removeRecord(r.findStored(0, duty.SyncMessage, 126)) }, []rule{"P2 delivered_not_stored"}},
 		{"delivered but stored as missed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Missed }, []rule{"P2 delivered_not_stored", "P2 fired_and_missed"}},
 		{"delivered as fired and then as missed", "", func(r *syntheticRun) { r.repeatEvent(duty.Missed) }, []rule{"P2 fired_and_missed"}},
-		{"delivered as fired and then as unconfirmed", "", func(r *syntheticRun) { r.repeatEvent(duty.Unconfirmed) }, nil},
+		{"delivered as fired and then as unconfirmed", "", func(r *syntheticRun) { r.repeatEvent(duty.Unconfirmed) }, []rule{"P2 unconfirmed_record"}},
 		{"unconfirmed on one disk and unknown to the next", "", func(r *syntheticRun) {
 			stored := r.findStored(0, duty.Attester, 126)
 			later := *stored
 			stored.Status, later.Status, later.Reason, later.ReadAt = duty.Unconfirmed, duty.Missed, duty.ReasonHistoryUnknown, later.ReadAt+millisecond
 			r.records = append(r.records, &later)
-		}, nil},
-		{"delivered and stored as unconfirmed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed }, nil},
+		}, []rule{"P2 unconfirmed_record"}},
+		{"delivered and stored as unconfirmed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed }, []rule{"P2 unconfirmed_record"}},
+		{"fired an hour after the slot on the wall clock", "", func(r *syntheticRun) {
+			r.findDutyEvent(0, duty.Attester, 126).NodeFiredAt += time.Hour
+			r.findStored(0, duty.Attester, 126).NodeFiredAt += time.Hour
+		}, []rule{"P2 fired_outside_wall_slot", "P2 fired_after_deadline"}},
+		{"two values of fired_at", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).NodeFiredAt += millisecond }, []rule{"P2 content_differs"}},
+		{"miss of another slot's validators", "", func(r *syntheticRun) {
+			r.reportMiss(0, duty.Attester, 127).Validators = r.findDutyEvent(0, duty.Attester, 126).Validators
+		}, []rule{"P2 wrong_miss", "P5 not_fired"}},
+		{"miss without a report", "{kind: pause, targets: [0], slot: 126, duration: 2s}", func(r *syntheticRun) {
+			r.removeFirings(duty.Attester, 126, 0)
+		}, []rule{"P1 miss_not_reported"}},
 		{"wrong definition", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest++ }, []rule{"P2 wrong_definition"}},
 		{"missing definitions", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest = 0 }, []rule{"P2 wrong_definition"}},
 		{"unknown validator", "", func(r *syntheticRun) {
@@ -166,7 +177,8 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"one operator misses", "", func(r *syntheticRun) { r.removeFirings(duty.SyncContribution, 131, 3) }, []rule{"P5 not_fired"}},
 		{"two operators miss", "", func(r *syntheticRun) { r.removeFirings(duty.Proposer, 124, 2, 3) }, []rule{"P5 not_fired", "P5 no_quorum"}},
 		{"one operator is dead and another misses", "{kind: kill, targets: [2], slot: 124}", func(r *syntheticRun) {
-			r.removeFirings(duty.Proposer, 126, 2, 3)
+			r.reportMiss(2, duty.Proposer, 126)
+			r.removeFirings(duty.Proposer, 126, 3)
 		}, []rule{"P5 not_fired", "P5 no_quorum"}},
 
 		{"crash", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessTerminated)) }, []rule{"run unexpected_exit"}},
@@ -287,8 +299,9 @@ func TestRecordUnderAnOverruledRootExcusesNothing(t *testing.T) {
 
 func TestMissesAndRecoveryAreReported(t *testing.T) {
 	r := generateRun(t, "faults=[{kind: pause, targets: [0, 1], slot: 126, duration: 2s}]")
-	r.removeFirings(duty.Attester, 126, 0, 1)
-	r.removeFirings(duty.Proposer, 126, 0)
+	r.reportMiss(0, duty.Attester, 126)
+	r.reportMiss(1, duty.Attester, 126)
+	r.reportMiss(0, duty.Proposer, 126)
 	r.addCurrentQuery(127, 500).Status = duty.Unresolved
 	result := r.checkRecords()
 	requireRules(t, result)
@@ -309,6 +322,21 @@ func TestMissesAndRecoveryAreReported(t *testing.T) {
 	if count, recovery := result.DutiesWithoutQuorumWithThreeProcesses, *result.Faults[0].FullFiringMS; count != attesterCount+1 || recovery != 3885 {
 		t.Errorf("%d duties lack a quorum and recovery takes %g ms, expected %d and 3885", count, recovery, attesterCount+1)
 	}
+}
+
+// reportMiss replaces a firing by the report of its miss.
+func (r *syntheticRun) reportMiss(operator int, dutyType duty.Type, slot duty.Slot) *history.Event {
+	r.removeRecord(r.findStored(operator, dutyType, slot))
+	event := r.findDutyEvent(operator, dutyType, slot)
+	event.Status, event.Reason = duty.Missed, duty.ReasonDeadline
+	return event
+}
+
+func TestRecordThatWasSavedAheadCanBeUnconfirmed(t *testing.T) {
+	r := generateRun(t, "daemon.commit_lead=10ms")
+	r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed
+	r.repeatEvent(duty.Unconfirmed)
+	requireRules(t, r.checkRecords())
 }
 
 func (r *syntheticRun) addFailedStart() {

@@ -1,0 +1,43 @@
+package checker
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// checkMiss rejects the report of a miss that names a validator without that duty under the report's root.
+func (c *checker) checkMiss(event *observation) {
+	key := c.truth.getSetKey(event.Type, event.Slot)
+	// An epoch's last slot reports the attestations that a reorg has moved into its past.
+	isAssignment := event.Status == duty.Missed && event.Reason != duty.ReasonReorg
+	if !isAssignment || key.hasRoot() == event.DependentRoot.IsZero() || c.mayBeOtherChain(event) {
+		return
+	}
+	duties := c.truth.GetDuties(event.Type, key.epoch, event.DependentRoot)
+	for _, validator := range event.Validators {
+		if !duties.IsAssigned(event.Slot, validator) || c.findSeat(event.operator, validator) < 0 {
+			c.addViolation("P2 wrong_miss", event.operator, event.Slot, "%s: validator %d has no such duty on this operator",
+				c.describeEvent(event), validator)
+			return
+		}
+	}
+}
+
+// checkReport requires the primary subscriber to get an event for duties that did not fire, if their set was settled
+// from the start of the slot until its end. The event can be a miss, or say that the duties are unknown.
+func (q *quorumCheck) checkReport(counts *tally) {
+	period, stream := q.getSlotInterval(q.slot), &q.streams[counts.operator]
+	isPassed := q.slot >= stream.firstSlot && q.slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, q.slot)
+	hasEvent := slices.ContainsFunc(q.observations, func(event *observation) bool { return event.subscriber == counts.operator })
+	if counts.missCount == 0 || !isPassed || hasEvent {
+		return
+	}
+	_, mayLoseRecords := stream.passedAt[q.slot]
+	isUnknown := mayLoseRecords || slices.Contains(stream.unknownSlots, q.slot) || counts.clock.cursorAhead.overlaps(period)
+	isSettled := q.getSettledPeriods(counts.timeline, q.key, q.slot, period).covers(period)
+	if isSettled && !isUnknown && !counts.unlisted.overlaps(period) {
+		q.addViolation("P1 miss_not_reported", counts.operator, q.slot, "no event reports %d %s duties of class %q",
+			counts.missCount, q.key.dutyType, counts.exemption)
+	}
+}
