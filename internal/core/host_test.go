@@ -149,7 +149,9 @@ func (h *host) applyEffects(effects *core.Effects) {
 	}
 	for _, index := range effects.CloseStreams {
 		h.closedStreamCount++
-		h.inputs = append(h.inputs, h.closeStream(index))
+		if h.nodes[index].streamMode != "delay-close" {
+			h.inputs = append(h.inputs, h.closeStream(index))
+		}
 	}
 }
 

@@ -96,6 +96,7 @@ type node struct {
 	// clockError is added to true time.
 	clockError time.Duration
 	// streamMode is the reaction to a subscription: open, hang, refuse, or drop to close it after its headers.
+	// With delay-close, a stream that the machine closes stays open until the command close-stream.
 	streamMode   string
 	isStreamOpen bool
 	// justifiedLag is the distance from the head's epoch to the justified one.

@@ -134,7 +134,7 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 		}
 		s.backoff.AddFailure(m.now.Elapsed, m.random, event.RetryAfter, maxDelay)
 		s.state, s.err = streamClosed, event.Err
-	case s.state == streamClosing:
+	case event.Kind == exchange.StreamOpened && s.state == streamClosing:
 	case event.Kind == exchange.StreamOpened:
 		if s.openedAt != 0 {
 			m.requestProbe(event)
@@ -143,8 +143,12 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 			m.views.RequestProbe(event.Upstream) // The first probe can have preceded a reorg that the stream does not replay.
 		}
 		s.state, s.openedAt = streamOpen, m.now.Elapsed
+	case m.identity.GetState(event.Upstream) == identity.Foreign:
 	case m.countHeldInputs(event.Upstream) >= maxHeldInputCount:
 		m.closeStream(event.Upstream)
+		if m.views != nil {
+			m.views.ApplyHeldEvent(event)
+		}
 	default:
 		s.observeBlock(event.Slot)
 		m.admitEvent(event, s.openedAt)

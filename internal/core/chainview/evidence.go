@@ -72,7 +72,8 @@ func (s *Views) leaveContradictedRoots(v *view, head *Head) {
 	}
 }
 
-// ApplyReorgEvent withdraws the roots that a chain_reorg can reach. Its head event precedes it, follows it, or never comes.
+// ApplyReorgEvent ends the lease on each root that the new head is not known to have, whatever the event's depth.
+// Its head event precedes it, follows it, or never comes.
 // Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
 func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
@@ -96,20 +97,23 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		if !isOld && event.Slot < firstSlot && formerSlot >= firstSlot {
 			e.isFinal, e.isReorged = false, true // Also if the new head is the root itself.
 		}
-		if !s.isWithinReach(e.boundary, event, formerSlot) {
-			continue
-		}
-		e.isReorged = e.isReorged || formerSlot >= firstSlot
+		isWithinDepth := s.isWithinDepth(e.boundary, event, formerSlot)
+		e.isReorged = e.isReorged || (isWithinDepth && formerSlot >= firstSlot)
 		if isOld {
 			s.endLease(v, e, s.now)
 			continue
 		}
 		// A probe can have shown the new head and its root before this event arrives.
-		if isCurrent := v.head.Block == head.Block && !v.isHeadAnnounced && e.observedAt >= v.headObservedAt; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
-			s.leaveRoot(v, e, fromEvent)
-			s.endLease(v, e, s.now)
-			e.isWithdrawn, e.adoptedSlot = true, s.slot
+		isCurrent := v.head.Block == head.Block && !v.isHeadAnnounced && e.observedAt >= v.headObservedAt
+		if isCurrent || head.getRoot(s.spec, e.boundary) == e.root {
+			continue
 		}
+		if isWithinDepth {
+			s.leaveRoot(v, e, fromEvent)
+			e.adoptedSlot = s.slot
+		}
+		s.endLease(v, e, s.now)
+		e.isWithdrawn = true
 	}
 	if isOld {
 		return
@@ -157,9 +161,10 @@ func (s *Views) noteEvent(v *view, slot duty.Slot) {
 	v.unannouncedSince = 0
 }
 
-// isWithinReach reports whether a chain_reorg from a head in formerSlot, which can be zero, may have replaced the root of
-// boundary. Servers measure the depth from either head, so the lower one bounds the common ancestor.
-func (s *Views) isWithinReach(boundary duty.Epoch, event *exchange.Event, formerSlot duty.Slot) bool {
+// isWithinDepth reports whether the depth of a chain_reorg from a head in formerSlot, which can be zero, covers the
+// root of boundary. Servers measure it from either head, so the lower one bounds the common ancestor. Nimbus reports 1
+// for any reorg between heads of one slot, so a result of false never keeps a lease.
+func (s *Views) isWithinDepth(boundary duty.Epoch, event *exchange.Event, formerSlot duty.Slot) bool {
 	lowerSlot := min(event.Slot, cmp.Or(formerSlot, event.Slot))
 	return lowerSlot-min(duty.Slot(event.Depth), lowerSlot)+1 < s.spec.FirstSlot(boundary)
 }

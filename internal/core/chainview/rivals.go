@@ -160,7 +160,7 @@ func (s *Views) ApplyEarlyEvent(event *exchange.Event, receivedAt clock.Instant)
 		case root.IsZero() || e.root.IsZero():
 		case root == e.root:
 			e.earlyEventSlot = s.slot
-		case event.Kind == exchange.ChainReorg: // Its depth can overstate the reach. The head event names the roots.
+		case event.Kind == exchange.ChainReorg: // The head event names the roots.
 			s.leaveRoot(v, e, fromDuties)
 		case root != e.rival.Root:
 			s.leaveRoot(v, e, fromDuties)
@@ -170,14 +170,11 @@ func (s *Views) ApplyEarlyEvent(event *exchange.Event, receivedAt clock.Instant)
 }
 
 // getEventRoot returns the R(boundary) that event names, or zero, and the slot of its head. The block of a chain_reorg stands for
-// the unknown roots within its reach.
+// its unknown roots.
 func (s *Views) getEventRoot(event *exchange.Event, boundary duty.Epoch) (root duty.Root, headSlot duty.Slot) {
 	if event.Kind != exchange.ChainReorg {
 		head := Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 		return head.getRoot(s.spec, boundary), event.Slot
 	}
-	if s.isWithinReach(boundary, event, s.views[event.Upstream].head.Slot) {
-		root = event.Block
-	}
-	return root, s.slot
+	return event.Block, s.slot
 }
