@@ -30,7 +30,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"flagged-reorg-beside-a-fork":              `got \[assigned  b287\]`,
 		"slow-clock-predicts-after-an-empty-epoch": "proposer duties of branch d are used under root a340",
 		"reorg-looks-like-a-replay":                `at 343\+0s: got \[\]`,
-		"restart-between-probes":                   `at 343\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {

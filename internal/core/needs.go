@@ -41,6 +41,7 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	}
 	m.addBranchCheckNeeds()
 	m.addFinalityNeed()
+	m.addRootCheckNeeds()
 	m.addPastSetNeeds()
 	m.addHeaderNeeds()
 	return list.needs

@@ -118,6 +118,8 @@ type node struct {
 	// replacedHeads holds the earlier heads, whose blocks the node still serves by root, unless lacksHeaderByRoot.
 	replacedHeads     []*block
 	lacksHeaderByRoot bool
+	// keepsBlocks makes a move to an ancestor a reorg instead of a restart behind.
+	keepsBlocks bool
 }
 
 func (n *node) setOption(key, value string, blocks blockTree) {
@@ -132,7 +134,8 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
 		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots, "omits-attester": &n.omitsAttester,
 		"names-head-in-v1": &n.namesHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
-		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
+		"keeps-blocks": &n.keepsBlocks,
+		"swaps-keys":   &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
 	}
 	switch key {
 	case "head":
@@ -180,8 +183,12 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 	}
 }
 
+// setHead treats a move to an ancestor as a restart behind, which loses the later blocks.
 func (n *node) setHead(head *block) {
 	n.replacedHeads = append(slices.Clip(n.replacedHeads), n.head)
+	if !n.keepsBlocks && head != n.head && n.head.findLastBefore(head.slot+1) == head {
+		n.replacedHeads = nil
+	}
 	n.head, n.dutyHead = head, nil
 }
 

@@ -62,6 +62,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	advice := m.dispatcher.CompleteAttempt(m.now.Elapsed, attempt, response)
 	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.
 		m.applyHeaderResponse(attempt, response)
+		m.applyRootCheck(attempt, response)
 		return
 	}
 	m.recordRequestOutcome(attempt, response, advice)

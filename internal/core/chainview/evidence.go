@@ -326,6 +326,7 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	parity := s.spec.EpochOf(head.Slot) % 2
 	v.highestSlots[parity] = max(v.highestSlots[parity], head.Slot)
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
+	s.endRootChecks(v)
 }
 
 // hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same slots.
@@ -421,6 +422,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	}
 	if from == fromProbe && !e.rival.Root.IsZero() && root != e.rival.Root {
 		v.refutedAt = s.now
+	}
+	if root == e.check.root {
+		e.check = rootCheck{}
 	}
 	if e.rival.MayBeOldHead && root != e.rival.Root {
 		v.refutedHead = e.rival.Root

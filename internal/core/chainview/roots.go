@@ -73,8 +73,9 @@ type UpstreamRoot struct {
 	HasNeverPassed bool
 	// IsLastBlock is true if Root is provisional, and the block of the last slot before the boundary.
 	IsLastBlock bool
-	// HasRegressed is true if the upstream has left the final Root for a head before the boundary, without an event or a restart.
-	HasRegressed bool
+	// AbandonedRoot is a final root that the upstream has left for a head before the boundary, without an event or a
+	// restart. It is zero if there is none.
+	AbandonedRoot duty.Root
 	// IsMisnamed is true if another view shows that the upstream names each root one boundary late.
 	IsMisnamed bool
 	// IsInconsistent is true if the upstream has contradicted itself or its own headers in the last lease duration.
@@ -128,6 +129,7 @@ type evidence struct {
 	hasMovedBack bool
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
+	check         rootCheck
 	namedRoots    rootSequence
 	// inconsistentUntil is when the upstream's last contradiction of itself stops counting against it.
 	inconsistentUntil clock.Instant

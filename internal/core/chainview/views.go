@@ -259,7 +259,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		EarlyEventSlot:     s.getRecentEarlyEventSlot(v, e),
 		IsReplacement:      e.isReplacement,
 		IsFirstRootAwaited: e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
-		HasRegressed:       e.leaseEnd <= s.now && v.hasRegressed(e),
+		AbandonedRoot:      s.getAbandonedRoot(v, e),
 		IsMisnamed:         s.isMisnamedByOtherView(v),
 		IsInconsistent:     s.now < e.inconsistentUntil,
 		WasValidated:       e.wasValidated,

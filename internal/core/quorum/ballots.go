@@ -50,7 +50,7 @@ func (e *Election) RetainAbsentVotes() {
 	var holders UpstreamSet
 	for index := 0; index < len(e.Reports) && departureSlot != 0 && e.Previous.IsFinal; index++ {
 		r := &e.Reports[index]
-		isHolding := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement && !r.IsWithdrawn && !r.HasRegressed && r.Rival.Root.IsZero() && r.Optimism != chainview.Optimistic
+		isHolding := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement && !r.IsWithdrawn && r.AbandonedRoot != r.Root && r.Rival.Root.IsZero() && r.Optimism != chainview.Optimistic
 		if slot := max(r.HeadSlot, r.EarlyEventSlot); isHolding && departureSlot < slot && e.Slot < slot+LagLimit {
 			holders |= 1 << index
 		}

@@ -143,7 +143,7 @@ func (e *Election) ChooseRoot() Choice {
 	case e.staysSuspended(&next):
 		next.State = Suspended
 	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, e.dependsOnAmbiguousStall(ballots, winner),
-		e.isHeldOnlyByFlags(ballots, &next), e.hasLastHolderRegressed(&next), e.dependsOnSilentVoters(ballots, winner),
+		e.isHeldOnlyByFlags(ballots, &next), e.isAbandoned(&next), e.dependsOnSilentVoters(ballots, winner),
 		next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:

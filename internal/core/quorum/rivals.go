@@ -117,11 +117,13 @@ func (e *Election) isHeldOnlyByFlags(ballots []ballot, next *Choice) (isFlagged 
 	return isFlagged
 }
 
-// hasLastHolderRegressed reports whether a view has moved back before the boundary without a restart, and no other holds the root of next.
-// That is a reorg whose event is lost, or a load balancer that sends only its requests to a backend that is behind.
-func (e *Election) hasLastHolderRegressed(next *Choice) bool {
-	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool { return r.Root == next.Root }) &&
-		e.matchesAll(AllUpstreams, func(r *chainview.UpstreamRoot) bool { return r.Root != next.Root || r.HasRegressed })
+// isAbandoned reports whether a view has left the root of next for a head before the boundary, and no other holds it.
+func (e *Election) isAbandoned(next *Choice) bool {
+	hasAbandoned := func(r chainview.UpstreamRoot) bool { return r.AbandonedRoot == next.Root }
+	isHolding := func(r chainview.UpstreamRoot) bool {
+		return r.Root == next.Root && r.Rival.Root.IsZero() && !hasAbandoned(r) && r.LeaseState != chainview.Absent
+	}
+	return next.IsFinal && slices.ContainsFunc(e.Reports, hasAbandoned) && !slices.ContainsFunc(e.Reports, isHolding)
 }
 
 // isContested reports whether a view contradicts next, and next would lose if the awaited views followed it. Without
@@ -181,6 +183,6 @@ func (e *Election) staysSuspended(next *Choice) bool {
 func (e *Election) hasDeparture(root duty.Root) bool {
 	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
 		isOtherBranch := r.IsFinal || r.IsReorged || r.IsLastBlock
-		return r.HasRegressed || (isOtherBranch && cmp.Or(r.Root, root) != root)
+		return (r.AbandonedRoot == root && !root.IsZero()) || (isOtherBranch && cmp.Or(r.Root, root) != root)
 	})
 }
