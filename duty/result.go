@@ -50,8 +50,8 @@ const (
 	ReasonHistoryUnknown Reason = "history_unknown" // An earlier process could have fired the duty.
 	ReasonCancelled      Reason = "cancelled"       // The scheduler stopped while the record was being written.
 	ReasonEpochLocked    Reason = "epoch_locked"    // The store's lock of the epoch does not permit the attestation's slot.
-	ReasonDowntime       Reason = "downtime"        // No process was running.
-	ReasonNoRecord       Reason = "no_record"       // The store does not know the slot's duties, or no longer has their records.
+	ReasonDowntime       Reason = "downtime"        // No process was running, or could store the miss before it stopped.
+	ReasonNoRecord       Reason = "no_record"       // The store does not know the duties, or no longer has their records.
 )
 
 // Result answers a query for one validator's duty.

@@ -23,7 +23,8 @@ the fix, its cost and its test.
 | | [Store format 2](store-format-2.md) | Key tables, durable outcomes, and writers that never delay a commit |
 | | [Fired records](fired-records.md) | A synced record is fired; copies of a running node |
 | | [Epoch lock](epoch-lock.md) | Attesting after a reboot without trusting the disk, with a counterexample per rule |
-| | [Downtime report](downtime-report.md) | Missed duties are derived from the stored sets |
+| | [Downtime report](downtime-report.md) | How release 0.3.0 rebuilt the misses of a downtime |
+| | [Derived misses](derived-misses.md) | One function derives misses; a gap is a range, and its duties are canonical or unknown |
 | | [Restart rules](restart-rules.md) | A downtime across an epoch's start keeps the attestations of the stored root |
 | | [Start time](start-time.md) | From exec to the first firing |
 | Upstreams | [Votes and leases](votes-and-leases.md) | How release 0.1.0 chose the root in use, and for how long it was verified |

@@ -16,19 +16,36 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/scheduler"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
-// runReorgDuringDowntime stops the scheduler across a reorg of the first epoch's attestations, and starts it in restartSlot.
-func runReorgDuringDowntime(t *testing.T, restartSlot duty.Slot) {
-	runDowntime(t, 1, restartSlot, (*fixture).injectReorg)
+// readDuties returns the sorted validators of the stored events of a type and slot, and whether an event has none.
+func (f *fixture) readDuties(dutyType duty.Type, slot duty.Slot) (recorded []duty.ValidatorIndex, isUnknown bool) {
+	for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: &slot, Type: &dutyType}) {
+		require.NoError(f.t, err)
+		recorded = append(recorded, event.Validators...)
+		isUnknown = isUnknown || len(event.Validators) == 0
+	}
+	slices.Sort(recorded)
+	return recorded, isUnknown
+}
+
+// assertStoredDuties requires the canonical duties of a type and slot, or with isUnknown only an event without validators.
+func (f *fixture) assertStoredDuties(dutyType duty.Type, slot duty.Slot, isUnknown bool) {
+	f.t.Helper()
+	var expected []duty.ValidatorIndex
+	if !isUnknown {
+		expected = f.listAssigned(dutyType, slot, f.getElapsed())
+	}
+	if recorded, hasUnknown := f.readDuties(dutyType, slot); !slices.Equal(recorded, expected) || hasUnknown != isUnknown {
+		f.t.Errorf("%s duties of slot %d: validators %v and unknown %t, expected %v and %t",
+			dutyType, slot, recorded, hasUnknown, expected, isUnknown)
+	}
 }
 
 // runDowntime calls changeChain during a downtime that ends in restartSlot, and checks the record of one of its slots.
-func runDowntime(t *testing.T, upstreamCount int, restartSlot duty.Slot, changeChain func(*fixture)) {
-	const missedSlot = startSlot + 4
-	runWithFixture(t, upstreamCount, preventLocks, func(t *testing.T, f *fixture) {
+func runDowntime(t *testing.T, upstreamCount int, restartSlot duty.Slot, changeChain func(*fixture), isUnknown bool) {
+	runWithFixture(t, upstreamCount, preventLocks, func(_ *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
 		f.stopScheduler()
@@ -36,35 +53,24 @@ func runDowntime(t *testing.T, upstreamCount int, restartSlot duty.Slot, changeC
 		f.sleepUntil(restartSlot, slotDuration/2)
 		f.startScheduler()
 		f.sleepUntil(restartSlot+2, 0)
-		var recorded []duty.ValidatorIndex
-		for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: new(duty.Attester)}) {
-			require.NoError(t, err)
-			recorded = append(recorded, event.Validators...)
-		}
-		if expected := f.listAssigned(duty.Attester, missedSlot, f.getElapsed()); !slices.Equal(recorded, expected) {
-			t.Errorf("the downtime's record has validators %v, expected %v", recorded, expected)
-		}
+		f.assertStoredDuties(duty.Attester, startSlot+4, isUnknown)
 	})
 }
 
 func TestDowntimeIsRecordedUnderTheCanonicalRoot(t *testing.T) {
-	runReorgDuringDowntime(t, startSlot+6)
+	runDowntime(t, 1, startSlot+6, (*fixture).injectReorg, false)
 }
 
-func TestDowntimeOfAnEarlierEpochIsRecordedUnderTheCanonicalRoot(t *testing.T) {
-	runReorgDuringDowntime(t, boundarySlot+2)
-	runReorgDuringDowntime(t, boundarySlot+32+2)
-}
-
-func TestDowntimeOfAFinalizedEpochIsRecordedUnderTheCanonicalRoot(t *testing.T) {
-	knownbug.ExpectFailure(t, "downtime-records-of-earlier-epochs", "the downtime's record has validators")
-	runReorgDuringDowntime(t, boundarySlot+2*32+2)
+func TestDowntimeOfAnEarlierEpochIsUnknownAfterAReorg(t *testing.T) {
+	for epochCount := range duty.Slot(3) {
+		runDowntime(t, 1, boundarySlot+epochCount*32+2, (*fixture).injectReorg, true)
+	}
 }
 
 func TestForkedUpstreamDoesNotReplaceTheDowntimeOfAnEarlierEpoch(t *testing.T) {
 	runDowntime(t, 3, boundarySlot+2, func(f *fixture) {
 		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultMinorityFork, Start: f.getElapsed(), Depth: 64, Probability: 1}))
-	})
+	}, false)
 }
 
 func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
@@ -91,14 +97,15 @@ func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
 
 // runResumeBeforeFulu restarts the scheduler after an epoch's start, and checks the proposals that its subscriber receives.
 // Each request for proposers takes proposerLatency after the restart.
-func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration) {
+func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration, losesMarker bool) {
 	configure := func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot-2, 0)
 		f.stopScheduler()
-		markerPaths, _ := filepath.Glob(filepath.Join(f.config.RuntimeDir, "*.marker"))
-		require.NoError(t, os.Remove(markerPaths[0])) // In virtual time, only a lost marker sets a fence.
+		if markerPaths, _ := filepath.Glob(filepath.Join(f.config.RuntimeDir, "*.marker")); losesMarker {
+			require.NoError(t, os.Remove(markerPaths[0])) // In virtual time, only a lost marker sets a fence.
+		}
 		transport := f.config.HTTPClient.Transport
 		f.config.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
 			if strings.Contains(request.URL.Path, "/proposer/") {
@@ -113,10 +120,8 @@ func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+7, 0)
 		for slot := boundarySlot; slot < boundarySlot+3; slot++ {
-			events, expected := f.listDutyEvents(duty.Proposer, slot), f.listAssigned(duty.Proposer, slot, f.getElapsed())
-			if len(events) != 1 || !slices.Equal(events[0].Validators, expected) {
-				t.Errorf("slot %d has the proposer events %v, expected a miss of %v", slot, listOutcomes(events), expected)
-			}
+			f.assertMissed(duty.Proposer, slot, duty.ReasonNoRecord, false)
+			f.assertStoredDuties(duty.Proposer, slot, losesMarker)
 		}
 		if events := f.listDutyEvents(duty.SyncContribution, boundarySlot+5); len(events) != 1 || events[0].Status != duty.Fired {
 			t.Errorf("the events after the fence are %v, expected a firing", listOutcomes(events))
@@ -124,13 +129,12 @@ func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration) {
 	})
 }
 
-func TestResumedStreamHasProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
-	runResumeBeforeFulu(t, 1200*time.Millisecond) // The first slot event comes after 1 s, and its deadline after 1.5 s.
-}
-
-func TestResumedStreamHasProposalsThatResolveAfterTheFence(t *testing.T) {
-	knownbug.ExpectFailure(t, "resumed-stream-precedes-the-vote", `has the proposer events \[\]`)
-	runResumeBeforeFulu(t, 1700*time.Millisecond)
+func TestResumedStreamReportsProposalsThatResolveLateAsUnknown(t *testing.T) {
+	// After a lost marker, the first slot event comes after 1 s, and its deadline after 1.5 s.
+	for _, proposerLatency := range []time.Duration{1200 * time.Millisecond, 1700 * time.Millisecond} {
+		runResumeBeforeFulu(t, proposerLatency, true)
+		runResumeBeforeFulu(t, proposerLatency, false)
+	}
 }
 
 func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyInAGap(t *testing.T) {
@@ -175,7 +179,7 @@ func (r *pastEpochRefuser) RoundTrip(request *http.Request) (*http.Response, err
 	return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody, Request: request}, nil
 }
 
-func TestEarlierEpochIsRequestedOnlyAfterAReorgAndMayBeRefused(t *testing.T) {
+func TestEarlierEpochIsNeverRequested(t *testing.T) {
 	for reorgCount := range int64(2) {
 		runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 			f.startScheduler()
@@ -189,16 +193,15 @@ func TestEarlierEpochIsRequestedOnlyAfterAReorgAndMayBeRefused(t *testing.T) {
 			f.startScheduler()
 			f.sleepUntil(boundarySlot+6, 0)
 			f.assertFired(boundarySlot+3, boundarySlot+5, defaultTypes...)
-			f.assertMissed(duty.Attester, startSlot+4, duty.ReasonDowntime, false)
-			// One probe tries two indices.
-			if count, lastError := refuser.refusalCount.Load(), f.scheduler.GetStatus().Upstreams[0].LastError; count != 2*reorgCount || lastError != "" {
-				t.Errorf("%d requests were refused and the upstream's error is %q, expected %d and none", count, lastError, 2*reorgCount)
+			f.assertStoredDuties(duty.Attester, startSlot+4, reorgCount > 0)
+			if count := refuser.refusalCount.Load(); count != 0 {
+				t.Errorf("%d requests were refused, expected none", count)
 			}
 		})
 	}
 }
 
-func TestCorrectionOfTheDowntimeKeepsTheIDsOfUnchangedMisses(t *testing.T) {
+func TestResumedStreamHasAStoredMissUnderTheSameIDOrAnUnknownOne(t *testing.T) {
 	const missedSlot = startSlot + 4
 	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 		f.startScheduler()
@@ -208,41 +211,40 @@ func TestCorrectionOfTheDowntimeKeepsTheIDsOfUnchangedMisses(t *testing.T) {
 		f.sleepUntil(startSlot+6, slotDuration/2)
 		f.startScheduler()
 		f.sleepUntil(startSlot+8, 0)
-		for dutyType, isUnchanged := range map[duty.Type]bool{duty.SyncMessage: true, duty.Attester: false} {
-			var storedID duty.EventID
+		for _, dutyType := range defaultTypes {
+			f.assertStoredDuties(dutyType, missedSlot, false)
 			for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: &dutyType}) {
 				require.NoError(t, err)
-				storedID = event.ID
-			}
-			if firstSequence := uint32(dutyType) + 1; storedID.IsZero() || (storedID.Sequence == firstSequence) != isUnchanged {
-				t.Errorf("the %s miss is stored as %s, expected sequence %d only if it is unchanged", dutyType, storedID, firstSequence)
+				delivered := f.listDutyEvents(dutyType, missedSlot)
+				if len(delivered) != 1 || (delivered[0].ID == event.ID) != (len(delivered[0].Validators) > 0) {
+					t.Errorf("the %s miss is stored as %s, and was delivered as %v", dutyType, event.ID, delivered)
+				}
 			}
 		}
 	})
 }
 
-func TestDowntimeIncludesValidatorsThatWereUnresolvedAtTheStop(t *testing.T) {
+func TestDowntimeReportsValidatorsThatWereUnresolvedAtTheStop(t *testing.T) {
 	runStopWithUnresolvedAdditions(t, startSlot+7, func(*fixture) {})
 }
 
-func TestDowntimeOfAnEarlierEpochIncludesUnresolvedValidators(t *testing.T) {
+func TestDowntimeOfAnEarlierEpochReportsUnresolvedValidators(t *testing.T) {
 	runStopWithUnresolvedAdditions(t, boundarySlot+2, func(*fixture) {})
 	runStopWithUnresolvedAdditions(t, boundarySlot+32+2, func(*fixture) {})
 	runStopWithUnresolvedAdditions(t, boundarySlot+2, (*fixture).injectReorg)
 }
 
-func TestDowntimeOfAFinalizedEpochIncludesUnresolvedValidators(t *testing.T) {
+func TestDowntimeOfAFinalizedEpochReportsUnresolvedValidators(t *testing.T) {
 	runStopWithUnresolvedAdditions(t, boundarySlot+2*32+2, func(*fixture) {})
 }
 
-func TestDowntimeBesideASlowUpstreamIncludesUnresolvedValidators(t *testing.T) {
-	knownbug.ExpectFailure(t, "downtime-omits-added-validators", `has the proposer duties of \[\]`)
+func TestDowntimeBesideASlowUpstreamReportsUnresolvedValidators(t *testing.T) {
 	runStopWithUnresolvedAdditions(t, boundarySlot+2, func(f *fixture) {
 		require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultSlow, Start: f.getElapsed(), Delay: slotDuration / 2}))
 	})
 }
 
-func TestDowntimeIncludesUnresolvedValidatorsButNotThoseThatTheStartAdds(t *testing.T) {
+func TestDowntimeReportsUnresolvedValidatorsButNotThoseThatTheStartAdds(t *testing.T) {
 	for _, restartSlot := range []duty.Slot{startSlot + 7, boundarySlot + 2} {
 		runStopWithUnresolvedAdditions(t, restartSlot, func(f *fixture) { f.config.Validators = listValidators(640) })
 	}
@@ -253,7 +255,7 @@ func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot, change 
 	checkSlotAfterUnresolvedAdditions(t, startSlot+5, restartSlot, change)
 }
 
-func TestRefusalOfAFinalizedEpochLeavesTheCheckOfALaterOne(t *testing.T) {
+func TestDowntimeBesideARefusedEpochReportsUnresolvedValidators(t *testing.T) {
 	checkSlotAfterUnresolvedAdditions(t, boundarySlot+5, boundarySlot+2*32+2, func(f *fixture) {
 		transport, refusedSuffix := f.config.HTTPClient.Transport, fmt.Sprintf("/%d", f.getChain().GetEpoch(startSlot))
 		f.config.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
@@ -284,15 +286,12 @@ func checkSlotAfterUnresolvedAdditions(t *testing.T, missedSlot, restartSlot dut
 		f.startScheduler()
 		f.sleepUntil(restartSlot+2, 0)
 		for _, dutyType := range defaultTypes {
-			var recorded []duty.ValidatorIndex
-			for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: &dutyType}) {
-				require.NoError(t, err)
-				recorded = append(recorded, event.Validators...)
-			}
-			slices.Sort(recorded)
+			recorded, isUnknown := f.readDuties(dutyType, missedSlot)
 			expected := slices.DeleteFunc(slices.Clone(f.listAssigned(dutyType, missedSlot, f.getElapsed())), func(index duty.ValidatorIndex) bool { return slices.Contains(unlisted, index) })
-			if len(expected) == 0 || !slices.Equal(recorded, expected) {
-				t.Errorf("after a start in slot %d, the downtime has the %s duties of %v, expected %v", restartSlot, dutyType, recorded, expected)
+			isWrong := slices.ContainsFunc(recorded, func(index duty.ValidatorIndex) bool { return !slices.Contains(expected, index) })
+			if len(expected) == 0 || isWrong || isUnknown == slices.Equal(recorded, expected) {
+				t.Errorf("after a start in slot %d, the downtime has the %s duties of %v and unknown %t, expected %v or unknown",
+					restartSlot, dutyType, recorded, isUnknown, expected)
 			}
 		}
 	})
@@ -343,6 +342,12 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 						reasons[index] = append(reasons[index], event.Reason)
 					}
 				}
+				if restartSlot >= boundarySlot+32 && reorgSlot > boundarySlot+10 { // The reorg has also replaced the stored root of the next epoch.
+					for slot := boundarySlot + 10; slot < boundarySlot+32; slot++ {
+						f.assertStoredDuties(duty.Attester, slot, true)
+					}
+					return
+				}
 				for _, validator := range f.config.Validators {
 					if own := reasons[validator.Index]; len(own) == 0 || len(own) > 1 && slices.Contains(own, duty.ReasonReorg) {
 						t.Fatalf("validator %d has records with the reasons %q, expected at least one, and reorg only alone", validator.Index, own)
@@ -353,7 +358,7 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 	}
 }
 
-func TestCheckOfPastSetsLeavesTheFirstProbeAfterARebootToTheVote(t *testing.T) {
+func TestEndedEpochDoesNotDelayTheVoteAfterAReboot(t *testing.T) {
 	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		var durations []time.Duration
@@ -370,7 +375,7 @@ func TestCheckOfPastSetsLeavesTheFirstProbeAfterARebootToTheVote(t *testing.T) {
 			durations = append(durations, time.Since(startedAt))
 		}
 		if roundTrip := 20 * time.Millisecond; durations[0] >= durations[1]+roundTrip {
-			t.Errorf("queries resolved after %s with a past epoch to check, expected %s as without", durations[0], durations[1])
+			t.Errorf("queries resolved after %s after an ended epoch, expected %s as without", durations[0], durations[1])
 		}
 	})
 }
@@ -439,7 +444,7 @@ func TestLongDowntimeReportsTheDutiesOfItsLastEpoch(t *testing.T) {
 	}
 }
 
-func TestSecondRestartBeforeFuluLeavesNoGap(t *testing.T) {
+func TestSecondRestartBeforeFuluLeavesTheUnresolvedProposalsUnknown(t *testing.T) {
 	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot-2, 0)
@@ -453,13 +458,15 @@ func TestSecondRestartBeforeFuluLeavesNoGap(t *testing.T) {
 		}
 		f.startScheduler()
 		event, err := f.openSubscription(duty.SubscribeOptions{FromSlot: new(boundarySlot + 1)}).Next(t.Context())
-		if require.NoError(t, err); event.Reason != duty.ReasonDeadline {
-			t.Errorf("the slot has the reason %q, expected %q", event.Reason, duty.ReasonDeadline)
+		if require.NoError(t, err); event.Reason != duty.ReasonNoRecord {
+			t.Errorf("the slot has the reason %q, expected %q", event.Reason, duty.ReasonNoRecord)
 		}
+		f.assertStoredDuties(duty.Proposer, boundarySlot+1, true)
+		f.assertStoredDuties(duty.Attester, boundarySlot+1, false)
 	})
 }
 
-func TestLongDowntimeIncludesAValidatorThatIsDepositedInIt(t *testing.T) {
+func TestLongDowntimeIsUnknownForAValidatorThatIsDepositedInIt(t *testing.T) {
 	const epoch, index = duty.Epoch(boundarySlot/32 + 6), 7
 	configure := func(c *beacontest.Config) {
 		c.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{index: {DepositEpoch: epoch - 5, ActivationEpoch: epoch, ExitEpoch: duty.FarFutureEpoch}}
@@ -471,19 +478,17 @@ func TestLongDowntimeIncludesAValidatorThatIsDepositedInIt(t *testing.T) {
 		f.sleepUntil(duty.Slot(epoch)*32+31, 0)
 		f.startScheduler()
 		f.sleepUntil(duty.Slot(epoch)*32+34, 0)
-		recordCount := 0
-		for _, err := range store.ReadRecords(f.config.DataDir, store.Filter{Epoch: new(epoch), Type: new(duty.Attester), Validator: &duty.Validator{Index: index}}) {
-			require.NoError(t, err)
-			recordCount++
-		}
-		if recordCount != 1 {
-			t.Errorf("the validator has %d attester records in epoch %d, expected 1", recordCount, epoch)
+		for slot := duty.Slot(epoch) * 32; slot < duty.Slot(epoch)*32+31; slot++ {
+			recorded, isUnknown := f.readDuties(duty.Attester, slot)
+			expected := slices.DeleteFunc(slices.Clone(f.listAssigned(duty.Attester, slot, f.getElapsed())), func(other duty.ValidatorIndex) bool { return other == index })
+			if !isUnknown || !slices.Equal(recorded, expected) {
+				t.Errorf("slot %d has validators %v and unknown %t, expected %v and true", slot, recorded, isUnknown, expected)
+			}
 		}
 	})
 }
 
 func TestRestartAcrossADeadlineReportsUnresolvedDuties(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-omits-unresolved-misses", `the attester events \[\] and the reason "no_record"`)
 	const slot = startSlot + 3
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "attester"}))

@@ -86,8 +86,8 @@ func TestMovedAttestationDoesNotFireAgain(t *testing.T) {
 			f.assertFired(boundarySlot+16, boundarySlot+33, duty.Proposer, duty.Aggregator)
 			f.assertFired(boundarySlot+32, boundarySlot+33, duty.Attester)
 			events := f.listDutyEvents(duty.Attester, boundarySlot+20)
-			if len(events) != 2 || events[0].Reason != duty.ReasonAlreadyFired || events[1].Status != duty.Fired {
-				t.Fatalf("outcomes %v, expected already_fired and fired", listOutcomes(events))
+			if len(events) != 2 || events[0].Status != duty.Fired || events[1].Reason != duty.ReasonAlreadyFired {
+				t.Fatalf("outcomes %v, expected fired and already_fired", listOutcomes(events))
 			}
 			reported := slices.Sorted(slices.Values(slices.Concat(events[0].Validators, events[1].Validators)))
 			if expected := f.listAssigned(duty.Attester, boundarySlot+20, f.getElapsed()); !slices.Equal(reported, expected) {
@@ -105,7 +105,7 @@ func TestReorgDuringSyncVoidsTheRecord(t *testing.T) {
 		f.injectReorg()
 		f.sleepUntil(startSlot+3, 0)
 		events := f.listDutyEvents(duty.Attester, startSlot+2)
-		if first, last := events[0], events[len(events)-1]; first.Reason != duty.ReasonReorg || !first.Voided || last.Status != duty.Fired || !last.Late {
+		if first, second := events[0], events[1]; first.Reason != duty.ReasonReorg || !first.Voided || second.Status != duty.Fired || !second.Late {
 			t.Fatalf("outcomes %v, expected a voided record and then a late firing", listOutcomes(events))
 		}
 		f.assertSafety()

@@ -10,7 +10,6 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -123,7 +122,6 @@ func TestUnresolvedAdditionToManyClustersReportsNoMissToOthers(t *testing.T) {
 }
 
 func TestReplayOfAnUnresolvedAdditionToManyClustersReportsNoMissToOthers(t *testing.T) {
-	knownbug.ExpectFailure(t, "addition-reports-misses-to-other-clusters", "cluster alpha received")
 	runUnresolvedAddition(t, func(f *fixture) {
 		f.addManyUnresolvedClusters()
 		f.sleepUntil(startSlot+12, 0)
@@ -171,7 +169,7 @@ func runUnresolvedAddition(t *testing.T, addValidators func(*fixture)) {
 		addValidators(f)
 		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", FromSlot: new(startSlot + 2), ToSlot: new(startSlot + 6)})
 		for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
-			if event.Status == duty.Missed {
+			if event.Kind == duty.DutyEvent && event.Status == duty.Missed {
 				t.Fatalf("cluster alpha received a %s event that is missed as %s", event.Type, event.Reason)
 			}
 		}

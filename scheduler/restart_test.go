@@ -67,7 +67,7 @@ func TestLostMarkerCostsNoAttestationOfALockedEpoch(t *testing.T) {
 		require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
 		f.sleepUntil(startSlot+5, 0)
 		f.runUntilStop(startSlot + 8)
-		f.assertMissed(duty.Attester, startSlot+4, duty.ReasonHistoryUnknown, false)
+		f.assertMissed(duty.Attester, startSlot+4, duty.ReasonNoRecord, false)
 		f.assertMissed(duty.Attester, startSlot+5, duty.ReasonHistoryUnknown, false)
 		f.assertFired(startSlot+6, startSlot+8, defaultTypes...)
 	})

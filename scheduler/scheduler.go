@@ -141,7 +141,8 @@ func (s *Scheduler) newActorConfig(network identity.Chain) actor.Config {
 	}
 	return actor.Config{
 		Machine: machine, Validators: c.Validators, LoadValidators: c.LoadValidators, Clock: s.clock, Logger: c.Logger,
-		ObserveDowntime: s.observations.addEvents,
-		Store:           store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, Faults: s.faults},
+		ObserveEarlierEvents: s.observations.addEvents,
+		ObserveUnknownSlots:  func(slotCount uint64) { s.telemetry.ObserveUnknownSlots(slotCount) },
+		Store:                store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, Faults: s.faults},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,7 +19,6 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -170,13 +170,44 @@ func TestProposalThatWasLostBeforeARestartIsNamedOnce(t *testing.T) {
 	runRestartsAfterALostProposal(t, startSlot+4)
 }
 
-func TestProposalThatWasLostInAnEarlierEpochIsNamedOnce(t *testing.T) {
-	runRestartsAfterALostProposal(t, boundarySlot+4)
+func TestProposalThatWasLostInAnEarlierEpochIsCountedAsUnknown(t *testing.T) {
+	for _, endSlot := range []duty.Slot{boundarySlot + 4, boundarySlot + 32 + 4} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			recorder, end := f.recordTelemetry(), f.getChain().GetSlotStart(endSlot)
+			require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: end}))
+			f.startScheduler()
+			f.sleepUntil(endSlot-1, 0)
+			harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-1-startSlot))
+		})
+	}
 }
 
-func TestProposalThatWasLostTwoEpochsAgoIsNamedOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "0 lines name the proposal")
-	runRestartsAfterALostProposal(t, boundarySlot+32+4)
+func TestEachSlotOfAGapCountsAsAMissedOrAnUnknownProposal(t *testing.T) {
+	const stopSlot = startSlot + 2
+	for _, test := range []struct {
+		restartSlot               duty.Slot
+		isReboot                  bool
+		missedCount, unknownCount int
+	}{
+		{stopSlot + 5, false, 5, 0},
+		{stopSlot + 5, true, 0, 5},
+		{boundarySlot + 5*32 + 3, false, 3, int(boundarySlot + 5*32 - stopSlot)},
+	} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			f.startScheduler()
+			f.sleepUntil(stopSlot, 0)
+			if f.stopScheduler(); test.isReboot {
+				require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
+			}
+			f.sleepUntil(test.restartSlot, 0)
+			recorder := f.recordTelemetry()
+			f.startScheduler()
+			f.sleepUntil(test.restartSlot+2, 0)
+			metrics := recorder.readMetrics()
+			harness.AssertContains(t, metrics, fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", test.unknownCount))
+			harness.AssertContains(t, metrics, fmt.Sprintf(`dutyd_duties_missed_total{reason="downtime",type="proposer"} %d`+"\n", test.missedCount))
+		})
+	}
 }
 
 func TestSlotWithAnUnknownProposerIsCountedDuringTheOutage(t *testing.T) {
@@ -190,7 +221,7 @@ func TestSlotWithAnUnknownProposerIsCountedDuringTheOutage(t *testing.T) {
 	})
 }
 
-func TestProposalsOfAnOutageAcrossAnEpochStartAreNamedOnce(t *testing.T) {
+func TestProposalsOfAnOutageAcrossAnEpochStartAreCountedAndThoseOfItsLastEpochNamed(t *testing.T) {
 	const endSlot = boundarySlot + 4
 	for _, fuluEpoch := range []duty.Epoch{0, duty.FarFutureEpoch} {
 		runWithFixture(t, 3, func(c *beacontest.Config) { c.Chain.FuluEpoch = fuluEpoch }, func(t *testing.T, f *fixture) {
@@ -200,7 +231,8 @@ func TestProposalsOfAnOutageAcrossAnEpochStartAreNamedOnce(t *testing.T) {
 			}
 			f.startScheduler()
 			f.sleepUntil(endSlot+40, 0)
-			for slot := startSlot + 1; slot < endSlot; slot++ {
+			harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-startSlot))
+			for slot := boundarySlot; slot < endSlot; slot++ {
 				line := fmt.Sprintf(`"proposal missed" slot=%d validator=%d `, slot, f.listAssigned(duty.Proposer, slot, f.getElapsed())[0])
 				if count := strings.Count(recorder.readLogs(), line); count != 1 {
 					t.Errorf("Fulu epoch %d: %d lines have %s, expected 1", fuluEpoch, count, line)

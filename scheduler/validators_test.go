@@ -59,7 +59,7 @@ func TestAddedValidatorsAreFencedAndRemovedOnesStop(t *testing.T) {
 		for slot, endIndex := range map[duty.Slot]duty.ValidatorIndex{startSlot + 2: 400, boundarySlot - 1: 400, boundarySlot: 640} {
 			expected := slices.DeleteFunc(f.listAssigned(duty.Attester, slot, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index < 100 || index >= endIndex })
 			events := f.listDutyEvents(duty.Attester, slot)
-			if fired := events[len(events)-1]; fired.Status != duty.Fired || !slices.Equal(fired.Validators, expected) {
+			if fired := events[0]; fired.Status != duty.Fired || !slices.Equal(fired.Validators, expected) {
 				t.Errorf("slot %d: %s %v, expected fired %v", slot, fired.Status, fired.Validators, expected)
 			}
 		}
@@ -125,7 +125,7 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 				f.sleepUntil(boundarySlot+1, 0)
 				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index >= 400 })
 				events := f.listDutyEvents(duty.Attester, boundarySlot-1)
-				if len(events) != 2 || events[0].Reason != duty.ReasonHistoryUnknown || !slices.Equal(events[1].Validators, expected) {
+				if len(events) != 2 || events[1].Reason != duty.ReasonHistoryUnknown || !slices.Equal(events[0].Validators, expected) {
 					t.Fatalf("outcomes %v, expected history_unknown and the firing of %v", listOutcomes(events), expected)
 				}
 				f.stopScheduler()

@@ -33,8 +33,10 @@ type Config struct {
 	// the stored list is used, and validators can be nil.
 	LoadValidators func(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error)
 	Clock          Clock
-	// ObserveDowntime can be nil. Open and a task pass it the records of the duties that were missed or interrupted before the start.
-	ObserveDowntime func([]record.Record)
+	// ObserveEarlierEvents can be nil. A task passes it the duties that were missed or interrupted before the start.
+	ObserveEarlierEvents func([]record.Record)
+	// ObserveUnknownSlots can be nil. A task passes it the number of further such slots, whose duties are all unknown.
+	ObserveUnknownSlots func(slotCount uint64)
 	// Logger can be nil. Only tasks use it, so a blocked handler never delays a step.
 	Logger *slog.Logger
 }
@@ -44,6 +46,7 @@ type machine interface {
 	Step(clock.Sample, core.Input) *core.Effects
 	GetStatus() duty.NodeStatus
 	GetFiringStatus() firing.Status
+	GetVerifiedSet(dutyset.Endpoint, duty.Epoch) *dutyset.Set
 	CheckInvariants() error
 }
 
@@ -69,19 +72,13 @@ type Actor struct {
 	firstChange firing.ListChange
 	// preloadedHistory is nil from the first history request on.
 	preloadedHistory *preloadedHistory
-	// downtime is nil from the first slot event on.
-	downtime *downtimeReport
 
-	driver  Driver
-	archive archive
-	// publishedID is that of the last published event, and publishedSlotStart the start of its slot.
-	publishedID        duty.EventID
-	publishedSlotStart time.Time
-	// completeSince is the lower bound of Commit.CompleteSince. It is zero until the first slot event.
-	completeSince time.Time
-	// completeRanges is the value of Commit.CompleteRanges, and droppedUntil the machine's last Commit.CompleteSince.
-	completeRanges []record.TimeRange
-	droppedUntil   time.Time
+	driver   Driver
+	archive  archive
+	coverage coverageState
+	gap      gapState
+	// publishedID is that of the last published event.
+	publishedID duty.EventID
 	// logChain is the chain of the event log, whose slot times also change with only the slot duration.
 	logChain identity.Chain
 	// hasStoredList is false until the first list of an initialized store is committed.
@@ -92,7 +89,6 @@ type Actor struct {
 	// committedGeneration is that of the list that the store has.
 	committedGeneration uint64
 	stateWriter         stateWriter
-	downtimeWriter      downtimeWriter
 	writtenClockRecord  clock.Record
 	optionalTaskCounts  [QueueCount]atomic.Int32
 
@@ -108,6 +104,12 @@ func InitStore(options store.Options, hostClock Clock) error {
 // New validates the validator list and returns an actor that answers queries as unresolved.
 func New(config Config) (*Actor, error) {
 	config.Validators, config.Logger = slices.Clone(config.Validators), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ObserveEarlierEvents == nil {
+		config.ObserveEarlierEvents = func([]record.Record) {}
+	}
+	if config.ObserveUnknownSlots == nil {
+		config.ObserveUnknownSlots = func(uint64) {}
+	}
 	a := &Actor{config: config, newMachine: func(config core.Config) machine { return core.New(config) }}
 	a.log = eventlog.New(a.ReadClock)
 	a.reading.Store(new(clock.NewEstimator(clock.Config{MaxDrift: config.Machine.MaxDrift}).Read(config.Clock.Now())))
@@ -141,8 +143,8 @@ func (a *Actor) Stop() {
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {
-		// A large list takes long to build, and a read can hang. The next process repeats the downtime's last task.
-		if queue == ListQueue || queue == DowntimeQueue {
+		// A large list takes long to build, and a read can hang.
+		if queue == ListQueue || queue == GapQueue {
 			continue
 		}
 		a.runTask(queue, func() continuation {

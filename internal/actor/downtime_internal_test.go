@@ -16,7 +16,6 @@ import (
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -29,7 +28,7 @@ func newStoppedHost(t *testing.T) *host {
 	return h
 }
 
-func TestShortLivedProcessLeavesTheDowntimeToTheNext(t *testing.T) {
+func TestDowntimeIsReportedAfterAShortLivedProcess(t *testing.T) {
 	for name, run := range map[string]func(*host){
 		"stop before the first slot event": func(h *host) {
 			h.advanceTo(4 * slotDuration)
@@ -37,7 +36,7 @@ func TestShortLivedProcessLeavesTheDowntimeToTheNext(t *testing.T) {
 		},
 		"stop before the records are written": func(h *host) {
 			h.advanceTo(4*slotDuration + tick)
-			h.isHeld[StateQueue], h.isHeld[DowntimeQueue] = true, true
+			h.isHeld[StateQueue], h.isHeld[GapQueue] = true, true
 			h.runUntil(4*slotDuration + 3*tick)
 		},
 		"stop after the sets of a later epoch are saved": func(h *host) {
@@ -55,8 +54,8 @@ func TestShortLivedProcessLeavesTheDowntimeToTheNext(t *testing.T) {
 			h.epoch = epoch
 			var statuses []duty.Status
 			for slotIndex := range 4 {
-				records, _ := h.actor.store.ReadSlot(h.getSlot(slotIndex))
-				for _, r := range records {
+				records, _ := h.actor.archive.ReadSlot(h.getSlot(slotIndex))
+				for _, r := range record.SelectType(records, duty.Proposer) {
 					statuses = append(statuses, r.Header.Status)
 				}
 			}
@@ -70,7 +69,7 @@ func TestShortLivedProcessLeavesTheDowntimeToTheNext(t *testing.T) {
 func TestPrunedFiringIsNotReportedAsMissed(t *testing.T) {
 	h := newStoppedHost(t)
 	h.advanceTo(2 * time.Hour)
-	h.isHeld[StateQueue], h.isHeld[DowntimeQueue] = true, true
+	h.isHeld[StateQueue], h.isHeld[GapQueue] = true, true
 	h.runUntil(h.now + 2*slotDuration)
 	h.isHeld = [QueueCount]bool{}
 	h.runTasks()
@@ -91,13 +90,13 @@ func TestInterruptedProposalIsObservedByTheNextProcess(t *testing.T) {
 		h.advanceTo(2*slotDuration + tick)
 		h.runUntil(3 * slotDuration)
 		if observed := strings.Join(h.describeRecords(h.downtime), ","); observed != expected {
-			t.Errorf("ObserveDowntime received %q, expected %q", observed, expected)
+			t.Errorf("ObserveEarlierEvents received %q, expected %q", observed, expected)
 		}
-		h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", cmp.Or(expected, "1 fired [1]"))
+		h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2, "0 fired [1]", cmp.Or(expected, "1 fired [1]"))
 	}
 }
 
-func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
+func TestDiskFaultAcrossTwoStopsIsOneGap(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 7
 	h.runUntil(slotDuration - tick/2)
@@ -109,12 +108,11 @@ func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
 	h.fileSystem.SetHook(nil)
 	h.advanceTo(5*slotDuration + tick)
 	h.runUntil(7 * slotDuration)
-	const blocked = " missed store_error [1]"
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+blocked, "2"+blocked, "3"+blocked, "4 missed downtime [1]")
+	const missed = " missed downtime [1]"
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+missed, "2"+missed, "3"+missed, "4"+missed)
 }
 
-func TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
-	knownbug.ExpectFailure(t, "disk-fault-recorded-as-downtime", `2 missed downtime`)
+func TestDiskFaultThatAlsoBlocksTheMarkerIsAGap(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.runUntil(slotDuration - tick/2)
 	h.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
@@ -127,7 +125,7 @@ func TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
 	h.stopProcess()
 	h.fileSystem.SetHook(nil)
 	h.runUntil(6 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed store_error voided [1]", "2 missed store_error [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
 }
 
 func TestDutyThatAReorgMovesIntoThePastIsNotRecordedAsDowntime(t *testing.T) {
@@ -138,7 +136,7 @@ func TestDutyThatAReorgMovesIntoThePastIsNotRecordedAsDowntime(t *testing.T) {
 	h.runUntil(5 * slotDuration)
 	h.restartProcess()
 	h.runUntil(7 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 7)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 7)
 }
 
 func TestStopWithinTheCommitLeadReportsTheFencedDuties(t *testing.T) {
@@ -150,25 +148,33 @@ func TestStopWithinTheCommitLeadReportsTheFencedDuties(t *testing.T) {
 	h.stopProcess()
 	h.advanceTo(3 * slotDuration)
 	h.runUntil(5 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 3, "2 missed cancelled voided [1 2]", "2 missed downtime [3]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 3, "2 missed cancelled voided [1 2]", "2 missed downtime [3]")
 }
 
-func TestDowntimeAddsNoDutyToASlotThatWasServedWhole(t *testing.T) {
-	for name, change := range map[string]func(*host){
-		"addition during the downtime": func(h *host) { h.reloadValidators(testValidator, otherValidator, 3) },
-		"reorg during the downtime":    func(h *host) { h.script.attesterSlot, h.script.proposer = 7, otherValidator },
+func TestDowntimeAddsOnlyAssignedDutiesToASlotThatWasServed(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    func(*host)
+		proposals []string
+	}{
+		"addition during the downtime": {
+			func(h *host) { h.reloadValidators(testValidator, otherValidator, 3) }, []string{"0 fired [1]"},
+		},
+		"reorg during the downtime": {
+			func(h *host) { h.script.attesterSlot, h.script.proposer = 7, otherValidator },
+			[]string{"0 fired [1]", "0 missed downtime [2]"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t, enableProposals)
 			h.runUntil(3 * tick)
 			h.killProcess()
 			h.advanceTo(2*slotDuration + tick)
-			change(h)
+			test.change(h)
 			h.startProcess(0)
 			h.restartProcess()
 			h.runUntil(5 * slotDuration)
-			h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
-			h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 1, "0 fired [1]")
+			h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
+			h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 1, test.proposals...)
 		})
 	}
 }
@@ -176,7 +182,9 @@ func TestDowntimeAddsNoDutyToASlotThatWasServedWhole(t *testing.T) {
 func TestHungReadOfTheDowntimeDelaysNoLock(t *testing.T) {
 	h := newStoppedHost(t)
 	h.advanceTo(2 * slotDuration)
+	h.isHeld[GapQueue] = true
 	h.startProcess(0)
+	h.isHeld[GapQueue] = false
 	h.now += tick
 	h.stepActor(core.Wakeup{})
 	readsLog := false
@@ -205,7 +213,7 @@ func TestHungReadOfTheDowntimeDelaysNoLock(t *testing.T) {
 	h.loadStart() // It fails while the data directory is locked.
 }
 
-func TestFullDiskThatAlsoHoldsTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
+func TestFullDiskThatAlsoHoldsTheMarkerIsAGap(t *testing.T) {
 	faultPath := filepath.Join(t.TempDir(), "faults.json")
 	require.NoError(t, os.WriteFile(faultPath, []byte(`{}`), 0o600))
 	faults, err := fault.Load(faultPath)
@@ -222,7 +230,7 @@ func TestFullDiskThatAlsoHoldsTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
 		h.killProcess()
 	}
 	h.startProcess(0)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 7, "0 fired [1]", "1 missed store_error [1]", "2 missed store_error [1]",
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 7, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]",
 		"3 missed downtime [1]", "4 missed history_unknown [1]", "5 fired [1]", "6 missed downtime [1]")
 }
 
@@ -240,31 +248,30 @@ func TestValidatorThatIsAddedAfterADeadlineHasNoMissInThatSlot(t *testing.T) {
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.restartProcess()
 	h.runUntil(5 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2)
 }
 
-// runSecondStartDuringTheReport calls change in a downtime, and restarts before the downtime's report is stored.
-func runSecondStartDuringTheReport(t *testing.T, change func(*host)) {
-	h := newHost(t)
-	h.script.attesterSlot = 2
-	h.runUntil(slotDuration)
-	h.stopProcess()
-	change(h)
-	h.advanceTo(4 * slotDuration)
-	h.isHeld[DowntimeQueue] = true
-	h.runUntil(5 * slotDuration)
-	h.killProcess()
-	h.runUntil(7 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 7, "2 missed downtime [1 2]")
-}
-
-func TestSecondStartKeepsTheReasonOfADowntime(t *testing.T) {
-	runSecondStartDuringTheReport(t, func(*host) {})
-}
-
-func TestSecondStartReportsValidatorsThatTheFirstHasRemoved(t *testing.T) {
-	knownbug.ExpectFailure(t, "second-start-omits-removed-validators", `are \["2 missed downtime \[2\]"\]`)
-	runSecondStartDuringTheReport(t, func(h *host) { h.reloadValidators(otherValidator) })
+func TestSecondStartReportsTheDowntimeWithTheListOfTheStop(t *testing.T) {
+	for _, removes := range []bool{false, true} {
+		for expected, isStored := range map[string]bool{"2 missed downtime [1 2]": true, "2 missed no_record": false} {
+			h := newHost(t)
+			h.script.attesterSlot = 2
+			h.runUntil(slotDuration)
+			h.stopProcess()
+			if removes {
+				h.reloadValidators(otherValidator)
+			}
+			h.advanceTo(4 * slotDuration)
+			h.isHeld[GapQueue] = !isStored
+			h.runUntil(5 * slotDuration)
+			h.killProcess()
+			h.runUntil(7 * slotDuration)
+			records, _ := h.actor.archive.ReadSlot(h.getSlot(2))
+			if actual := h.describeRecords(record.SelectType(records, duty.Attester)); !slices.Equal(actual, []string{expected}) {
+				t.Errorf("removes %t: the attester records are %q, expected %q", removes, actual, expected)
+			}
+		}
+	}
 }
 
 func TestFailingWritesOfTheDutySetsAreAStoreError(t *testing.T) {
@@ -297,12 +304,12 @@ func TestMissesOfADiskFaultAreObservedOnceAfterARestart(t *testing.T) {
 		h.stopProcess()
 		h.fileSystem.SetHook(nil)
 		h.runUntil(4 * slotDuration)
-		expected := []string{"1 missed store_error [1]", "1 missed store_error [1 2]"}
+		expected := []string{"1 missed downtime [1]", "1 missed downtime [1 2]"}
 		if faultStart > slotDuration {
 			expected = expected[1:]
 		}
 		if observed := h.describeRecords(h.downtime); !slices.Equal(observed, expected) {
-			t.Errorf("ObserveDowntime received %q, expected %q", observed, expected)
+			t.Errorf("ObserveEarlierEvents received %q, expected %q", observed, expected)
 		}
 	}
 }

@@ -45,8 +45,8 @@ const (
 	BackgroundQueue
 	// StateQueue writes the validator list and the duty sets.
 	StateQueue
-	// DowntimeQueue reads the slots of a downtime, and appends their records.
-	DowntimeQueue
+	// GapQueue stores the assignments of the gap before the start, and reads its misses.
+	GapQueue
 	// ListQueue builds validator lists.
 	ListQueue
 	// RuntimeQueue writes the marker's refreshes and the clock record.
@@ -64,7 +64,7 @@ const (
 )
 
 // UsesDataDirectory reports whether the queue's tasks wait for the disk of the data directory.
-func (q Queue) UsesDataDirectory() bool { return q <= DowntimeQueue }
+func (q Queue) UsesDataDirectory() bool { return q <= GapQueue }
 
 // Task is work that can block or take long, and so runs outside Step.
 type Task struct {

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // stepMachine applies input and executes the effects.
@@ -26,15 +26,13 @@ func (a *Actor) stepMachine(input core.Input) error {
 	if effects.Background != nil {
 		a.submitBackgroundOperation(effects.Background)
 	}
+	if a.coverage.completeSince.IsZero() {
+		a.beginCoverage(effects.Reading.Elapsed)
+	}
 	if len(effects.Publish) > 0 {
-		if a.completeSince.IsZero() {
-			a.beginCompleteRange(effects.Publish[0].Header.Slot)
-		}
-		if a.downtime != nil {
-			a.beginDowntimeReport(effects.Publish[0].Header.ID, effects.Reading.Elapsed)
-		}
 		last := &effects.Publish[len(effects.Publish)-1].Header
-		a.publishedID, a.publishedSlotStart = last.ID, last.SlotStart
+		a.publishedID = last.ID
+		a.coverage.unreportedSince = last.SlotStart
 		a.log.Publish(effects.Publish)
 	}
 	history, isPreloaded := a.takePreloadedResult(effects.Store)
@@ -46,13 +44,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	}
 	a.applyUpstreamEffects(effects)
 	if effects.State != nil {
-		a.stateWriter.setState(*effects.State, effects.Reading.Latest)
-	}
-	if a.downtimeWriter.awaitsPastSets = effects.AwaitsPastSets; effects.PastSet != nil {
-		a.downtimeWriter.pastSets = append(a.downtimeWriter.pastSets, *effects.PastSet)
-	}
-	if effects.UnresolvedProposers != nil {
-		a.observeLostProposals(*effects.UnresolvedProposers)
+		a.stateWriter.setState(*effects.State)
 	}
 	if effects.RefreshesMarker {
 		a.refreshMarker(time.Duration(effects.Reading.Counter))
@@ -60,7 +52,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	if !IsFiringStep(effects) {
 		a.saveClockRecord(effects)
 		a.saveState(effects.Reading.Elapsed)
-		a.saveDowntime(effects.Reading.Elapsed)
+		a.resolveGap(effects.Reading.Elapsed)
 	}
 	a.releaseSubscribers()
 	a.driver.ObserveStep(input, effects)
@@ -87,14 +79,17 @@ func (a *Actor) sampleClock() clock.Sample {
 func (a *Actor) installSnapshot(snapshot *core.Snapshot) {
 	if spec := snapshot.Spec; spec != nil && identity.NewChain(spec) != a.logChain {
 		if a.logChain != (identity.Chain{}) {
-			a.downtime = nil
-			a.archive.downtime.Store(nil)
+			a.gap.resolver = nil
+			a.gap.storedState = stored.State{}
 		}
 		a.logChain = identity.NewChain(spec)
 		a.log.Start(spec, &a.archive)
 	}
 	a.stateWriter.setRegistry(snapshot.Registry)
 	a.publishSnapshot(snapshot)
+	if current := a.archive.current.Load(); snapshot.Spec != nil && (current == nil || current.Spec != snapshot.Spec) {
+		a.updateArchive()
+	}
 }
 
 func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
@@ -113,8 +108,7 @@ func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
 }
 
 func (a *Actor) submitCommit(operation *record.Operation) {
-	operation.Commit.UnreportedSince = a.getUnreportedSince()
-	a.setCompleteRanges(&operation.Commit)
+	a.setCoverage(&operation.Commit)
 	publishedID := a.publishedID
 	a.driver.RunTask(Task{Queue: CommitQueue, Operation: operation, Run: func() core.Input {
 		result := operation.Execute(a.store)
@@ -127,7 +121,9 @@ func (a *Actor) submitCommit(operation *record.Operation) {
 			}
 			if result.Err == nil {
 				a.committedGeneration = max(a.committedGeneration, operation.Commit.MarkerGeneration)
-				a.stateWriter.unreportedSince = cmp.Or(operation.Commit.UnreportedSince, a.stateWriter.unreportedSince, operation.Commit.Earliest)
+				if operation.Kind == record.CommitRecords {
+					a.coverage.committedUntil = cmp.Or(operation.Commit.UnreportedSince, a.coverage.committedUntil)
+				}
 			}
 			a.stateWriter.setDirectoryGeneration(a.store.GetDirectoryGeneration())
 			return a.stepMachine(result)
@@ -160,11 +156,6 @@ func (a *Actor) encodeRows(rows *record.Rows) {
 func (a *Actor) refreshMarker(uptime time.Duration) {
 	a.tryRunTask(RuntimeQueue, maxRuntimeTaskCount, func() {
 		err := a.store.RefreshMarker(uptime)
-		if err != nil {
-			err = errors.Join(err, a.store.RecordBlockedUptime(uptime))
-		} else {
-			a.store.RemoveBlockedRecord()
-		}
 		a.logError(&a.markerErrorLog, "rollback marker is outdated; the next start may be fenced", err)
 	})
 }

@@ -14,7 +14,7 @@ func TestSlotsArePublishedIfTheDiskStallsRightAfterAStart(t *testing.T) {
 			h.runUntil(2*slotDuration + tick)
 			stop(h)
 			h.script.attesterSlot, h.published = 4, nil
-			h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true, DowntimeQueue: true}
+			h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true, GapQueue: true}
 			h.runUntil(3*slotDuration + 2*tick)
 			if h.lastID.Slot != h.getSlot(3) {
 				t.Errorf("the last event is %s, expected one of slot %d", h.lastID, h.getSlot(3))
@@ -31,5 +31,5 @@ func TestFiringThatIsDeliveredBeforeAKillIsStoredAsFired(t *testing.T) {
 	h.script.attesterSlot, h.killsAtFiring = 1, true
 	h.runUntil(3 * slotDuration)
 	h.runUntil(4 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
 }

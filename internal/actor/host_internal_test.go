@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -164,7 +165,7 @@ func (h *host) startProcess(clockErrorTicks int) {
 	if h.clockError != slowClockError {
 		h.clockError = time.Duration(clockErrorTicks) * tick
 	}
-	config := Config{Store: h.options, Validators: h.validators, Clock: h, ObserveDowntime: func(missed []record.Record) { h.downtime = append(h.downtime, missed...) }}
+	config := Config{Store: h.options, Validators: h.validators, Clock: h, ObserveEarlierEvents: func(missed []record.Record) { h.downtime = append(h.downtime, missed...) }}
 	config.Machine.MaxDrift, config.Machine.Firing.CommitLead = maxDrift, h.commitLead
 	var err error
 	h.lastID = duty.EventID{}
@@ -378,7 +379,9 @@ func (h *host) assertStored(read func(duty.Slot) ([]record.Record, error), dutyT
 	var actual []string
 	for slotIndex := range slotCount {
 		records, err := read(h.getSlot(slotIndex))
-		require.NoError(h.t, err)
+		if !errors.Is(err, record.ErrNoRecord) { // The unknown duties are among the records.
+			require.NoError(h.t, err)
+		}
 		for _, r := range records {
 			if r.Header.Type == dutyType {
 				actual = append(actual, h.describeRecord(r))

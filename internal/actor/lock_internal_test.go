@@ -22,7 +22,7 @@ func TestLockThatWaitsForAnAdditionNamesAStoredSet(t *testing.T) {
 	h.restartProcess()
 	h.script.keepsSets = true
 	h.runUntil(6 * slotDuration)
-	h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
+	h.assertEvents(duty.Attester, "5 fired [1 2]", "5 missed history_unknown [3]")
 }
 
 func TestAttestationThatMovesToAnEarlierSlotAfterTheLockFires(t *testing.T) {
@@ -45,7 +45,7 @@ func TestFenceOfEarlierSlotsLetsAnAttestationMoveToALaterSlot(t *testing.T) {
 	h.script.attesterSlot = 4
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.runUntil(5 * slotDuration)
-	h.assertEvents(duty.Attester, "4 missed history_unknown [3]", "4 fired [1 2]")
+	h.assertEvents(duty.Attester, "4 fired [1 2]", "4 missed history_unknown [3]")
 }
 
 func TestAttestationThatMovesToALaterSlotAfterTheLockFires(t *testing.T) {

@@ -78,6 +78,8 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		m.firer.CompleteBackgroundOperation(input)
 	case firing.StateSaved:
 		m.firer.ApplySavedState(input)
+	case firing.GapMisses:
+		m.firer.ApplyGapMisses(input)
 	case core.ReplaceValidators:
 		m.registry = m.lookUpValidators(input.Registry)
 		m.firer.ApplyListChange(input.Change)
@@ -176,6 +178,16 @@ func (m *scriptedMachine) IsPreviousEpochJustified(duty.Epoch) bool { return m.s
 
 func (m *scriptedMachine) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {
 	return m.GetDuties(dutyType, slot).Set
+}
+
+func (m *scriptedMachine) GetVerifiedSet(endpoint dutyset.Endpoint, epoch duty.Epoch) *dutyset.Set {
+	isVerified := m.script.pendingSince == 0 && !m.script.hasNoRoot
+	for _, set := range m.sets {
+		if set.Endpoint == endpoint && set.Epoch == epoch && isVerified {
+			return set.Duties
+		}
+	}
+	return nil
 }
 
 func (m *scriptedMachine) GetPendingSince(dutyType duty.Type, _ duty.Slot) clock.Instant {

@@ -1,7 +1,9 @@
 package actor
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,7 +14,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -58,7 +59,7 @@ func runFiringOnAFullDisk(h *host, stop func(*host), expected string) {
 	h.fileSystem.SetHook(nil)
 	h.runUntil(6 * slotDuration)
 	h.restartProcess()
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", expected)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2, "0 fired [1]", expected)
 }
 
 func TestMoveWithinTheCommitLeadFiresInTheNewCluster(t *testing.T) {
@@ -72,7 +73,7 @@ func TestMoveWithinTheCommitLeadFiresInTheNewCluster(t *testing.T) {
 			h.runTasks()
 			finish(h)
 			h.runUntil(2 * slotDuration)
-			records, err := h.actor.store.ReadSlot(h.getSlot(1))
+			records, err := h.actor.archive.ReadSlot(h.getSlot(1))
 			require.NoError(t, err)
 			for source, r := range map[string]record.Record{"stored": records[0], "published": h.published[len(h.published)-1].Record} {
 				if expected := []record.ClusterKey{record.NewClusterKey("new"), 0}; !slices.Equal(r.Rows.Clusters, expected) {
@@ -170,7 +171,7 @@ func (h *host) assertOneContentPerID() {
 		if p.Header.Status != duty.Fired {
 			continue
 		}
-		records, err := h.actor.store.ReadSlot(p.Header.Slot)
+		records, err := h.actor.archive.ReadSlot(p.Header.Slot)
 		require.NoError(h.t, err)
 		stored := &records[slices.IndexFunc(records, func(r record.Record) bool { return r.Header.ID == p.Header.ID })]
 		if published, expected := describeContent(&p.Record), describeContent(stored); published != expected {
@@ -211,7 +212,7 @@ func TestRecoveredFiringIsDeliveredOnlyWhileItCouldFire(t *testing.T) {
 			test.change(h)
 			h.runUntil(slotDuration)
 			h.assertEvents(duty.Attester, test.expected...)
-			h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
+			h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
 		})
 	}
 }
@@ -225,7 +226,7 @@ func TestAbortIsDurableAsSoonAsTheLateSyncHasReturned(t *testing.T) {
 	h.runTasks()
 	h.rebootHost()
 	h.startProcess(0)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 missed deadline voided [1 2]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, "0 missed deadline voided [1 2]")
 }
 
 func TestIdleCommitShowsADiskFaultWhileTheMaintenanceHangs(t *testing.T) {
@@ -248,7 +249,7 @@ func runReorgIntoThePast(t *testing.T, change func(*host), expected ...string) {
 	change(h)
 	h.runUntil((slotsPerEpoch + 1) * slotDuration)
 	h.assertEvents(duty.Attester, expected...)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, slotsPerEpoch, expected...)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch, expected...)
 }
 
 func TestAttestationThatAReorgMovesIntoThePastIsMissedOnce(t *testing.T) {
@@ -280,40 +281,26 @@ func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterADowntimeAtTheEpochsE
 		h.runUntil(5 * slotDuration)
 		h.killProcess()
 		h.advanceTo(slotsPerEpoch * slotDuration)
-		h.isHeld[DowntimeQueue] = true
 		h.runUntil((slotsPerEpoch + 1) * slotDuration)
 		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch, expected)
 		for range 2 {
 			h.killProcess()
 			h.runUntil(h.now + 2*slotDuration)
-			h.assertStored(h.actor.store.ReadSlot, duty.Attester, slotsPerEpoch, expected)
+			h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch, expected)
 		}
 	}
 }
 
-func TestReplayHasTheMovedAttestationsThatAreStoredDuringItsRead(t *testing.T) {
+func TestAttestationThatAReorgMovesIntoThePastIsUnknownAfterAReboot(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 6
 	h.runUntil(3*slotDuration + tick)
 	h.script.attesterSlot = 1
-	h.runUntil(5 * slotDuration)
-	h.killProcess()
-	h.advanceTo(slotsPerEpoch * slotDuration)
-	h.isHeld[DowntimeQueue] = true
+	h.runUntil(4*slotDuration + tick)
+	h.rebootHost()
 	h.runUntil((slotsPerEpoch + 1) * slotDuration)
-	report, slot, archive := h.actor.archive.downtime.Load(), h.getSlot(slotsPerEpoch-1), &h.actor.archive
-	recorded, err := archive.store.ReadSlot(slot)
-	require.NoError(t, err)
-	_, err = h.actor.saveDowntimeSlot(report, slot)
-	require.NoError(t, err)
-	if moved := report.listMoved(slot, recorded, archive.store.ReadSlot); len(recorded) != 0 || len(moved) != 1 {
-		t.Errorf("the read has %d stored and %d moved records, expected 0 and 1", len(recorded), len(moved))
-	}
-}
-
-func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterAReboot(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-hides-moved-attestations", `the attester events are \[\]`)
-	runReorgIntoThePast(t, (*host).rebootHost, "7 missed reorg [1 2]")
+	h.assertEvents(duty.Attester, "7 missed reorg")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch, "3 missed no_record", "7 missed reorg")
 }
 
 func TestAttestationThatMovesBeforeTheStartIsNotCalledMissed(t *testing.T) {
@@ -342,21 +329,19 @@ func TestRebootHasACostAfterAReorgOfALockedEpoch(t *testing.T) {
 	h.assertEvents(duty.Attester, "6 missed epoch_locked [1 2]")
 }
 
-func TestMissOnAFullDiskKeepsItsIDAcrossARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "disk-fault-repeats-misses", "the miss is replayed under ID")
+func TestMissOnAFullDiskIsNotRepeatedAfterARestart(t *testing.T) {
 	runRestartOnAFullDisk(t, (*host).stopProcess)
 	runRestartOnAFullDisk(t, (*host).killProcess)
 }
 
-func TestMissOfAnEarlierSlotOnAFullDiskKeepsItsIDAcrossARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "disk-fault-repeats-misses", "the miss is replayed under ID")
+func TestMissOfAnEarlierSlotOnAFullDiskIsNotRepeatedAfterARestart(t *testing.T) {
 	runRestartOnAFullDisk(t, func(h *host) {
 		h.runUntil(h.now + slotDuration)
 		h.stopProcess()
 	})
 }
 
-// runRestartOnAFullDisk calls stop at a slot's deadline, and checks the ID of that slot's miss after the next start.
+// runRestartOnAFullDisk calls stop at a slot's deadline, and resumes from that slot's miss after the next start.
 func runRestartOnAFullDisk(t *testing.T, stop func(*host)) {
 	h := newHost(t, enableProposals)
 	h.runUntil(slotDuration - tick/2)
@@ -365,21 +350,24 @@ func runRestartOnAFullDisk(t *testing.T, stop func(*host)) {
 	cursor := h.lastID
 	stop(h)
 	h.runUntil(5 * slotDuration)
-	records, err := h.actor.archive.ReadSlot(cursor.Slot)
+	resumed, err := h.actor.GetLog().Subscribe(duty.SubscribeOptions{Cursor: cursor})
 	require.NoError(t, err)
-	if id := records[0].Header.ID; id != cursor {
-		t.Errorf("the miss is replayed under ID %s, expected the delivered %s", id, cursor)
+	defer resumed.Close()
+	if event, _, err := resumed.Poll(); err != nil || event.Kind != duty.SlotEvent || event.Slot != cursor.Slot+1 {
+		t.Errorf("after the miss %s the stream has event %s and error %v, expected the next slot", cursor, event.ID, err)
 	}
 	h.fileSystem.SetHook(nil)
 	h.runUntil(7 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed store_error [1]", "2 missed store_error [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
 }
 
 // deleteSets deletes the duty sets among files from the data directory.
 func (h *host) deleteSets(files memfs.Snapshot) {
 	for name := range files {
 		if strings.HasSuffix(name, ".set") || strings.HasSuffix(name, ".copy") {
-			require.NoError(h.t, h.fileSystem.RemoveFile(dataDirectory+"/"+name))
+			if err := h.fileSystem.RemoveFile(dataDirectory + "/" + name); !errors.Is(err, fs.ErrNotExist) {
+				require.NoError(h.t, err)
+			}
 		}
 	}
 }
@@ -483,7 +471,7 @@ func TestRestoreEndsTheRangeOfCompleteRecords(t *testing.T) {
 	}
 }
 
-func TestStopAfterAPauseAcrossAnEpochStartKeepsItsMisses(t *testing.T) {
+func TestStopAfterAPauseAcrossAnEpochStartReportsItsSlots(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.runUntil(6 * slotDuration)
 	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = true, true
@@ -492,8 +480,8 @@ func TestStopAfterAPauseAcrossAnEpochStartKeepsItsMisses(t *testing.T) {
 	h.killProcess()
 	h.runUntil(4 * slotDuration)
 	h.epoch--
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, slotsPerEpoch, "0 fired [1]", "1 fired [1]", "2 fired [1]", "3 fired [1]", "4 fired [1]", "5 fired [1]",
-		"6 missed downtime [1]", "7 missed downtime [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, slotsPerEpoch, "0 fired [1]", "1 fired [1]", "2 fired [1]", "3 fired [1]", "4 fired [1]", "5 fired [1]",
+		"6 missed no_record", "7 missed no_record")
 }
 
 func TestNodeIsNotReadyAfterASlowSyncBlocksARecordWithinTheLead(t *testing.T) {
@@ -520,7 +508,7 @@ func TestFiredProposalIsNotUnknownAtAStartWithoutItsSet(t *testing.T) {
 	h.killProcess()
 	h.deleteSets(h.takeBackup())
 	if h.startProcess(0); len(h.downtime) > 0 {
-		t.Errorf("ObserveDowntime received %q, expected nothing", h.describeRecords(h.downtime))
+		t.Errorf("ObserveEarlierEvents received %q, expected nothing", h.describeRecords(h.downtime))
 	}
 }
 
@@ -535,7 +523,7 @@ func TestFiringIsStoredAsFiredAfterAStopDuringAHungWrite(t *testing.T) {
 	h.stopProcess()
 	h.advanceTo(2 * slotDuration)
 	h.runUntil(3 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
 }
 
 // assertSlotReason compares the reason of a replayed slot event.
@@ -569,12 +557,12 @@ func TestCompleteRangesOutlastRebootsAndAnUnfinishedReport(t *testing.T) {
 	h.runUntil(19 * slotDuration)
 	h.stopProcess()
 	h.advanceTo(40 * slotDuration)
-	h.isHeld[DowntimeQueue] = true
+	h.isHeld[GapQueue] = true
 	h.runUntil(42 * slotDuration)
 	h.killProcess()
 	h.runUntil(46 * slotDuration)
 	for slotIndex, expected := range map[int]duty.Reason{
-		2: duty.ReasonDeadline, 5: duty.ReasonNoRecord, 9: duty.ReasonDeadline, 13: duty.ReasonNoRecord, 25: duty.ReasonDeadline, 35: duty.ReasonNoRecord,
+		2: duty.ReasonDeadline, 5: duty.ReasonNoRecord, 9: duty.ReasonDeadline, 13: duty.ReasonNoRecord, 25: duty.ReasonNoRecord, 35: duty.ReasonNoRecord,
 	} {
 		h.assertSlotReason(h.getSlot(slotIndex), expected)
 	}
@@ -594,7 +582,7 @@ func TestSlotWhoseMissesAStalledDiskHasDroppedIsIncomplete(t *testing.T) {
 	}
 }
 
-func TestInterruptedSlotIsIncompleteWithoutAStoredSet(t *testing.T) {
+func TestInterruptedSlotUsesTheFetchedSetWithoutAStoredOne(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration + 3*tick/2)
@@ -602,8 +590,8 @@ func TestInterruptedSlotIsIncompleteWithoutAStoredSet(t *testing.T) {
 	h.deleteSets(h.takeBackup())
 	h.advanceTo(3 * slotDuration)
 	h.runUntil(6 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2)
-	h.assertSlotReason(h.getSlot(1), duty.ReasonNoRecord)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 2, "1 missed downtime [1 2]")
+	h.assertSlotReason(h.getSlot(1), duty.ReasonDeadline)
 }
 
 func TestBackupKeepsItsLastFiring(t *testing.T) {
@@ -614,5 +602,5 @@ func TestBackupKeepsItsLastFiring(t *testing.T) {
 	h.runUntil(23 * slotDuration)
 	h.restoreBackup(backup)
 	h.runUntil(h.now + 2*slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 fired [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 fired [1]")
 }

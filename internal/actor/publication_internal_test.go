@@ -7,14 +7,14 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// publishMissWithinTheLead saves the attestations of slot 1 ahead, and then publishes a fenced proposal of that slot.
-func (h *host) publishMissWithinTheLead() {
+// passFencedProposalWithinTheLead saves the attestations of slot 1 ahead, and then lets a fenced proposal of that slot fall due.
+func (h *host) passFencedProposalWithinTheLead() {
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration - tick/2)
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.script.proposer = 3
 	h.runUntil(slotDuration + tick)
-	h.assertEvents(duty.Proposer, "1 missed history_unknown [3]")
+	h.assertEvents(duty.Proposer)
 }
 
 // findAttestation returns the last published event of testValidator's attestation.
@@ -31,7 +31,7 @@ func (h *host) findAttestation() duty.Event {
 
 func TestFiringThatWasSavedAheadKeepsItsIDWithoutItsOutcome(t *testing.T) {
 	h := newHost(t, enableCommitLead)
-	h.publishMissWithinTheLead()
+	h.passFencedProposalWithinTheLead()
 	h.killsAtFiring = true
 	h.runUntil(slotDuration + 2*tick)
 	fired := h.findAttestation()
@@ -48,7 +48,7 @@ func TestRecoveredRecordThatWasSavedAheadIsStoredWithItsReason(t *testing.T) {
 	h.runUntil(slotDuration)
 	const unconfirmed = "0 unconfirmed history_unknown [1 2]"
 	h.assertEvents(duty.Attester, "0 fired [1 2]", unconfirmed)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, unconfirmed)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, unconfirmed)
 }
 
 func TestRecoveredFiringIsMarkedAsRepublished(t *testing.T) {
@@ -66,7 +66,7 @@ func TestRecoveredFiringIsMarkedAsRepublished(t *testing.T) {
 
 func TestRecordThatACrashCostsFollowsTheSubscribersCursor(t *testing.T) {
 	h := newHost(t, enableCommitLead)
-	h.publishMissWithinTheLead()
+	h.passFencedProposalWithinTheLead()
 	cursor := h.lastID
 	h.killProcess()
 	h.runUntil(2 * slotDuration)
@@ -113,7 +113,7 @@ func TestRecordThatWaitsForAVoteDelaysNoLaterOneAndKeepsItsID(t *testing.T) {
 	firedID := h.lastID
 	h.killProcess()
 	h.startProcess(0)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 unconfirmed history_unknown [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 unconfirmed history_unknown [1]")
 	if h.lastID != firedID {
 		t.Errorf("the last recovered event has ID %s, expected the proposal's %s", h.lastID, firedID)
 	}

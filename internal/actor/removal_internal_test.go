@@ -23,7 +23,7 @@ func TestStopBeforeARemovalIsStoredFencesOnlyTheRemoved(t *testing.T) {
 	h.stopBeforeRemovalIsStored()
 	h.reloadValidators(testValidator, otherValidator)
 	h.runUntil(4 * slotDuration)
-	h.assertEvents(duty.Attester, "3 missed history_unknown [2]", "3 fired [1]")
+	h.assertEvents(duty.Attester, "3 fired [1]", "3 missed history_unknown [2]")
 	for name := range h.fileSystem.TakeSnapshot(runtimeDirectory) {
 		if strings.HasSuffix(name, ".removed") {
 			t.Errorf("the runtime directory still has %s, although the list is stored", name)
@@ -72,7 +72,7 @@ func TestRemovalWithoutIntactNamesFencesAllValidators(t *testing.T) {
 
 // The next refresh creates the marker again, which alone would let the start trust the stored list.
 func TestRemovalOutlastsADeletionOfTheRuntimeDirectory(t *testing.T) {
-	for isFull, expected := range map[bool][]string{false: {"3 missed history_unknown [2]", "3 fired [1]"}, true: {"3 missed history_unknown [1 2]"}} {
+	for isFull, expected := range map[bool][]string{false: {"3 fired [1]", "3 missed history_unknown [2]"}, true: {"3 missed history_unknown [1 2]"}} {
 		h := newHost(t)
 		h.script.attesterSlot = 3
 		h.runUntil(slotDuration)

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -125,7 +124,7 @@ func TestFirstStartLongAfterTheInitFiresNothingThatWasDue(t *testing.T) {
 	for delay, expected := range map[time.Duration]string{tick: "3 fired [1]", takeoverDelay: "3 missed history_unknown [1]"} {
 		h := newHost(t, enableProposals, func(h *host) { h.skipsFirstStart, h.now = true, 3*slotDuration+tick-delay })
 		h.advanceTo(h.now + delay)
-		h.runUntil(h.now + tick)
+		h.runUntil(h.now + 2*tick)
 		h.assertEvents(duty.Proposer, expected)
 	}
 }
@@ -164,7 +163,7 @@ func TestValidatorAddedAcrossARestartIsFenced(t *testing.T) {
 			h.runUntil(4 * slotDuration)
 			h.assertNotReadyReason("history_unknown: added validators are fenced")
 			h.runUntil(6 * slotDuration)
-			h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
+			h.assertEvents(duty.Attester, "5 fired [1 2]", "5 missed history_unknown [3]")
 		})
 	}
 }
@@ -191,7 +190,7 @@ func TestValidatorRemovedDuringTheSyncDoesNotFireAfterTheReloadReturns(t *testin
 	h.isHeld[CommitQueue] = false
 	h.runUntil(slotDuration)
 	h.assertEvents(duty.Attester, eventsAtReturn...)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
 }
 
 // Without a clock the reload does not wait for the record, which is committed again before it is delivered.
@@ -207,7 +206,7 @@ func TestValidatorRemovedBeforeTheDeliveryDoesNotFire(t *testing.T) {
 	h.runUntil(slotDuration)
 	expected := []string{"0 fired [2]", "0 missed unknown_validator voided [1]"}
 	h.assertEvents(duty.Attester, expected...)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, expected...)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, expected...)
 	h.assertOneContentPerID()
 }
 
@@ -219,7 +218,7 @@ func TestPowerLossKeepsEachFiring(t *testing.T) {
 	h.runUntil(3*slotDuration + tick)
 	h.rebootHost()
 	h.startProcess(0)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 fired [1]", "2 fired [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 fired [1]", "2 fired [1]")
 }
 
 func TestOutcomeBecomesDurableWithoutALaterDuty(t *testing.T) {
@@ -227,7 +226,7 @@ func TestOutcomeBecomesDurableWithoutALaterDuty(t *testing.T) {
 	h.runUntil(2 * slotDuration)
 	h.rebootHost()
 	h.startProcess(0)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
 }
 
 func TestRestartBeforeTheDeadlineGivesAFiredDutyNoSecondOutcome(t *testing.T) {
@@ -241,7 +240,7 @@ func TestRestartBeforeTheDeadlineGivesAFiredDutyNoSecondOutcome(t *testing.T) {
 }
 
 func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
-	for reason, stop := range map[string]func(*host){"downtime": (*host).killProcess, "history_unknown": (*host).rebootHost} {
+	for reason, stop := range map[string]func(*host){"downtime": (*host).killProcess, "no_record": (*host).rebootHost} {
 		h := newHost(t, enableProposals)
 		h.script.attesterSlot = 2
 		h.runUntil(3 * tick)
@@ -249,12 +248,16 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 		h.advanceTo(3 * slotDuration)
 		h.isHeld[StateQueue] = true
 		h.runUntil(3*slotDuration + 3*tick)
-		missed := []string{"1 missed " + reason + " [1]", "2 missed " + reason + " [1]"}
-		expected := slices.Concat([]string{"0 fired [1]"}, missed)
+		expected := []string{"0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]"}
+		attestations := []string{"2 missed downtime [1 2]"}
+		if reason == "no_record" {
+			expected = []string{"0 fired [1]", "1 missed no_record", "2 missed no_record"}
+			attestations = []string{"0 missed no_record", "1 missed no_record", "2 missed no_record"}
+		}
 		readArchive := func(slot duty.Slot) ([]record.Record, error) {
 			records, err := h.actor.archive.ReadSlot(slot)
 			// After a reboot, a lost process can have had other validators.
-			if isIncomplete := errors.Is(err, record.ErrNoRecord); isIncomplete != (reason == "history_unknown") {
+			if isIncomplete := errors.Is(err, record.ErrNoRecord); isIncomplete != (reason == "no_record") {
 				t.Errorf("%s: slot %d has the error %v", reason, slot, err)
 			} else if isIncomplete {
 				err = nil
@@ -264,13 +267,13 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 		h.assertStored(readArchive, duty.Proposer, 3, expected...)
 		h.isHeld[StateQueue] = false
 		h.runTasks()
-		if len(h.downtime) != 3 {
-			t.Errorf("ObserveDowntime received %d records, expected 3", len(h.downtime))
+		if count := 2 + len(attestations); len(h.downtime) != count {
+			t.Errorf("ObserveEarlierEvents received %d records, expected %d", len(h.downtime), count)
 		}
 		h.killProcess()
 		h.runUntil(5 * slotDuration)
-		h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, expected...)
-		h.assertStored(readArchive, duty.Attester, 3, "2 missed "+reason+" [1 2]")
+		h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, expected...)
+		h.assertStored(readArchive, duty.Attester, 3, attestations...)
 	}
 }
 
@@ -282,7 +285,7 @@ func TestDowntimeUnderAStoredFenceHasAnUnknownHistory(t *testing.T) {
 	h.killProcess()
 	h.advanceTo(2 * slotDuration)
 	h.runUntil(3 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 missed history_unknown [1]", "1 missed downtime [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2, "0 missed no_record", "1 missed downtime [1]")
 }
 
 func TestStalledDiskCostsABoundedBacklog(t *testing.T) {
@@ -375,9 +378,9 @@ func TestDowntimeIsRecordedOnceTheDiskHasSpace(t *testing.T) {
 		return nil
 	})
 	h.runUntil(6 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
 	if len(h.downtime) != 2 {
-		t.Errorf("ObserveDowntime received %d records, expected 2", len(h.downtime))
+		t.Errorf("ObserveEarlierEvents received %d records, expected 2", len(h.downtime))
 	}
 }
 

@@ -23,7 +23,7 @@ func TestOnlyElapsedTimeExpiresRecords(t *testing.T) {
 			h.runUntil(3 * slotDuration)
 			h.clockError += test.step
 			h.advanceTo(h.now + test.elapsed + 3*slotDuration)
-			if records, err := h.actor.store.ReadSlot(h.getSlot(1)); len(records) != test.expectedCount {
+			if records, err := h.actor.archive.ReadSlot(h.getSlot(1)); len(records) != test.expectedCount {
 				t.Fatalf("slot 1 has %d records and error %v, expected %d records", len(records), err, test.expectedCount)
 			}
 		})

@@ -24,7 +24,6 @@ func (a *Actor) Open(ctx context.Context) (err error) {
 	if a.store, err = store.Open(ctx, a.config.Store); err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
-	a.archive.store = a.store
 	// Cancellation does not interrupt Config.LoadValidators or the parsing of its list, and the next process needs the lock.
 	defer context.AfterFunc(ctx, func() { _ = a.store.Close() })()
 	if err := cmp.Or(a.loadMachine(openedUptime), ctx.Err()); err != nil {
@@ -45,7 +44,6 @@ func (a *Actor) Start(ctx context.Context, driver Driver) error {
 		}
 	}
 	a.driver = driver
-	a.observeLastMissedProposals()
 	change := a.firstChange
 	a.firstChange = firing.ListChange{}
 	if err := a.stepMachine(core.ReplaceValidators{Registry: a.GetSnapshot().Registry, Change: change}); err != nil {
@@ -68,16 +66,14 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	if removed := start.UnstoredRemovals; removed != nil { // They can have been on another node since, so they count as added.
 		a.firstChange = firing.ListChange{Added: record.UniteFences(a.firstChange.Added, *removed), Generation: 1}
 	}
-	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start, a.store.ReadBlockedUptime(), a.config.Clock.Now())
-	a.stateWriter.unreportedSince, a.completeRanges = start.UnreportedSince, loadCompleteRanges(&start)
+	a.stateWriter.state = start.State
+	a.loadCoverage(&start)
 	a.preloadedHistory = a.preloadHistory(&start)
-	a.observeUnknownProposers()
 	a.stateWriter.setList(list, a.firstChange.Generation)
 	a.hasStoredList.Store(start.ListOrigin != stored.ListNeverUsed)
 	a.writtenClockRecord = a.store.ReadClockRecord()
 	config := a.config.Machine
 	config.Registry, config.Start, config.ClockRecord = list.Registry, start, a.writtenClockRecord
-	config.Firing.TakeDowntimeAttestations = a.takeDowntimeAttestations
 	a.machine = a.newMachine(config)
 	a.publishSnapshot(core.NewSnapshot(list.Registry))
 	a.isListLoaded.Store(true)

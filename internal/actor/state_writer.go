@@ -1,12 +1,10 @@
 package actor
 
 import (
-	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/firing"
-	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -23,9 +21,6 @@ type stateWriter struct {
 	isDirty, isWriting  bool
 	retryAt             clock.Instant
 	lastError           error
-	// endedSets holds the last sets in use of epochs that state no longer has, and unreportedSince is the store's value.
-	endedSets       []stored.Set
-	unreportedSince time.Time
 
 	// The tasks of StateQueue own these. savedList is the last list that was passed to the store.
 	savedList       stored.List
@@ -44,31 +39,9 @@ func (w *stateWriter) setRegistry(registry *dutyset.Registry) {
 	}
 }
 
-// setState keeps the ended epochs from which the next start would report misses: after a pause, the machine drops them
-// before its cursor has passed their slots. The two oldest bound the memory while no commit succeeds.
-func (w *stateWriter) setState(state stored.State, latest time.Time) {
-	if spec := state.Spec; spec == nil || w.state.Spec == nil || identity.NewChain(spec) != identity.NewChain(w.state.Spec) {
-		w.endedSets = nil
-	} else {
-		firstEpoch, epoch := spec.EpochOf(spec.SlotAt(w.unreportedSince)), spec.EpochOf(spec.SlotAt(latest))
-		inUse := slices.DeleteFunc(slices.Clone(w.state.Sets), func(set stored.Set) bool { return set.IsOrphaned })
-		w.endedSets = slices.DeleteFunc(appendMissingSets(inUse, w.endedSets), func(set stored.Set) bool {
-			return set.Epoch < firstEpoch || set.Epoch >= min(firstEpoch+2, epoch)
-		})
-	}
+func (w *stateWriter) setState(state stored.State) {
 	state.List = w.state.List
 	w.state, w.isDirty = state, true
-}
-
-// appendMissingSets returns sets with those of others whose endpoint and epoch it lacks. It modifies neither.
-func appendMissingSets(sets, others []stored.Set) []stored.Set {
-	sets = slices.Clip(sets)
-	for _, other := range others {
-		if !slices.ContainsFunc(sets, func(set stored.Set) bool { return set.Endpoint == other.Endpoint && set.Epoch == other.Epoch }) {
-			sets = append(sets, other)
-		}
-	}
-	return sets
 }
 
 // setDirectoryGeneration saves the state again in a data directory that has changed.
@@ -85,10 +58,7 @@ func (a *Actor) saveState(now clock.Instant) {
 	}
 	w.isDirty, w.isWriting = false, true
 	state, generation, registry := w.state, w.generation, w.state.List.Registry
-	if report, slot := a.getUnfinishedDowntime(); report != nil { // The next process may have to finish it.
-		state.Sets = report.appendSets(state.Sets, slot)
-	}
-	state.Sets = appendMissingSets(state.Sets, w.endedSets)
+	state.MaxDrift = a.config.Machine.MaxDrift
 	a.runTask(StateQueue, func() continuation {
 		// A list with pending validators is looked up in every epoch, and is large. It is written only if that found something.
 		if previous := w.savedList.Registry; previous != nil && generation == w.savedGeneration && state.List.Registry.HasSameLookups(previous) {

@@ -58,7 +58,7 @@ func TestCommitLeadTakesTheSyncOffTheFiringPath(t *testing.T) {
 	}
 	h.isHeld[CommitQueue] = false
 	h.runUntil(2 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
 }
 
 func TestRecordThatIsOvertakenWithinTheLeadNeverFires(t *testing.T) {
@@ -105,5 +105,5 @@ func TestRecordThatWasSavedAheadFollowsAMissThatIsDueEarlier(t *testing.T) {
 	h.script.proposer, h.published = 3, nil // Its proposal is fenced, and is reported before the attestations are due.
 	h.runUntil(2 * slotDuration)
 	h.assertEvents(duty.Proposer, "1 fired [1]", "1 missed history_unknown [3]")
-	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]", "1 missed history_unknown [3]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 2, "1 fired [1 2]", "1 missed history_unknown [3]")
 }

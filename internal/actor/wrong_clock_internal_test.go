@@ -269,7 +269,7 @@ func TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther(t *testing.T) {
 	h.runUntil(slotDuration / 2)
 	h.script.dateLead, h.script.datesPendingUntil = 2*slotDuration, h.readClock().Elapsed.Add(3*time.Second)
 	h.runUntil(3 * slotDuration)
-	h.assertEvents(duty.Attester, "1 missed history_unknown [3]", "1 fired [1 2]")
+	h.assertEvents(duty.Attester, "1 fired [1 2]", "1 missed history_unknown [3]")
 }
 
 func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {

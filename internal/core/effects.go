@@ -12,7 +12,7 @@ import (
 )
 
 // Input is one of Wakeup, Cancel, ReplaceValidators, ReplaceUpstreams, ResponseStarted, exchange.Response, exchange.Event,
-// record.Result, firing.BackgroundResult, firing.StateSaved and clock.Measurement.
+// record.Result, firing.BackgroundResult, firing.StateSaved, firing.GapMisses and clock.Measurement.
 type Input any
 
 // Wakeup says that time may have passed. It can arrive early, late or without cause.
@@ -40,11 +40,6 @@ type Effects struct {
 	firing.Effects
 	// State replaces what the store holds for the next start, unless it is nil. Its List is zero.
 	State *stored.State
-	// PastSet, unless nil, replaces a stored set of an ended epoch in the downtime's report. AwaitsPastSets is true while one can follow.
-	PastSet        *stored.Set
-	AwaitsPastSets bool
-	// UnresolvedProposers, unless nil, holds the proposers of an epoch that has ended without them.
-	UnresolvedProposers *stored.Set
 	// Changes holds the requests to send and to cancel. Their responses are inputs.
 	dispatch.Changes
 	// OpenStreams are opened. Each must end with a StreamClosed input.

@@ -72,6 +72,14 @@ func (m firingSchedule) GetRootState(dutyType duty.Type, slot duty.Slot, root du
 	}
 }
 
+// GetVerifiedSet implements miss.VerifiedSets, as of the last step.
+func (m *Machine) GetVerifiedSet(endpoint dutyset.Endpoint, epoch duty.Epoch) *dutyset.Set {
+	if entry := m.schedule.FindEntry(endpoint, epoch); entry.Reason == "" {
+		return entry.Set
+	}
+	return nil
+}
+
 // coversAllValidators reports whether set, which can be nil, determines the duties of every managed validator.
 func (m *Machine) coversAllValidators(set *dutyset.Set) bool {
 	registry := m.schedule.GetRegistry()

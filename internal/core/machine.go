@@ -9,6 +9,7 @@
 //	quorum     the root in use, from those views
 //	schedule   the duty sets under those roots
 //	firing     the events for those sets
+//	miss       the duties without a firing
 //	dispatch   the requests for whatever the others lack
 //
 // docs/architecture.md explains the upstream handling. To change it:
@@ -96,7 +97,6 @@ type Machine struct {
 	rootLink      rootLink
 	needs         needList
 	justification justification
-	pastSets      pastSetCheck
 	// syncVoteDeadline is when a vote on a sync committee next stops waiting for a response.
 	syncVoteDeadline clock.Instant
 	// savedState is the last State effect, or else what the store held at the start.
@@ -112,7 +112,6 @@ func New(config Config) *Machine {
 	// The machine must not keep the first registry and the stored sets alive.
 	m.savedState, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
 	m.savedState.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, HistoryLoss: config.Start.HistoryLoss, LastEarliest: config.Start.LastEarliest}
-	m.pastSets = newPastSetCheck(&config.Start)
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
@@ -181,13 +180,13 @@ func (m *Machine) applyInput(input Input) {
 		m.firer.CompleteBackgroundOperation(input)
 	case firing.StateSaved:
 		m.firer.ApplySavedState(input)
+	case firing.GapMisses:
+		m.firer.ApplyGapMisses(input)
 	case exchange.Event:
 		m.observeEvent(&input)
 		m.applyStreamEvent(&input)
 	case exchange.Response:
-		if !m.applyPastSetResponse(&input) {
-			m.applyResponse(&input)
-		}
+		m.applyResponse(&input)
 	case ResponseStarted:
 		m.dispatcher.MarkStarted(m.now.Elapsed, input.RequestID)
 	case clock.Measurement:

@@ -42,7 +42,6 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	m.addBranchCheckNeeds()
 	m.addFinalityNeed()
 	m.addRootCheckNeeds()
-	m.addPastSetNeeds()
 	m.addHeaderNeeds()
 	return list.needs
 }

@@ -111,8 +111,12 @@ func (l *Log) SetFirstCompleteSlot(slot duty.Slot) { l.firstCompleteSlot = slot 
 // change and a cursor never returns to a slot. It must precede the first Publish.
 func (l *Log) HoldSlots(start, end duty.Slot) { l.heldStart, l.heldEnd = start, end }
 
-// ReleaseSlots ends HoldSlots. The publisher calls it, after the first Publish.
+// ReleaseSlots ends HoldSlots. The publisher calls it.
 func (l *Log) ReleaseSlots() {
+	l.heldStart, l.heldEnd = 0, 0
+	if l.snapshot.Load() == nil {
+		return
+	}
 	next := *l.snapshot.Load()
 	next.heldStart, next.heldEnd = 0, 0
 	l.snapshot.Store(&next)

@@ -2,8 +2,10 @@ package eventlog
 
 import (
 	"math"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -14,6 +16,10 @@ type position struct {
 	awaitsFirstSlot bool
 	// lastID is the last event that was delivered or filtered out. It is zero before the slot event.
 	lastID duty.EventID
+	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's records.
+	isRequested bool
+	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered.
+	lastMissID duty.EventID
 	// retryUntilSlot is the head slot from which a failed read of this slot is not repeated. It is 0 if none has failed.
 	retryUntilSlot duty.Slot
 	// isLossReported is true once the subscriber has been told that the slot is incomplete.
@@ -25,7 +31,7 @@ type position struct {
 func getRequestedPosition(options *duty.SubscribeOptions) position {
 	switch {
 	case !options.Cursor.IsZero():
-		return position{slot: options.Cursor.Slot, lastID: options.Cursor, isBatchOpen: options.Cursor.Sequence > 0}
+		return position{slot: options.Cursor.Slot, lastID: options.Cursor, isRequested: true, isBatchOpen: options.Cursor.Sequence > 0}
 	case options.FromSlot != nil:
 		return position{slot: *options.FromSlot}
 	}
@@ -40,9 +46,33 @@ func (l *Log) getSlotInProgress(current *snapshot) duty.Slot {
 	return current.headSlot
 }
 
+// checkRequestedID returns to the slot's first duty event if the requested cursor is from another history: that of a
+// standby, or a miss that this store lacks. Such an ID does not say which of records the subscriber has received.
+// The head slot can still gain the records of an earlier process.
+func (p *position) checkRequestedID(records []record.Record, isHeadSlot bool) {
+	id := p.lastID
+	if !p.isRequested || id.Sequence == 0 {
+		return
+	}
+	p.isRequested = false
+	isMiss := miss.IsDerivedID(id)
+	isKnown := slices.ContainsFunc(records, func(r record.Record) bool {
+		return r.Header.ID == id || !isMiss && r.Header.ID.Incarnation == id.Incarnation
+	})
+	if isMiss {
+		p.lastMissID = id
+	}
+	if !isKnown && (isMiss || !isHeadSlot) {
+		p.lastID.Sequence = 0
+	}
+}
+
 // precedesEvent reports whether the duty event id, of the same slot, is still to be delivered. An ID from another
 // process never hides this process's events: a lost disk and a wrong clock can make an earlier incarnation higher.
 func (p *position) precedesEvent(id duty.EventID, ownIncarnation uint64) bool {
+	if miss.IsDerivedID(id) && id.Compare(p.lastMissID) <= 0 {
+		return false
+	}
 	return p.lastID.Compare(id) < 0 || (id.Incarnation == ownIncarnation && p.lastID.Incarnation != ownIncarnation)
 }
 

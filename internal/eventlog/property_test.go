@@ -18,6 +18,8 @@ const modelClusterCount = 3
 type modelEvent struct {
 	id         duty.EventID
 	validators string
+	// isOptional is true for an earlier process's event that a cursor from a lost disk follows.
+	isOptional bool
 }
 
 // queueModel compares a cursor with the unbounded per-subscriber queue that it replaces.
@@ -64,7 +66,7 @@ func newQueueModel(t *rapid.T) *queueModel {
 
 func (m *queueModel) enqueueEvent(id duty.EventID, validators []duty.ValidatorIndex) {
 	if id.Slot >= *m.options.FromSlot {
-		m.queue = append(m.queue, modelEvent{id, fmt.Sprint(validators)})
+		m.queue = append(m.queue, modelEvent{id: id, validators: fmt.Sprint(validators)})
 	}
 }
 
@@ -99,18 +101,21 @@ func (m *queueModel) publishDuty(t *rapid.T) {
 func (m *queueModel) readEvents(t *rapid.T, eventCount int) {
 	for range eventCount {
 		event, found, err := m.cursor.Poll()
-		if err != nil || found != (len(m.queue) > 0) {
+		if isRequired := func(queued modelEvent) bool { return !queued.isOptional }; err != nil || !found && slices.ContainsFunc(m.queue, isRequired) {
 			t.Fatalf("Poll() = %s, %t, %v; expected queue %v", event.ID, found, err, m.queue)
 		}
 		if !found {
 			return
 		}
-		actual := modelEvent{event.ID, fmt.Sprint(event.Validators)}
+		actual := modelEvent{id: event.ID, validators: fmt.Sprint(event.Validators)}
 		if event.Kind == duty.SlotEvent {
 			actual.id.Incarnation = 0
 		}
-		if actual != m.queue[0] {
-			t.Fatalf("received %v, expected %v", actual, m.queue[0])
+		for len(m.queue) > 0 && m.queue[0].isOptional && m.queue[0].id != actual.id {
+			m.queue = m.queue[1:]
+		}
+		if len(m.queue) == 0 || actual.id != m.queue[0].id || actual.validators != m.queue[0].validators {
+			t.Fatalf("received %v, expected queue %v", actual, m.queue)
 		}
 		m.checkDefinitions(t, &event)
 		m.queue, m.options.Cursor = m.queue[1:], event.ID
@@ -143,9 +148,11 @@ func (m *queueModel) startNode(t *rapid.T, firstSlot duty.Slot) {
 }
 
 func (m *queueModel) restartNode(t *rapid.T) {
-	// Only the running process's events can follow a higher ID. For an earlier process's, a lost disk cannot be
+	// An earlier process's event follows a higher ID only once its slot has ended. In the head slot, a lost disk cannot be
 	// told from the case in TestRestoredBackupRepeatsNoFiredEvent.
-	m.queue = slices.DeleteFunc(m.queue, func(event modelEvent) bool { return event.id.Compare(m.options.Cursor) < 0 })
+	for index := range m.queue {
+		m.queue[index].isOptional = m.queue[index].id.Compare(m.options.Cursor) < 0
+	}
 	firstSlot := m.node.HeadSlot + rapid.SampledFrom([]duty.Slot{0, 0, 1, 6}).Draw(t, "downtimeSlots")
 	m.enqueueSlots(m.node.HeadSlot+1, firstSlot)
 	m.startNode(t, firstSlot)

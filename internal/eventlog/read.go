@@ -174,6 +174,7 @@ func (b *batch) generateSlotEvent() {
 
 // findRecord returns the next duty event of the slot that the filter keeps, or nil.
 func (b *batch) findRecord() *record.Record {
+	b.position.checkRequestedID(b.events.records, b.position.slot == b.current.headSlot)
 	records := b.position.skipPassedRecords(b.events.records)
 	for index := range records {
 		next := &records[index]

@@ -5,13 +5,11 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
 // Process 1 saves a firing and is killed. The subscriber then reads an event of that slot from process 2, a standby.
 func TestCursorOfAStandbyReceivesTheSavedFiring(t *testing.T) {
-	knownbug.ExpectFailure(t, "standby-cursor-skips-a-saved-firing", "expected the saved firing")
 	archive := &eventlogtest.Archive{}
 	primary := eventlogtest.NewNode(1, archive)
 	defer primary.Log.Close()

@@ -56,7 +56,7 @@ type eventState struct {
 	// events holds the duty events of the report's slots. hasEvents is false if they could not be read.
 	events    []duty.Event
 	hasEvents bool
-	// lastEventID is that of the last event of any kind that was read, or zero.
+	// lastEventID is that of the last slot event that was read, or zero. Operators share the IDs of misses.
 	lastEventID duty.EventID
 	// incompleteSlots holds the slots whose records are absent or unreadable, so that events can lack a firing.
 	incompleteSlots map[duty.Slot]bool
@@ -178,10 +178,12 @@ func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, 
 		} else if err != nil {
 			return err
 		}
-		n.lastEventID = event.ID
 		if event.Kind == duty.DutyEvent {
 			events = append(events, event)
-		} else if event.Reason == duty.ReasonNoRecord || event.Reason == duty.ReasonStoreError {
+			continue
+		}
+		n.lastEventID = event.ID
+		if event.Reason == duty.ReasonNoRecord || event.Reason == duty.ReasonStoreError {
 			n.incompleteSlots[event.Slot] = true
 		}
 	}

@@ -137,7 +137,7 @@ func fetchNodes(
 	return quorum, nodes, checkNodesAreDistinct(nodes)
 }
 
-// checkNodesAreDistinct returns an error if two URLs serve the same event. An event's ID identifies the process that created it.
+// checkNodesAreDistinct returns an error if two URLs serve the same slot event. Its ID identifies the process that created it.
 func checkNodesAreDistinct(nodes []*nodeState) error {
 	indices := map[duty.EventID]int{}
 	for index, node := range nodes {

@@ -23,7 +23,9 @@ func findUnresolvedBatches(nodes []*nodeState) map[batchKey]map[*nodeState]bool 
 			addNode(batchKey{slot, duty.Attester}, node, false)
 		}
 		for _, event := range node.events {
-			if event.Status == duty.Missed && len(event.Validators) == 0 && event.Reason != duty.ReasonHistoryUnknown {
+			// A standby or a lost process can have fired what the node has no record of. incompleteSlots has that slot.
+			mayHaveFired := event.Reason == duty.ReasonHistoryUnknown || event.Reason == duty.ReasonNoRecord
+			if event.Status == duty.Missed && len(event.Validators) == 0 && !mayHaveFired {
 				addNode(batchKey{event.Slot, event.Type}, node, true)
 			}
 		}

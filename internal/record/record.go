@@ -22,7 +22,7 @@ type Record struct {
 	UnresolvedClusters []ClusterKey
 	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
 	IsAhead bool
-	// SavedAs is set in the outcome of such a record if it got another ID. It is the provisional ID, which Header.ID replaces.
+	// SavedAs is set in an outcome that has another ID than its record. It is the committed ID, which Header.ID replaces.
 	SavedAs duty.EventID
 
 	// The remaining fields are not stored.

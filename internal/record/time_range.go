@@ -26,6 +26,7 @@ func (r TimeRange) LimitEnd(end time.Time) TimeRange {
 
 // AddTimeRange returns the union of ranges and added, sorted and disjoint, without modifying ranges. Beyond
 // maxTimeRangeCount it omits the oldest ranges. The earliest Start always stays, if necessary in an empty range.
+// An empty range stays too, because it separates the gaps of two processes.
 func AddTimeRange(ranges []TimeRange, added TimeRange) []TimeRange {
 	if added.End.Before(added.Start) {
 		added.Start = added.End
@@ -34,9 +35,9 @@ func AddTimeRange(ranges []TimeRange, added TimeRange) []TimeRange {
 	slices.SortFunc(sorted, func(a, b TimeRange) int { return a.Start.Compare(b.Start) })
 	union := []TimeRange{sorted[0]}
 	for _, next := range sorted[1:] {
-		if last := &union[len(union)-1]; next.Start.After(last.End) && next.End.After(next.Start) {
+		if last := &union[len(union)-1]; next.Start.After(last.End) {
 			union = append(union, next)
-		} else if !next.Start.After(last.End) && next.End.After(last.End) {
+		} else if next.End.After(last.End) {
 			last.End = next.End
 		}
 	}

@@ -15,7 +15,7 @@ func TestAddTimeRangeMergesAndKeepsTheEarliestStart(t *testing.T) {
 	for _, bounds := range [][2]int64{{5, 1}, {8, 10}, {20, 20}, {3, 5}, {4, 6}, {10, 12}, {8, 9}, {30, 14}} {
 		ranges = AddTimeRange(ranges, newTimeRange(bounds[0], bounds[1]))
 	}
-	if expected := []TimeRange{newTimeRange(1, 1), newTimeRange(3, 6), newTimeRange(8, 12)}; !slices.EqualFunc(ranges, expected, TimeRange.Equal) {
+	if expected := []TimeRange{newTimeRange(1, 1), newTimeRange(3, 6), newTimeRange(8, 12), newTimeRange(14, 14), newTimeRange(20, 20)}; !slices.EqualFunc(ranges, expected, TimeRange.Equal) {
 		t.Errorf("ranges %v, expected %v", ranges, expected)
 	}
 }

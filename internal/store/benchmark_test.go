@@ -91,7 +91,6 @@ func (w *workload) fillStore(b *testing.B, n *testNode, slotCount duty.Slot) (du
 			if require.NoError(b, n.Commit(newCommit(records...))); index == 0 {
 				durations = append(durations, time.Since(start))
 			}
-			require.NoError(b, n.AppendOutcomes([]record.Record{newFiredOutcome(records[0]), newFiredOutcome(records[1])}))
 		}
 		require.NoError(b, n.Maintain(0))
 	}

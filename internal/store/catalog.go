@@ -16,9 +16,10 @@ const maxCachedIndexCount = 16
 
 // catalog lists the records of a data directory for its writers and for concurrent readers.
 type catalog struct {
-	directory *dataDirectory
-	keyTables keyTableCache
-	pending   pendingOutcomes
+	directory   *dataDirectory
+	keyTables   keyTableCache
+	assignments assignmentIndex
+	pending     pendingOutcomes
 
 	// mutex guards the fields below and those of each segment. It is never held during I/O.
 	mutex sync.Mutex
@@ -37,6 +38,8 @@ func (c *catalog) listSegments() error {
 		c.directory.setOwned(entry.Name, true)
 		if file, isSegmentFile := parseFileName(entry.Name); isSegmentFile {
 			c.ensureSegment(file.segmentNumber).fileSizes[file.kind] = entry.Size
+		} else if key, isAssignment := parseAssignmentName(entry.Name); isAssignment {
+			c.assignments.setEntry(key, nil)
 		}
 	}
 	return err

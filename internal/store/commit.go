@@ -29,7 +29,6 @@ var errUnfenced = errors.New("records cannot be committed before the global fenc
 // The first commit after Open or after an error also creates a log and syncs the directory, unless Maintain has
 // prepared one. After a history loss, records are refused until a global fence is committed with them or before them.
 func (s *Store) Commit(commit record.Commit) error {
-	s.markers.beginCommit(commit.Uptime)
 	if err := s.ensureDirectory(commit.Chain); err != nil {
 		return fmt.Errorf("data directory %s: %w", s.directory.path, err)
 	}
@@ -46,7 +45,6 @@ func (s *Store) Commit(commit record.Commit) error {
 		if err := s.writeCommit(&commit); err != nil {
 			return fmt.Errorf("commit records: %w", err)
 		}
-		s.markers.endCommit()
 		number, isMarked := s.active.segment.Number, true
 		var err error
 		if !s.state.NeedsFence {
@@ -91,7 +89,7 @@ func newOtherChainError(bound, requested record.ChainID) error {
 }
 
 func (s *Store) writeCommit(commit *record.Commit) error {
-	records, outcomes := commit.Records, s.catalog.pending.mergeWith(commit.Outcomes)
+	records, outcomes := commit.Records, s.saveClusterLists(s.catalog.pending.mergeWith(commit.Outcomes))
 	s.syncInheritedLogs()
 	if err := s.ensureActiveLog(); err != nil {
 		return err

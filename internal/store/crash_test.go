@@ -111,7 +111,8 @@ func (m *crashModel) runSlot() {
 		m.acknowledgedSlots, m.fenceSlot = nil, m.slot
 	}
 	m.acknowledgedSlots, m.needsFence, m.isLossPossible = append(m.acknowledgedSlots, m.slot), false, false
-	if m.AppendOutcomes([]record.Record{newFiredOutcome(commit.Records[0])}) != nil || m.Maintain(m.getFromSlot()) != nil {
+	m.catalog.pending.adoptRecords([]record.Record{newFiredOutcome(commit.Records[0])})
+	if m.Maintain(m.getFromSlot()) != nil {
 		m.counts["other failures"]++
 	}
 }

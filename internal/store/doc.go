@@ -36,17 +36,20 @@
 // Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
 // they are pruned. testdata has a store of each format, which every release must open whole.
 //
+// The gaps are the holes between the complete ranges of the last commit. An assignment file is named after its first slot,
+// its end slot, the end slot of its gap and its endpoint, and encodeAssignment defines its one block. A cluster list is one
+// block with a count and the differences of the sorted keys. A reader treats either as unknown if it is damaged or missing.
+//
 // # The marker
 //
 // Its name is the first 16 bytes of the SHA-256 of the data directory's resolved path, in hex, plus ".marker". If the
 // absolute form of the configured path differs, a second marker is named after that, and detects a symbolic link with a
 // new target. Its first block is the same in every release: the SHA-256 of the boot ID, then store ID, segment number,
-// log ID and end offset as u64. Two blocks follow: the uptime of its last refresh, and that from which no commit has
-// succeeded, or zero. The clock record beside it ends in ".clock".
+// log ID and end offset as u64. A block with the uptime of its last refresh follows.
+// The clock record beside it ends in ".clock".
 // While a removal of validators is not committed, a file that ends in ".removed" holds the body of a fence entry
 // that names them, and a checksum. If that cannot be written, the marker is emptied to one byte.
-// While the marker cannot be written, the length of a sparse file that ends in ".blocked" is the uptime in units of 100 ms.
-// That of one that ends in ".withdrawn" names the sets whose root a reorg has replaced since the last manifest.
+// The length of a sparse file that ends in ".withdrawn" names the sets whose root a reorg has replaced since the last manifest.
 //
 // A store has lost history unless it reaches a marker of this boot. It also has if the marker is emptied, if a needed
 // record is corrupt or pruned, or if an earlier loss has no durable fence.

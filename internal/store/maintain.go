@@ -32,7 +32,8 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 			return err
 		}
 		s.checkSavedList()
-		return errors.Join(s.pruneSegments(pruneBefore), s.trimAbandonedLogs(), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
+		pruneErr := errors.Join(s.pruneSegments(pruneBefore), s.pruneClusterLists(pruneBefore), s.maintainAssignments(pruneBefore))
+		return errors.Join(pruneErr, s.trimAbandonedLogs(), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
 	})
 	if err != nil {
 		return fmt.Errorf("maintain store: %w", err)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -48,6 +49,7 @@ type manifest struct {
 	KeyTables       []uint64        `json:"key_tables"`
 	Sets            []manifestSet   `json:"sets"`
 	Lookup          manifestLookup  `json:"lookup,omitzero"`
+	MaxDrift        time.Duration   `json:"max_drift,omitzero"`
 	// InvertsParity is set if a withdrawal that could not be cleared has the parity of sequence.
 	InvertsParity bool `json:"inverts_parity,omitempty"`
 

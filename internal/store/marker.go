@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -21,7 +20,7 @@ const (
 	// positionBlockSize is the prefix of the marker that every release reads. Two blocks with an uptime follow it.
 	positionBlockSize = sha256.Size + 4*8 + codec.ChecksumSize
 	uptimeBlockSize   = 8 + codec.ChecksumSize
-	markerSize        = positionBlockSize + 2*uptimeBlockSize
+	markerSize        = positionBlockSize + uptimeBlockSize
 	// emptiedMarkerSize tells an emptied marker from the file of size 0 that a crash can leave.
 	emptiedMarkerSize = 1
 )
@@ -49,8 +48,6 @@ type markerSet struct {
 	// durable is nil from a history loss until a commit has written the marker, and while it is emptied.
 	durable *position
 	uptime  time.Duration
-	// blockedSince is the uptime of the first commit since the last one that succeeded, or zero.
-	blockedSince atomic.Int64
 	// requiredGeneration is the highest argument of emptyFiles.
 	requiredGeneration uint64
 	// isFailing is true if the last write failed.
@@ -78,13 +75,6 @@ func (s *Store) RefreshMarker(uptime time.Duration) error {
 	defer m.mutex.Unlock()
 	return m.rewriteFiles(uptime)
 }
-
-// beginCommit lets each refresh before endCommit show that the disk has been in the way since uptime.
-func (m *markerSet) beginCommit(uptime time.Duration) {
-	m.blockedSince.CompareAndSwap(0, int64(uptime))
-}
-
-func (m *markerSet) endCommit() { m.blockedSince.Store(0) }
 
 // retryFailedWrite returns nil unless the last write has failed and still does.
 func (m *markerSet) retryFailedWrite() error {
@@ -138,7 +128,7 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	m.uptime = max(m.uptime, uptime) // A slow commit carries an earlier time than a refresh during its sync.
 	content := append(make([]byte, 0, markerSize), m.files[0].bootDigest[:]...)
 	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber, m.durable.logID, uint64(m.durable.offset)), 0)
-	content = appendUptime(appendUptime(content, m.uptime), time.Duration(m.blockedSince.Load()))
+	content = appendUptime(content, m.uptime)
 	// A marker must not outlast the record of removals. A deletion of both after the files are open leaves no marker.
 	err := m.visitFiles(func(file *markerFile) error { return file.useWriter(func() error { return nil }) })
 	if m.removals.restoreFile() != nil {
@@ -237,7 +227,6 @@ func (f *markerFile) readMarker() (*marker, error) {
 		m.ModifiedAt, err = f.getModifiedTime()
 		return m, err
 	}
-	m.BlockedSince, _ = readUptime(content, positionBlockSize+uptimeBlockSize)
 	return m, nil
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"slices"
 	"sync"
 
@@ -9,12 +8,8 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// maxPendingCount and maxPendingRowCount bound the memory of the pending outcomes. One call can exceed them.
-const maxPendingCount, maxPendingRowCount = 1024, 1 << 20
-
-var errOutcomeBacklog = errors.New("too many outcomes wait for a commit")
-
-// pendingOutcomes holds the outcomes that the next commit carries. It is safe for concurrent use.
+// pendingOutcomes holds the outcomes that an earlier release has left outside its logs, until a commit has carried them.
+// It is safe for concurrent use.
 type pendingOutcomes struct {
 	mutex sync.Mutex
 	// records is replaced, never modified.
@@ -27,29 +22,10 @@ type outcomeKey struct {
 	status duty.Status
 }
 
-// AppendOutcomes adds missed duties to the next commit. This process's readers see them at once. It performs no I/O.
-func (s *Store) AppendOutcomes(outcomes []record.Record) error {
-	return s.runWriter(func() error { return s.catalog.pending.addOutcomes(outcomes) })
-}
-
 func (p *pendingOutcomes) getRecords() []record.Record {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.records
-}
-
-func (p *pendingOutcomes) addOutcomes(outcomes []record.Record) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	kept, rowCount := removeOutcomes(p.records, listKeys(outcomes)), 0
-	for index := range kept {
-		rowCount += kept[index].Rows.Len()
-	}
-	if len(kept) >= maxPendingCount || rowCount >= maxPendingRowCount {
-		return errOutcomeBacklog
-	}
-	p.records = slices.Concat(kept, outcomes)
-	return nil
 }
 
 // adoptRecords adds the pending outcomes that were found in a directory.

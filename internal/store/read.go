@@ -14,29 +14,25 @@ import (
 // ReadSlot returns the records of slot in ID order, with their outcomes and without definitions.
 // If a record of slot may be corrupt, it returns the readable records together with an error. If some may have been
 // pruned, deleted or left out of a copy, that error is record.ErrNoRecord.
-func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
-	reader := recordReader{catalog: s.catalog}
-	records, err := reader.readRecords(frame.SlotRange{First: slot, Last: slot}, func(duty.Slot) rowDetail { return withClusters })
-	var isPruned bool
-	s.catalog.runLocked(func() { isPruned = slot < s.catalog.prunedBefore }) // This follows the read, because pruning can overtake it.
-	if err == nil && (isPruned || reader.lacksRecords) {
-		err = record.ErrNoRecord
-	}
-	if err := cmp.Or(err, reader.skippedErr); err != nil {
+func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) { return s.catalog.readSlot(slot) }
+
+func (c *catalog) readSlot(slot duty.Slot) ([]record.Record, error) {
+	records, err := c.readSlots(frame.SlotRange{First: slot, Last: slot}, withClusters)
+	if err != nil {
 		return records, fmt.Errorf("read the records of slot %d: %w", slot, err)
 	}
 	return records, nil
 }
 
-// NeedsDisk is false if ReadSlot would read no file for slot. It performs no I/O.
-func (s *Store) NeedsDisk(slot duty.Slot) bool { return s.GetLogNumber(slot) != 0 }
-
-// GetLogNumber returns the number of the first log that ReadSlot would read for slot, or zero. It performs no I/O.
-func (s *Store) GetLogNumber(slot duty.Slot) uint64 {
-	if segments := s.catalog.selectSegments(func(candidate *segment) bool { return candidate.Slots.Contains(slot) }); len(segments) > 0 {
-		return segments[0].Number
+func (c *catalog) readSlots(slots frame.SlotRange, detail rowDetail) ([]record.Record, error) {
+	reader := recordReader{catalog: c}
+	records, err := reader.readRecords(slots, func(duty.Slot) rowDetail { return detail })
+	var isPruned bool
+	c.runLocked(func() { isPruned = slots.First < c.prunedBefore }) // This follows the read, because pruning can overtake it.
+	if err == nil && (isPruned || reader.lacksRecords) {
+		err = record.ErrNoRecord
 	}
-	return 0
+	return records, cmp.Or(err, reader.skippedErr)
 }
 
 // LoadHistory returns what earlier processes stored. Commit a record again before its delivery,

@@ -67,7 +67,8 @@ func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
 	if q.slots, err = q.filter.getSlots(); err != nil {
 		return err
 	}
-	if _, err := recoverCatalog(q.catalog); err != nil {
+	recovered, err := recoverCatalog(q.catalog)
+	if err != nil {
 		return err
 	}
 	if len(q.catalog.segments) == 0 {
@@ -80,10 +81,7 @@ func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
 		err = q.resolveNames()
 	}
 	if err == nil {
-		_, err = q.visitEvents(q.slots, q.checkContents, func(located *locatedEvent) (bool, error) {
-			event, isSelected, err := q.selectEvent(located)
-			return err == nil && isSelected && !visit(event), err
-		})
+		err = q.visitStoredAndDerived(recovered, visit)
 	}
 	return err
 }
@@ -152,8 +150,7 @@ func (q *query) selectEvent(located *locatedEvent) (event duty.Event, isSelected
 		return event, false, nil
 	}
 	if !located.hasRows() {
-		mayConcernCluster := q.filter.Cluster == "" || record.MayConcernCluster(located.UnresolvedClusters, q.cluster)
-		return event, q.filter.matchesAllRows() || q.filter.Slot != nil && mayConcernCluster, nil
+		return event, q.matchesUnknownRows(located.UnresolvedClusters), nil
 	}
 	selectRows := rowSelector(q.findCandidateRows)
 	switch {
@@ -175,6 +172,12 @@ func (q *query) selectEvent(located *locatedEvent) (event duty.Event, isSelected
 	}
 	event.Validators, event.Definitions = rows.Validators, rows.Definitions
 	return event, selectRows == nil || rows.Len() > 0, nil
+}
+
+// matchesUnknownRows reports whether the filter selects an event without rows that concerns unresolvedClusters.
+func (q *query) matchesUnknownRows(unresolvedClusters []record.ClusterKey) bool {
+	mayConcernCluster := q.filter.Cluster == "" || record.MayConcernCluster(unresolvedClusters, q.cluster)
+	return q.filter.matchesAllRows() || q.filter.Slot != nil && mayConcernCluster
 }
 
 func (q *query) findCandidateRows(rowCount int, getValidator func(int) duty.ValidatorIndex) (rowIndices []int) {

@@ -69,7 +69,7 @@ func TestFiltersReadOnlyTheSegmentsThatCanMatch(t *testing.T) {
 		n.commitState(newState(t, 4))
 		n.fireSlots(slot, slot)
 		if slot == 3*testSlotsPerEpoch {
-			require.NoError(t, n.AppendOutcomes([]record.Record{newMissedRecord(slot, duty.Proposer, newRows(slot, 1))}))
+			require.NoError(t, n.Commit(record.Commit{Outcomes: []record.Record{newMissedRecord(slot, duty.Proposer, newRows(slot, 1))}}))
 		}
 		require.NoError(t, n.Commit(newCommit()))
 		n.reopenStore()

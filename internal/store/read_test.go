@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
@@ -72,6 +73,6 @@ func TestOnlyASlotThatNeedsTheDiskReadsIt(t *testing.T) {
 		_, err := n.ReadSlot(slot)
 		require.NoError(t, err)
 		isStored := slot >= 3 && slot <= 5
-		requireEqual(t, "NeedsDisk and read", []bool{n.NeedsDisk(slot), hasRead}, []bool{isStored, isStored})
+		requireEqual(t, "NeedsDisk and read", []bool{n.NewArchive(miss.Timing{}, miss.Coverage{}).NeedsDisk(slot), hasRead}, []bool{isStored, isStored})
 	}
 }

@@ -129,7 +129,8 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 			events = append(events, &locatedEvent{Event: new(frame.NewEvent(outcome, true)), pendingRows: outcome.Rows, hasInlineNames: true})
 		}
 	}
-	return mergeEvents(events), nil
+	events = mergeEvents(events)
+	return events, r.loadClusterLists(events)
 }
 
 // addGap notes that a segment's log lacks a durable frame.

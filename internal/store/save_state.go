@@ -69,6 +69,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	}
 	err = errors.Join(err, s.saveList(state))
 	m := manifest{headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed, StalledBranches: state.StalledBranches}
+	m.MaxDrift = state.MaxDrift
 	var sets []stored.Set
 	for _, set := range state.Sets {
 		var setErr error

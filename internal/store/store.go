@@ -24,9 +24,7 @@ type Store struct {
 	catalog                 *catalog
 	markers                 *markerSet
 	clockRecord, listRecord *runtimeFile
-	blockedRecord           *runtimeFile
 	withdrawal              *runtimeFile
-	hasBlockedRecord        atomic.Bool
 
 	// Open sets these.
 	historyLoss string
@@ -102,16 +100,15 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	}
 	directory := &dataDirectory{fileSystem: fileSystem, path: configuredPath} // A symbolic link can get another target.
 	return &Store{
-		directory:     directory,
-		catalog:       &catalog{directory: directory},
-		markers:       newMarkerSet(baseFile, configuredPath),
-		clockRecord:   baseFile.appendExtension(clockRecordExtension),
-		listRecord:    baseFile.appendExtension(listRecordExtension),
-		blockedRecord: baseFile.appendExtension(blockedRecordExtension),
-		withdrawal:    baseFile.appendExtension(withdrawalExtension),
-		outcomeFiles:  listRuntimeOutcomeFiles(baseFile),
-		state:         frame.State{StoreID: fileSystem.GenerateID()},
-		saver:         newStateSaver(0),
+		directory:    directory,
+		catalog:      &catalog{directory: directory},
+		markers:      newMarkerSet(baseFile, configuredPath),
+		clockRecord:  baseFile.appendExtension(clockRecordExtension),
+		listRecord:   baseFile.appendExtension(listRecordExtension),
+		withdrawal:   baseFile.appendExtension(withdrawalExtension),
+		outcomeFiles: listRuntimeOutcomeFiles(baseFile),
+		state:        frame.State{StoreID: fileSystem.GenerateID()},
+		saver:        newStateSaver(0),
 	}, nil
 }
 
@@ -189,7 +186,6 @@ func (s *Store) recoverState() error {
 	}
 	if s.historyLoss == "" {
 		recovered.markDurable(lastMarker.position)
-		s.markers.beginCommit(lastMarker.BlockedSince)
 		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
 	}
 	s.unsyncedLogs = recovered.listUnsyncedLogs()

@@ -113,22 +113,6 @@ func TestOutcomeOfARecordSavedAheadGivesItsIDAndRows(t *testing.T) {
 	requireEqual(t, "IsAhead", []bool{records[0].IsAhead, records[1].IsAhead}, []bool{false, true})
 }
 
-func TestOutcomesThatNoCommitCarriesAreBounded(t *testing.T) {
-	n := newMemoryNode(t, 1)
-	var backlog []record.Record
-	for slot := range duty.Slot(maxPendingCount) {
-		backlog = append(backlog, newMissedRecord(slot, duty.Attester, nil))
-	}
-	refused := []record.Record{newMissedRecord(maxPendingCount, duty.Attester, nil)}
-	require.NoError(t, errors.Join(n.AppendOutcomes(backlog), n.AppendOutcomes(backlog)))
-	requireErrorText(t, n.AppendOutcomes(refused), "wait for a commit")
-	require.NoError(t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes(refused), n.Commit(newCommit())))
-	n.reopenStore()
-	events, err := n.loadEvents(0)
-	require.NoError(t, err)
-	requireEqual(t, "number of events", len(events), maxPendingCount+1)
-}
-
 func TestRebindKeepsTheHistory(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 4)
 	n.commitState(state)

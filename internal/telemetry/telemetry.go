@@ -63,6 +63,13 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 		t.observeLostProposal(&event)
 		return
 	}
+	// A duty of a gap that is unknown may not exist, or may have fired in a lost history.
+	if event.Header.Reason == duty.ReasonNoRecord {
+		if event.Header.Type == duty.Proposer {
+			t.ObserveUnknownSlots(1)
+		}
+		return
+	}
 	t.lostProposals.observeDuty(&event)
 	if t.lostProposals.hasUnknownProposer(&event) {
 		t.ObserveUnknownSlots(1)

@@ -1,4 +1,4 @@
-# An unresolved addition reported misses to other clusters (partly open)
+# An unresolved addition reported misses to other clusters
 
 - **Found by** a model tester.
 - **Symptom:** While an added validator's lookup and fetch outlasted a deadline, another cluster's subscriber received a `missed` event without validators. Its own duties fired.
@@ -9,3 +9,4 @@
 - **Open:** Beyond 256 clusters, the stored record lists none, and its replay reaches all. With 10,000 clusters, a lookup that keeps failing would write 3 GB a day.
 - **Cost:** 8 bytes per cluster in each such record.
 - **Test:** `TestUnresolvedAdditionReportsNoMissToOtherClusters`, `TestStoredMissOfAnUnresolvedAdditionConcernsOnlyItsCluster` and the expected failure before it, in `scheduler`.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

@@ -1,4 +1,4 @@
-# The misses of a disk fault were stored as `downtime` (partly open)
+# The misses of a disk fault were stored as `downtime`
 
 - **Found by** a model tester.
 - **Symptom:** The disk failed for six slots, and the node was restarted. The stream had said `store_error`, and the records said that the node was not running.
@@ -9,3 +9,4 @@
 - **Open:** A reboot loses both files. If `runtime-dir` accepts no file either, the stop leaves the same bytes as a kill at the fault's start. A process that starts during the fault, after a downtime of 1 s, may not refresh the marker, so its misses count as downtime too: the marker has one interval of a fault, and a later time in it would hide that downtime from the next start's fence.
 - **Cost:** 12 bytes in the marker, which earlier releases ignore.
 - **Test:** `TestDiskFaultBeforeAStopIsNotRecordedAsDowntime`, `TestFullDiskThatAlsoHoldsTheMarkerIsNotRecordedAsDowntime` and the expected failure `TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime` in `internal/actor`.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

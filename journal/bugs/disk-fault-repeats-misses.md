@@ -1,4 +1,4 @@
-# A restart on a full disk delivered a slot's misses twice (partly open)
+# A restart on a full disk delivered a slot's misses twice
 
 - **Found by** a model tester.
 - **Symptom:** After a restart between a slot's deadline and the next slot's event, the resumed stream had that slot's five misses again, under new IDs. No firing repeats, and the records have each miss once.
@@ -9,3 +9,4 @@
 - **Open:** A subscriber that has left just after an earlier slot's misses, and a `runtime-dir` that is lost or full.
 - **Cost:** One slot's misses in `runtime-dir` during a disk fault.
 - **Test:** `TestMissOnAFullDiskKeepsItsIDAcrossARestart` and the expected failure after it, in `internal/actor`.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

@@ -9,3 +9,4 @@
 - **Open:** [Upstreams that refuse or take over a slot](downtime-lists-orphaned-duties.md) (`TestDowntimeBesideASlowUpstreamIncludesUnresolvedValidators`). A longer wait would delay all of the downtime's records and alerts. Those slots have the reason `no_record`.
 - **Cost:** Such a start sends one more request per endpoint and past epoch.
 - **Test:** `TestDowntimeIncludesValidatorsThatWereUnresolvedAtTheStop` and the three tests after it, in `scheduler`.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

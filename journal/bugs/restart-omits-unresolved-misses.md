@@ -7,3 +7,4 @@
 - **Not built:** A record without validators for each such type and slot of a downtime, for lack of time. It needs a bound for long downtimes.
 - **Cost:** None.
 - **Test:** The expected failure `TestRestartAcrossADeadlineReportsUnresolvedDuties` in `scheduler`.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

@@ -1,4 +1,4 @@
-# A resumed stream had the downtime's unverified misses (partly open)
+# A resumed stream had the downtime's unverified misses
 
 - **Found by** a model tester.
 - **Symptom:** Before Fulu, a subscriber that resumed at once received 19 misses. A later replay had 21, with two proposals. After a reorg it received the orphaned duties.
@@ -8,3 +8,4 @@
 - **Open:** The upstreams answer after the fence has ended. Slots are delivered in order, so a longer wait would delay firings.
 - **Cost:** A resuming subscriber receives the start's fenced slots that much later, in an outage as `missed`.
 - **Test:** `TestResumedStreamHasProposalsThatCouldNotBeFetchedAhead` and the expected failure `TestResumedStreamHasProposalsThatResolveAfterTheFence` in `scheduler`.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

@@ -1,4 +1,4 @@
-# A second start relabelled a downtime's misses, and omits removed validators (partly open)
+# A second start relabelled a downtime's misses, and omits removed validators
 
 - **Found by** a model tester.
 - **Symptom:** Half of the list was removed in a downtime, and the node was restarted 0.4 s after its start. 5 of 13 missed attestations had a record, with `history_unknown`, which raises no alert.
@@ -9,3 +9,4 @@
 - **Open:** The removed validators have no record. The store would have to keep two lists, and the sets of each.
 - **Cost:** None.
 - **Test:** `TestSecondStartKeepsTheReasonOfADowntime` and the expected failure after it, in `internal/actor`.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

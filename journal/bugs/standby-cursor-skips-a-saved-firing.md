@@ -1,4 +1,4 @@
-# A subscriber that returns from a standby skips a firing that the primary had saved (open)
+# A subscriber that returns from a standby skips a firing that the primary had saved
 
 - **Found by** seed 7500736, traced by a model. It has been shown only in virtual time.
 - **Symptom:** The primary was killed between a commit and its delivery. A standby ran for 839 ms and reported those duties as `missed`. The primary returned in the same slot, and the subscriber never received the saved firing.
@@ -7,3 +7,4 @@
 - **Not fixed:** A subscriber that did receive the firing before the kill returns with the same cursor. Sending it again would be a second delivery for that one.
 - **Cost:** None.
 - **Test:** The plan `standby_runs_inside_the_slot_of_a_kill` in `TestLimits` is expected to fail.
+- **Closed by** [derived misses](../derived-misses.md), which replaced the mechanism above.

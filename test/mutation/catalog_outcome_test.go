@@ -14,7 +14,7 @@ func listOutcomeMutants() []mutant {
 		},
 		{
 			name: "recovered firing is also reported as unresolved", actorTest: "TestRestartBeforeTheDeadlineGivesAFiredDutyNoSecondOutcome",
-			replacements: []replacement{{recovery, "r.Header.Type == dutyType && r.Header.Slot == slot", "false"}},
+			replacements: []replacement{{"internal/core/firing/misses.go", "assigned, f.history.recovered)", "assigned, nil)"}},
 		},
 	}
 }

@@ -15,16 +15,16 @@ const (
 	// maxQueuedRows an outcome is stored without its validators, and beyond maxQueuedOutcomes not at all.
 	maxQueuedOutcomes = 4096
 	maxQueuedRows     = 1 << 18
-	// maxUnresolvedClusters bounds a stored record without rows at 2 KiB. A failing lookup causes one per type and slot.
-	maxUnresolvedClusters = 256
+	// maxQueuedClusters does the same for Record.UnresolvedClusters, at 16 MiB.
+	maxQueuedClusters = 1 << 21
 	// maintenanceDelay separates a slot's last due time from a maintenance that does not follow a firing at once.
 	maintenanceDelay = 60 * time.Millisecond
 )
 
 // outcomeQueue holds the outcomes that are not durable. The next commit carries them.
 type outcomeQueue struct {
-	records  []record.Record
-	rowCount int
+	records                []record.Record
+	rowCount, clusterCount int
 	// committingCount is the length of the prefix of records that the commit in flight has.
 	committingCount int
 	// droppedUntil is the end of the last slot that was skipped, or has an outcome that was not queued.
@@ -36,11 +36,12 @@ func (q *outcomeQueue) addOutcome(outcome record.Record) {
 	if q.rowCount >= maxQueuedRows && outcome.Header.Status != duty.Fired {
 		outcome.Rows = nil
 	}
-	if len(outcome.UnresolvedClusters) > maxUnresolvedClusters {
+	if q.clusterCount >= maxQueuedClusters {
 		outcome.UnresolvedClusters = nil
 	}
 	if len(q.records) < maxQueuedOutcomes || outcome.Header.Status == duty.Fired {
 		q.records, q.rowCount = append(q.records, outcome), q.rowCount+outcome.Rows.Len()
+		q.clusterCount += len(outcome.UnresolvedClusters)
 	} else {
 		q.droppedUntil = outcome.Header.SlotEnd
 	}
@@ -55,6 +56,7 @@ func (q *outcomeQueue) finishCommit(err error) {
 	if record.AreOutcomesStored(err) {
 		for _, outcome := range q.records[:q.committingCount] {
 			q.rowCount -= outcome.Rows.Len()
+			q.clusterCount -= len(outcome.UnresolvedClusters)
 		}
 		q.records = append([]record.Record(nil), q.records[q.committingCount:]...) // The commit keeps the old array.
 	}

@@ -123,23 +123,13 @@ func (f *Firer) ensureBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	return b
 }
 
-// indexRows moves one part of a batch into the identity index, and returns it. The result can be nil.
-func (f *Firer) indexRows(dutyType duty.Type, b *batch, part exclusion, isReserved bool) *record.Rows {
-	rows := b.parts[part]
-	if rows != nil {
-		f.identities.addEntry(dutyType, identityEntry{slot: b.key.slot, validators: rows.Validators, isReserved: isReserved, set: b.key.set})
-		b.parts[part], b.key.identityVersion = nil, f.identities.versions[dutyType]
-	}
+// reserveRows moves the rows of a batch that can fire into the identity index, and returns them.
+func (f *Firer) reserveRows(dutyType duty.Type, b *batch) *record.Rows {
+	rows := b.parts[notExcluded]
+	f.identities.addEntry(dutyType, identityEntry{slot: b.key.slot, validators: rows.Validators, isReserved: true, set: b.key.set})
+	b.parts[notExcluded] = nil
+	b.key.identityVersion = f.identities.versions[dutyType]
 	return rows
-}
-
-// reportExcluded publishes the excluded duties of a batch of the cursor's slot as missed.
-func (f *Firer) reportExcluded(dutyType duty.Type, b *batch) {
-	for part := notExcluded + 1; part < excludedAsReported; part++ {
-		if rows := f.indexRows(dutyType, b, part, false); rows != nil {
-			f.publishMissed(dutyType, exclusionReasons[part], rows)
-		}
-	}
 }
 
 // prepareBatches computes a slot's batches in one step shortly before its first commit, and again if their key changes.

@@ -70,9 +70,6 @@ type Config struct {
 	CommitLead time.Duration
 	Start      stored.Start
 	Random     *rand.Rand
-	// TakeDowntimeAttestations can be nil, and is called once. It returns the attester records of the downtime's slots in the
-	// first epoch, and the time from which each duty has a record. That is zero while the downtime's report is unfinished.
-	TakeDowntimeAttestations func() (records []record.Record, completeSince time.Time)
 }
 
 // Effects lists what the caller must do after a step.
@@ -143,13 +140,11 @@ type Firer struct {
 
 // chainState is the state that belongs to one chain.
 type chainState struct {
-	cursor         slotCursor
-	history        historyState
-	batches        batchCache
-	identities     identityIndex
-	firstAttesters firstAttesterSet
-	// earlierAttestations holds the attester records of earlier processes, until the end of the first epoch.
-	earlierAttestations []record.Record
+	cursor     slotCursor
+	history    historyState
+	batches    batchCache
+	identities identityIndex
+	report     epochReport
 	// pending is in the order of publication.
 	pending []pendingRecord
 	fences  []fence

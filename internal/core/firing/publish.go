@@ -7,7 +7,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
-	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -78,18 +77,6 @@ func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration
 	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot), f.getDateDelay(dutyType, slot), f.getTakeoverDelay())
 }
 
-// reportDueExclusions publishes the excluded duties that are due as missed.
-func (f *Firer) reportDueExclusions() {
-	if !f.canPublishNewEvent() {
-		return
-	}
-	for dutyType := range duty.TypeCount {
-		if slot := f.cursor.slot; f.hasDuties(dutyType, slot) && f.getFiringDelay(dutyType, slot) <= 0 {
-			f.reportExcluded(dutyType, f.ensureBatch(dutyType, slot))
-		}
-	}
-}
-
 // reserveRecords reserves the identities of the duties whose commit is due, for submitCommit to write in this step.
 // It reserves nothing while the disk is busy, so that the duties of a stall are missed but not voided.
 func (f *Firer) reserveRecords() {
@@ -115,7 +102,7 @@ func (f *Firer) reserveRecords() {
 }
 
 func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
-	r := record.Record{Header: f.newDutyHeader(dutyType, b.key.slot), Rows: f.indexRows(dutyType, b, notExcluded, true), IsAhead: isAhead}
+	r := record.Record{Header: f.newDutyHeader(dutyType, b.key.slot), Rows: f.reserveRows(dutyType, b), IsAhead: isAhead}
 	index := len(f.pending)
 	if isAhead {
 		r.Header.ID = f.allocateAheadID(dutyType, b.key.slot)
@@ -361,26 +348,6 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 	r.Rows = outcomeRows
 	f.storage.outcomes.addOutcome(r)
 	f.storage.requestCommit()
-}
-
-func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {
-	missed := record.Record{Header: f.newMissedHeader(dutyType, reason), Rows: rows.StripDefinitions()}
-	f.publishOutcome(missed, missed.Rows)
-}
-
-// publishUnknownMissed reports the duties that set does not determine. If set is nil, they can be of any cluster.
-func (f *Firer) publishUnknownMissed(dutyType duty.Type, reason duty.Reason, set *dutyset.Set) {
-	missed := record.Record{Header: f.newMissedHeader(dutyType, reason)}
-	if set != nil {
-		missed.UnresolvedClusters = set.ListUnresolvedClusters(f.schedule.GetRegistry(), f.schedule.IsLookupRecent())
-	}
-	f.publishOutcome(missed, nil)
-}
-
-func (f *Firer) newMissedHeader(dutyType duty.Type, reason duty.Reason) duty.Event {
-	header := f.newDutyHeader(dutyType, f.cursor.slot)
-	header.ID, header.Status, header.Reason, header.Late = f.allocateEventID(), duty.Missed, reason, false
-	return header
 }
 
 // newDutyHeader returns an undecided header. The caller sets its ID.

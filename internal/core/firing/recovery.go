@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -34,11 +35,18 @@ func (f *Firer) applyHistory(result record.Result) error {
 	}
 	f.history.isLoaded = true
 	f.history.firstSlot = f.cursor.slot
+	if f.config.Start.UnreportedSince.IsZero() { // A new store has no gap.
+		f.ApplyGapMisses(GapMisses{FirstCoveredSlot: f.cursor.slot})
+	}
 	for _, r := range result.History.Records {
 		header := &r.Header
-		f.history.lastIncarnation = max(f.history.lastIncarnation, header.ID.Incarnation)
+		if !miss.IsDerivedID(header.ID) {
+			f.history.lastIncarnation = max(f.history.lastIncarnation, header.ID.Incarnation)
+		}
 		if r.Rows != nil {
 			f.identities.addEntry(header.Type, newRecordEntry(&r))
+		} else {
+			f.report.Records = append(f.report.Records, r)
 		}
 		// If the stored spec is lost and the upstreams report another slot duration, this slot number is another time.
 		if header.Slot >= f.cursor.slot && header.SlotEnd.Equal(f.spec.SlotStart(header.Slot+1)) {
@@ -73,7 +81,7 @@ func (f *Firer) assignIncarnation() {
 func (f *Firer) resumeRecoveredRecords() {
 	var resumed []pendingRecord
 	for _, r := range f.history.recovered {
-		if r.Header.Slot != f.cursor.slot {
+		if r.Header.Slot != f.cursor.slot || miss.IsDerivedID(r.Header.ID) { // publishMisses publishes those.
 			continue
 		}
 		p := pendingRecord{Record: r, isRecovered: true, reservedAt: f.now.Elapsed}
@@ -106,8 +114,4 @@ func (f *Firer) canDeliverAgain(r *record.Record) bool {
 		_, isListed := f.schedule.GetRegistry().FindIndex(duty.Validator{Index: index})
 		return !isListed
 	})
-}
-
-func (f *Firer) hasRecoveredRecord(dutyType duty.Type, slot duty.Slot) bool {
-	return slices.ContainsFunc(f.history.recovered, func(r record.Record) bool { return r.Header.Type == dutyType && r.Header.Slot == slot })
 }

@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -88,7 +89,6 @@ func (f *Firer) advanceCursor() {
 	if !f.canAdvanceCursor() || f.now.Elapsed < f.cursor.resumeAt {
 		return
 	}
-	f.trackFirstAttesterSet()
 	if f.cursor.state == cursorBeforeSlot && f.getStartDelay(f.cursor.slot) <= 0 && f.getIncarnationDelay() <= 0 {
 		f.openSlot()
 	}
@@ -103,7 +103,6 @@ func (f *Firer) advanceCursor() {
 	f.updateLocks()
 	if f.cursor.state == cursorInSlot && isInWindow {
 		f.publishRecords()
-		f.reportDueExclusions()
 	}
 	if f.cursor.incarnation != 0 && isInWindow {
 		f.reserveRecords()
@@ -149,37 +148,14 @@ func (f *Firer) closeSlot() {
 		reason = duty.ReasonStoreError
 	}
 	f.storage.hasMissedDeadline = f.awaitsSlowSync()
-	f.voidRecords(f.cursor.slot, reason)
+	publishedCount := len(f.effects.Publish)
+	f.abortRecordsAtDeadline(reason)
 	if s := &f.storage; s.inFlight != nil && s.hasBlockedWrite && f.now.Elapsed.Sub(s.submittedAt) > duty.LateThreshold {
 		reason = duty.ReasonStoreError
 	}
 	slot := f.cursor.slot
-	for dutyType := range duty.TypeCount {
-		// The vote on a disputed root takes a round trip, which the slots of a pause do not wait for.
-		duties := f.schedule.GetDuties(dutyType, slot)
-		awaitsVote := duties.IsSuspended || (f.cursor.resumeAt != 0 && duties.IsDisputed)
-		if f.hasDuties(dutyType, slot) && !awaitsVote {
-			b := f.ensureBatch(dutyType, slot)
-			f.reportExcluded(dutyType, b)
-			if rows := f.indexRows(dutyType, b, notExcluded, false); rows != nil {
-				f.publishMissed(dutyType, reason, rows)
-			}
-		}
-		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
-		if (awaitsVote || !duties.IsComplete) && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift) && !f.hasRecoveredRecord(dutyType, slot) {
-			switch {
-			case awaitsVote:
-				f.publishUnknownMissed(dutyType, duty.ReasonUnresolved, nil)
-			case f.hasUnknownDuties(dutyType, duties):
-				f.publishUnknownMissed(dutyType, duty.ReasonUnresolved, duties.Set)
-			case dutyType != duty.Proposer || !f.hasDuties(dutyType, slot): // A slot has one proposer.
-				f.publishUnknownMissed(dutyType, duty.ReasonHistoryUnknown, duties.Set)
-			}
-		}
-	}
-	if f.spec.EpochOf(slot+1) != f.getEpoch() {
-		f.reportMovedAttestations()
-	}
+	f.publishMisses(reason)
+	miss.SortByID(f.effects.Publish[publishedCount:])
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
 	f.cursor.sequence, f.cursor.aheadIDs = 0, slices.DeleteFunc(f.cursor.aheadIDs, func(id duty.EventID) bool { return id.Slot <= slot })

@@ -17,7 +17,10 @@ type Status struct {
 	Fences []FenceStatus
 	// IsSlotFenced is true if a fence bars every duty of the cursor's slot.
 	IsSlotFenced bool
-	// Epoch is that of the cursor. IsJustified is true if the previous epoch has been shown as justified.
+	// IsTakingOver is true during the takeover delay, in which nothing fires.
+	IsTakingOver bool
+	// Slot and Epoch are those of the cursor. IsJustified is true if the previous epoch has been shown as justified.
+	Slot        duty.Slot
 	Epoch       duty.Epoch
 	IsJustified bool
 	// IsLocked is true if Epoch has a lock, and IsLockConfirmed once that would exempt from the fence of a reboot.
@@ -58,6 +61,8 @@ func (f *Firer) GetStatus() Status {
 		return status
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
+	status.Slot = f.cursor.slot
+	status.IsTakingOver = f.getTakeoverDelay() > 0
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	status.IsClosingPausedSlots = f.canAdvanceCursor() && f.cursor.resumeAt != 0 && f.getDeadlineDelay(f.cursor.slot) <= 0
 	isSubmitted := func(p pendingRecord) bool { return p.Header.Status == duty.Fired && !p.isRecovered }

@@ -193,7 +193,7 @@ func (f *Firer) CompleteOperation(result record.Result) {
 	operation := s.inFlight
 	s.inFlight, s.hasBlockedWrite, s.lastError = nil, false, result.Err
 	if operation.Kind == record.LoadHistory {
-		s.lastError, f.earlierAttestations = f.applyHistory(result), record.SelectType(result.History.Records, duty.Attester)
+		s.lastError = f.applyHistory(result)
 	} else {
 		f.completeCommit(&operation.Commit, result.Err)
 	}

@@ -23,6 +23,8 @@ type State struct {
 	// LookupDate is loaded only with the List that it was saved with.
 	LookupDate      LookupDate
 	StalledBranches []StalledBranch
+	// MaxDrift dates the derived misses for a reader of the store. It is not loaded.
+	MaxDrift time.Duration
 }
 
 // StalledBranch is a root that the vote has replaced, or that a stalled upstream has held.
@@ -138,8 +140,6 @@ type Marker struct {
 	IsEmptied bool
 	// Uptime is the host's uptime at the refresh.
 	Uptime time.Duration
-	// BlockedSince is the uptime at the first commit that had failed or was still in progress then, or zero.
-	BlockedSince time.Duration
 	// ModifiedAt is set instead of Uptime if release 0.1.0 wrote the marker. It is the file's modification time.
 	ModifiedAt time.Time
 }

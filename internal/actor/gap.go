@@ -1,0 +1,161 @@
+package actor
+
+import (
+	"sync/atomic"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/miss"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store"
+)
+
+// coverageState holds the fields of each commit from which the gaps follow.
+type coverageState struct {
+	// earlierRanges is Commit.CompleteRanges. completeSince is zero until the machine has its first slot.
+	earlierRanges []record.TimeRange
+	completeSince time.Time
+	// unreportedSince is the value for the next commit, and committedUntil that of the last one.
+	unreportedSince, committedUntil time.Time
+}
+
+// gapState follows the gap before this process until its assignments are stored.
+type gapState struct {
+	miss.Gap
+	// storedState is what the store held at the start. It is zero once the machine has its first slot.
+	storedState stored.State
+	// resolver is nil once no further assignment can become known.
+	resolver *miss.Resolver
+	// reportAt is when the gap's misses are counted at the latest. It is zero while no report is pending.
+	reportAt clock.Instant
+	// taskCount counts the tasks that build assignments.
+	taskCount int
+	// holdsSubscribers is true while resuming subscribers wait for the assignments.
+	holdsSubscribers bool
+}
+
+func (a *Actor) loadCoverage(start *stored.Start) {
+	a.coverage.earlierRanges = miss.JoinRanges(start.CompleteRanges, start.CompleteSince, start.UnreportedSince)
+	a.coverage.committedUntil = start.UnreportedSince
+	a.gap.resolver = miss.NewResolver(start)
+	a.gap.storedState = start.State
+}
+
+// beginCoverage runs in the step in which the machine selects its first slot. The next commit then stores the gap.
+func (a *Actor) beginCoverage(now clock.Instant) {
+	status := a.machine.GetFiringStatus()
+	if !status.HasStarted {
+		return
+	}
+	c, g, spec := &a.coverage, &a.gap, a.GetSnapshot().Spec
+	g.Gap = miss.Gap{FirstSlot: status.Slot, EndSlot: status.Slot}
+	if !c.committedUntil.IsZero() {
+		g.FirstSlot = min(spec.SlotAt(c.committedUntil), status.Slot)
+		g.reportAt = now.Add(spec.SlotDuration)
+	}
+	if g.FirstSlot == g.EndSlot {
+		g.resolver = nil
+	} else if g.resolver != nil {
+		g.resolver.SetGap(spec, g.Gap)
+		g.holdsSubscribers = true
+		a.log.HoldSlots(g.FirstSlot, g.EndSlot)
+	}
+	c.unreportedSince = spec.SlotStart(status.Slot)
+	a.beginCompleteRange(c.unreportedSince)
+	a.log.SetFirstCompleteSlot(a.archive.current.Load().FirstSlot)
+	a.observeEarlierProposals()
+}
+
+func (a *Actor) beginCompleteRange(since time.Time) {
+	a.coverage.completeSince = since
+	a.coverage.earlierRanges = miss.JoinRanges(a.coverage.earlierRanges, since, since)
+	a.updateArchive()
+}
+
+// updateArchive follows each change of the spec or of the gaps.
+func (a *Actor) updateArchive() {
+	timing := miss.Timing{Spec: a.GetSnapshot().Spec, MaxDrift: a.config.Machine.MaxDrift}
+	a.archive.current.Store(a.store.NewArchive(timing, miss.NewCoverage(timing.Spec, a.coverage.earlierRanges)))
+}
+
+// setCoverage completes a commit, whose CompleteSince is the end of the last slot whose outcomes the machine has dropped.
+func (a *Actor) setCoverage(commit *record.Commit) {
+	c := &a.coverage
+	if c.completeSince.IsZero() {
+		return
+	}
+	if commit.CompleteSince.After(c.completeSince) {
+		if c.committedUntil.After(c.completeSince) {
+			c.earlierRanges = record.AddTimeRange(c.earlierRanges, record.TimeRange{Start: c.completeSince, End: c.committedUntil})
+		}
+		a.beginCompleteRange(commit.CompleteSince)
+	}
+	commit.CompleteRanges = c.earlierRanges
+	commit.CompleteSince = c.completeSince
+	commit.UnreportedSince = c.unreportedSince
+}
+
+// resolveGap stores the assignments that have become canonical, and reports the gap once they are complete.
+func (a *Actor) resolveGap(now clock.Instant) {
+	g := &a.gap
+	if g.resolver != nil && !a.coverage.completeSince.IsZero() {
+		sources, isDone := g.resolver.Resolve(a.machine.GetVerifiedSet)
+		a.addAssignments(sources)
+		// The machine verifies no root of an ended epoch.
+		if spec := a.GetSnapshot().Spec; isDone || !a.coverage.unreportedSince.Before(spec.EpochStart(spec.EpochOf(g.EndSlot)+1)) {
+			g.resolver = nil
+		}
+	}
+	if g.reportAt != 0 && (g.resolver == nil || now >= g.reportAt) {
+		g.reportAt = 0
+		a.reportGap()
+	}
+}
+
+func (a *Actor) addAssignments(sources []miss.Source) {
+	if len(sources) == 0 {
+		return
+	}
+	timing := a.archive.current.Load().Timing
+	a.gap.taskCount++
+	a.runTask(GapQueue, func() continuation {
+		for index := range sources {
+			a.store.AddAssignment(sources[index].BuildAssignment(timing, nil))
+		}
+		return func() error {
+			a.gap.taskCount--
+			a.log.DropCachedSlots()
+			a.releaseSubscribers()
+			a.tryRunTask(StateQueue, 2, func() { _ = a.store.SaveAssignments() }) // Maintain repeats it, and logs the error.
+			return nil
+		}
+	})
+}
+
+// releaseSubscribers ends their wait once the assignments are readable, and before any duty can fire.
+func (a *Actor) releaseSubscribers() {
+	g := &a.gap
+	if !g.holdsSubscribers {
+		return
+	}
+	isPending := g.reportAt != 0 || g.taskCount > 0
+	if status := a.machine.GetFiringStatus(); !isPending || !status.IsSlotFenced && !status.IsTakingOver {
+		g.holdsSubscribers = false
+		a.log.ReleaseSlots()
+	}
+}
+
+// archive passes the event log's reads to the store's archive with the present gaps.
+type archive struct {
+	current atomic.Pointer[store.Archive]
+}
+
+func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
+	return a.current.Load().ReadSlot(slot)
+}
+
+func (a *archive) NeedsDisk(slot duty.Slot) bool { return a.current.Load().NeedsDisk(slot) }
+
+func (a *archive) GetLogNumber(slot duty.Slot) uint64 { return a.current.Load().GetLogNumber(slot) }
