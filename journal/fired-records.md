@@ -33,7 +33,9 @@ A redelivery after a restart waits for the vote on its root, up to 1 s. The runt
 
 On seeds 1 to 400 of 200 slots, with one checker, neither version has a repeat or a lost record. Canonical firings go from 1,973,065 to 1,972,667, and late ones from 320 to 334.
 Failing plans go from 76 to 82. The two seeds that were traced, 136 and 168, differ in an upstream's or a clock's timing, which follows the shifted random numbers.
-Plans with a sync of 150 to 600 ms at 2 s slots, with and without a lead and with a miss in every slot, lose the same duties before and after, so the prompt commits cost none.
+Seeds 1001 to 1600 have no repeat and no lost record either. In seed 1082 a wrong step during a sync stops the clock, so the record reads as `fired` for the 13 slots until its abort.
+Plans with a sync of 150 to 600 ms at 2 s slots, with and without a lead and with a miss in every slot, fire the same number of duties before and after.
+Only 600 ms with a lead differs, by one slot's aggregations, and one operator's trace of it has the same misses.
 
 ## Copies of a running node
 
