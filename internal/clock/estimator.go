@@ -70,8 +70,8 @@ type Estimator struct {
 	startedAt, usedUntil Counter
 	// steppedAt is the start or the last large step.
 	steppedAt Instant
-	// inheritedUntil is how long missing answers support a DateOffset whose Date headers were discarded.
-	inheritedUntil Instant
+	// isDateInherited is true if the record had a DateOffset when the Date headers were last discarded.
+	isDateInherited bool
 
 	upstreams upstreamSet
 	sources   sourceSet
@@ -79,7 +79,7 @@ type Estimator struct {
 	reading Reading
 	// bounds is the reading's Accepted, and obstacle the reason why it is not Confirmed.
 	bounds   interval
-	obstacle obstacle
+	obstacle string
 }
 
 // NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
@@ -190,10 +190,7 @@ func (e *Estimator) replaceRecord() {
 // wall clock can be the end of a pause in which that stood still.
 func (e *Estimator) restartVote() {
 	e.upstreams.requestDates(e.reading.Elapsed)
-	e.inheritedUntil = 0
-	if e.record.DateOffset != 0 {
-		e.inheritedUntil = Never // updateDateOffset sets it, because that needs the spec.
-	}
+	e.isDateInherited = e.record.DateOffset != 0
 }
 
 // isWallAccepted reports whether the record is accepted and explains the wall clock.
@@ -221,7 +218,7 @@ func (e *Estimator) proveOffset(offset time.Duration) {
 func (e *Estimator) isBeyondProvenTime() bool {
 	spec := e.upstreams.spec
 	maxLead := maxLeadEpochs * time.Duration(spec.SlotsPerEpoch) * spec.SlotDuration
-	return e.provenOffset == 0 || e.getWallBounds().upper-e.provenOffset > maxLead
+	return e.getWallBounds().upper-e.provenOffset > maxLead
 }
 
 func (e *Estimator) getTime(offset time.Duration) time.Time {
@@ -244,12 +241,12 @@ func (e *Estimator) updateReading(votes tally) {
 	r.EarliestLag = max(wall.lower-earliest, 0)
 	r.Ambiguous = e.isInHoldover
 	r.Accepted = AcceptedClock{ID: e.record.ID, Earliest: e.getTime(e.bounds.lower), Latest: r.Latest}
-	e.obstacle = noChain
+	e.obstacle = pendingReason
 	if e.upstreams.spec != nil {
 		e.obstacle = e.findObstacle(votes)
 		r.Accepted.DateLead, r.DatesPendingUntil = e.getDateLead(votes)
 	}
-	r.Confirmed = e.obstacle == noObstacle
+	r.Confirmed = e.obstacle == ""
 	if r.Confirmed {
 		e.usedUntil = r.Counter
 		e.record.State = max(e.record.State, Used)
@@ -257,40 +254,24 @@ func (e *Estimator) updateReading(votes tally) {
 	r.Record = e.record
 }
 
-// obstacle is the reason why nothing may fire.
-type obstacle uint8
-
-const (
-	noObstacle obstacle = iota
-	noChain
-	// earlyHeads means that the heads of most upstreams arrive before their slots.
-	earlyHeads
-	// wideInterval means that the interval leaves no firing window and does not identify the current slot.
-	wideInterval
-	// distantDates means that most Date headers are too far from the wall clock for a head to be current on both.
-	distantDates
-	// unprovenTime means that the wall clock precedes the last commit, or is too far after the proven time.
-	unprovenTime
-	// pendingVotes means that pending answers can contradict a clock on which nothing has fired yet.
-	pendingVotes
-)
-
-func (e *Estimator) findObstacle(votes tally) obstacle {
+// findObstacle returns the reason why nothing may fire, or an empty string. It requires a spec.
+func (e *Estimator) findObstacle(votes tally) string {
+	isUnused := e.record.State == Unused
 	switch {
 	case votes.areMostHeadsEarly:
-		return earlyHeads
+		return earlyHeadsReason
 	case e.isWallAccepted():
-		return noObstacle
-	case e.bounds.getWidth() >= e.upstreams.spec.SlotDuration:
-		return wideInterval
+		return ""
 	case e.areDatesDistant():
-		return distantDates
-	case e.record.State == Unused && (e.isBeyondProvenTime() || e.reading.Latest.Before(e.lastCommit)):
-		return unprovenTime
-	case e.mustAwaitVotes(votes):
-		return pendingVotes
+		return distantDatesReason
+	case e.bounds.getWidth() >= e.upstreams.spec.SlotDuration:
+		return wideIntervalReason
+	case e.provenOffset == 0 || e.mustAwaitVotes(votes):
+		return pendingReason
+	case isUnused && (e.isBeyondProvenTime() || e.reading.Latest.Before(e.lastCommit)):
+		return unprovenTimeReason
 	}
-	return noObstacle
+	return ""
 }
 
 // SetChain sets the spec, which includes the host's duty offsets, and what the chain's store holds: the newest head,
@@ -327,14 +308,13 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 		s.addAnswer(u, report, &e.reading, e.getWallBounds())
 	}
 	isEarly = u.head.isEarly(e.bounds)
-	switch {
-	case isEarly && report.SentAt == 0:
+	if isEarly && report.SentAt == 0 {
 		u.probeAt = min(u.probeAt, e.reading.Elapsed)
-	case !isEarly:
+	} else if !isEarly {
 		e.proveOffset(u.head.offset)
-		if e.record.State == Accepted {
-			u.raiseFloor(e.reading.Counter)
-		}
+	}
+	if !isEarly && e.record.State == Accepted {
+		u.raiseFloor(e.reading.Counter)
 	}
 	return isEarly
 }

@@ -540,3 +540,11 @@ func TestLateMajorityStopsAFastClockThatAFutureBlockHasSupported(t *testing.T) {
 	f.run(time.Minute, f.assertExcludesNoTrueTime)
 	f.assertSuspect("Date headers")
 }
+
+// The node observes the same as with a clock that is a minute slow, on which it would fire late.
+func TestFastDatesOfFrozenUpstreamsAloneDoNotStopARightClockAfterAReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `confirmed false`)
+	f := newRebootedFixture(t, 1, 0, time.Second)
+	f.probe(0, time.Hour, time.Minute)
+	f.assertContainsTrueTime()
+}

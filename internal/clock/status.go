@@ -8,6 +8,22 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+// These are the reasons why nothing may fire. All but pendingReason make the wall clock suspect.
+const (
+	pendingReason    = "the first answers are pending"
+	earlyHeadsReason = "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; " +
+		"nothing fires until that ends"
+	distantDatesReason = "no head is current on the wall clock, and the Date headers of most beacon nodes are over " +
+		"two slots from it; nothing fires until the wall clock or the beacon nodes' clocks are corrected"
+	unprovenTimeReason = "no head is current on the wall clock, which precedes the last commit or is over two epochs " +
+		"after it and the newest head; nothing fires until it is corrected, a block arrives or time-sources confirm it"
+	wideIntervalReason = laggingDatesCause + spanningConsequence
+
+	laggingDatesCause   = "the Date headers of most beacon nodes have been behind the wall clock since the boot; "
+	spanningConsequence = "the interval spans both clocks, and duties outside the window of either are missed, " +
+		"until the wall clock or the beacon nodes' clocks are corrected"
+)
+
 // GetStatus describes the clock as of the last Read. Its texts are constant while a fault lasts, so that callers can
 // log their changes.
 func (e *Estimator) GetStatus() duty.ClockStatus {
@@ -70,21 +86,12 @@ func (e *Estimator) describeSuspicion() string {
 	fittingCount := s.countMembers(func(u *upstream) bool { return s.getDateBounds(u, now).overlaps(wall) })
 	majority := e.sources.getMajorityBounds(now)
 	switch {
-	case e.obstacle == earlyHeads:
-		return "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; " +
-			"nothing fires until that ends"
-	case e.isInHoldover:
-		return "the wall clock moved by over twice max-drift; the interval spans both clocks, and duties outside " +
-			"the window of either are missed, until the wall clock returns or most beacon nodes confirm it"
-	case e.obstacle == distantDates:
-		return "no head is current on the wall clock, and the Date headers of most beacon nodes are over two slots " +
-			"from it; nothing fires until the wall clock or the beacon nodes' clocks are corrected"
-	case e.obstacle == unprovenTime && e.provenOffset != 0:
-		return "no head is current on the wall clock, which precedes the last commit or is over two epochs after it " +
-			"and the newest head; nothing fires until the clock is corrected, a block arrives or time-sources confirm it"
+	case e.isInHoldover && e.obstacle != earlyHeadsReason:
+		return "the wall clock moved by over twice max-drift; " + spanningConsequence
+	case e.obstacle != "" && e.obstacle != pendingReason:
+		return e.obstacle
 	case e.isSpanningDates():
-		return "the Date headers of most beacon nodes have been behind the wall clock since the boot; the interval " +
-			"spans both clocks, and duties outside the window of either are missed, until one of them is corrected"
+		return wideIntervalReason
 	case isMajority(dateCount-fittingCount, dateCount):
 		return fmt.Sprintf("the Date headers of most beacon nodes differ from the clock by over %s: "+
 			"their clocks or this host's are wrong", e.config.MaxDrift+s.maxDrift)

@@ -116,9 +116,14 @@ func (e *Estimator) isPending(u *upstream, date interval) bool {
 	case now < u.pendingUntil:
 		return true
 	case !u.hasAnswered:
-		return now < e.inheritedUntil && e.areDatesBehind()
+		return e.isInheritedDateRecent() && e.areDatesBehind()
 	}
 	return u.isDateUndecided && date.overlaps(e.getHoldoverBounds()) && now < e.steppedAt.Add(answerTimeout)
+}
+
+// isInheritedDateRecent is true for as long after the loss of the Date headers as a failed upstream keeps its vote.
+func (e *Estimator) isInheritedDateRecent() bool {
+	return e.isDateInherited && e.reading.Elapsed.Sub(e.upstreams.requestedAt) < GetMaxHeadAge(e.upstreams.spec)
 }
 
 // isSlowDateRefuted reports whether true time is known to be after a Date that is behind, as it is after a cache's.
@@ -196,9 +201,6 @@ func (t *tally) isLeadingMajority(ally vote) bool {
 // updateDateOffset keeps the Date headers that win the vote if all pending ones join them. A restart, a reload, a step
 // and an outage discard the headers, so the offset stands until new answers outvote it.
 func (e *Estimator) updateDateOffset(t tally) {
-	if e.inheritedUntil == Never {
-		e.inheritedUntil = e.reading.Elapsed.Add(GetMaxHeadAge(e.upstreams.spec))
-	}
 	mayBeFast, mayBeSlow := !e.isWallAccepted() && t.mayBeFast(), t.isLeadingMajority(votePending)
 	switch {
 	case mayBeFast && t.counts[voteBehind] > 0:
@@ -206,7 +208,7 @@ func (e *Estimator) updateDateOffset(t tally) {
 	case mayBeSlow && t.counts[voteAhead] > 0:
 		e.record.DateOffset = t.dates[voteAhead].upper
 	case mayBeFast && e.areDatesBehind(), mayBeSlow && e.areDatesAhead():
-	case t.dateCount > 0, t.hasTimelyUpstream, e.isWallAccepted() && e.reading.Elapsed >= e.inheritedUntil:
+	case t.dateCount > 0, t.hasTimelyUpstream, e.isWallAccepted() && !e.isInheritedDateRecent():
 		e.record.DateOffset = 0
 	}
 }
@@ -223,14 +225,11 @@ func (e *Estimator) areDatesAhead() bool {
 }
 
 // areDatesDistant reports whether DateOffset stops a wall clock that is not accepted. The interval then omits it,
-// because the rest of the core takes the current slot from the interval.
+// because the rest of the core takes the current slot from the interval. A leading offset includes a probe's latency.
 func (e *Estimator) areDatesDistant() bool {
-	s := &e.upstreams
-	if e.areDatesAhead() && !e.doSourcesConfirmWall() {
-		hasCurrentHead := func(u *upstream) bool { return s.hasCurrentHead(u, e.getWallBounds(), e.reading.Counter) }
-		return e.record.DateOffset-e.wallOffset > GetMaxHeadAge(s.spec) && s.countMembers(hasCurrentHead) == 0
-	}
-	return e.areDatesBehind() && e.wallOffset-e.record.DateOffset > GetMaxHeadAge(s.spec)
+	lead, maxAge := e.record.DateOffset-e.wallOffset, GetMaxHeadAge(e.upstreams.spec)
+	isFarAhead := e.areDatesAhead() && lead > maxAge+time.Second+answerTimeout && !e.doSourcesConfirmWall()
+	return isFarAhead || e.areDatesBehind() && -lead > maxAge
 }
 
 // isSpanningDates reports whether the interval extends to the Date headers. A head is current on a clock that is two
@@ -256,11 +255,11 @@ func (e *Estimator) acceptWallClock(t tally) {
 	e.record.State = Accepted
 }
 
-// mustAwaitVotes reports whether the process's first firing waits for pending answers. It sets the slot cursor for good.
+// mustAwaitVotes reports whether the process's first firing waits for answers that can outvote the wall clock.
 func (e *Estimator) mustAwaitVotes(t tally) bool {
 	now := e.reading.Elapsed
 	if e.isInHoldover {
-		return e.usedUntil == e.startedAt && t.counts[votePending] > 0 && now < t.pendingUntil
+		return e.usedUntil == e.startedAt && now < t.pendingUntil // The cursor starts at Latest, which can move back.
 	}
 	if e.record.State != Unused || !t.mayBeFast() || now >= t.pendingUntil {
 		return false
@@ -284,7 +283,8 @@ func (e *Estimator) getDateLead(t tally) (lead time.Duration, pendingUntil Insta
 		}
 		return 0, pendingUntil
 	}
-	if isPrecise := t.dates[voteAhead].getWidth() <= time.Second+answerTimeout; !isPrecise || !t.isLeadingMajority(voteAhead) {
+	isPrecise := t.dates[voteAhead].getWidth() <= time.Second+answerTimeout
+	if !isPrecise || !t.isLeadingMajority(voteAhead) {
 		pendingUntil = t.pendingUntil
 	}
 	lead = e.record.DateOffset + e.upstreams.maxDrift - e.bounds.upper
