@@ -25,7 +25,7 @@ issues of the clock came from it. The checker exempted wrong clocks, so nobody h
 | Two timely heads of one upstream refute slow `Date` headers | Two stale upstreams silence a right clock. One head is too little: a node that shares a step of an hour can import one block of that slot. |
 | A timely head does not precede its slot by over an upstream's drift | Heads that arrived 1.5 s early on a slow clock confirmed it. |
 | In a holdover, an upstream without a usable `Date` needs timely heads after the first 3 s | The loss of the only `Date` accepts the step that it had contradicted. |
-| Without a current head, a `Date` ends a holdover only after two slots, 3 s and twice the step | At once, any three empty slots would accept a shared step. Never, and a correction beside a frozen upstream stays silent. |
+| Without a current head, a `Date` accepts a forward step of over a slot plus 3 s only once the head is older by twice the step | At once, any three empty slots would accept a shared step. Never, and a correction beside a frozen upstream stays silent. Applied to smaller steps too, the wait silenced a right clock after a slew (`correction_among_empty_slots`). |
 | Two consecutive heads bound the clock from below for good | A lagging upstream that shares a backward step confirms it. |
 | A tie after a reboot goes to a slow `Date` whose own head is current on it, if that head is 8 slots old on the wall clock | Long seed 1004908 repeats a duty. An earlier attempt had no least age, and silenced a right clock in four empty slots. |
 | The first answer after an outage makes the others pending again | One upstream of four that shared an error accepted it. |
@@ -63,6 +63,7 @@ Each keeps its fault. A test that asserted `kept_selected` now asserts a holdove
 | `TestIntervalContainsTrueTimeAcrossLargeSteps`, `TestProbeRejectsALargeStepUntilTheWallClockIsCorrected`, `TestSlewOfARejectedWallClockLeavesTheKeptClockRight`, `TestBackwardStepStaysRefutedUntilTheNextBlock`, `TestHoldoverOutlivesAMinoritysFutureBlock`, `TestHungUpstreamDoesNotDelayTheReturnOfTheWallClock`, `TestSourcesEndNoHoldover`, `TestStartInAHoldoverIsUnconfirmedUntilTheVoteEnds`, `TestNextProcessContinuesTheRecordedClock`, `TestMinorityThatSharesAFastClockDoesNotEndItsSpan` | Given up | No firing on the holdover clock alone |
 | `TestWallClockThatWasSlewedToTrueTimeIsUsedAgainAfterAWrongStep`, `TestUndoneStepRestoresTheWallClocksLastSetting` (were `TestKeptClock…TheWallClocksLastSetting`) | Given up | Nothing fires during the step, and the clock is right after it |
 | `TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock` with a future block | Given up | The majority answers within 1 s. `TestLateMajorityStopsAFastClockThatAFutureBlockHasSupported` has the former delay of 1.4 s: the clock is used until then. That input is also a reboot beside a hung majority. |
+| `TestSmallStepWithADateThatFitsBothClocksIsAcceptedBesideAnOldHead` (was `TestOldHead…SelectsNeither`) | Mechanism | The acceptance, one block earlier |
 | `TestOneDateHeaderOfTwoUpstreamsDoesNotRejectACorrection` | Mechanism | The interval contains true time throughout, and two timely blocks end the tie |
 | `TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndOutlivesIt` | Mechanism | The same, after two heads of the right upstream instead of one |
 | `TestDatesThatPrecedeTheLastCommitDoNotRejectTheClock`, `TestRestartLateInAnOutageKeepsTheProvisionalClock`, `TestCorrectionThatOnlyDateHeadersRejectStaysInTheInterval` | Mechanism | A right clock is used where it was silenced |

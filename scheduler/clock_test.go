@@ -163,7 +163,7 @@ func TestSoleUpstreamThatIsTwoSecondsSlowCostsNoDuty(t *testing.T) {
 		config.ClockOffset, config.ImportDelay = -2*time.Second, 1500*time.Millisecond
 	}
 	runWithFixture(t, 1, configure, func(_ *testing.T, f *fixture) {
-		f.lossBudget = 7 // Each proposal is late, because it waits until its slot has begun on both clocks.
+		f.lossBudget = 7                              // Each proposal is late, because it waits until its slot has begun on both clocks.
 		f.sleepUntil(startSlot, 300*time.Millisecond) // At a whole second, the first Date would fit the clock.
 		f.startScheduler()
 		f.sleepUntil(startSlot+8, 0)

@@ -182,7 +182,8 @@ func (e *Estimator) replaceRecord() {
 	if r.State != Unused && replaced.getLatestAt(now).After(r.Former.getLatestAt(now)) {
 		r.Former = replaced
 	}
-	*r = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: now, DateOffset: r.DateOffset, Former: r.Former}
+	id := ID(e.wallOffset | 1)
+	*r = Record{ID: id, Offset: e.wallOffset, ValidAt: now, DateOffset: r.DateOffset, Former: r.Former}
 	e.isInHoldover = false
 }
 
@@ -230,7 +231,7 @@ func (e *Estimator) updateReading(votes tally) {
 	e.bounds = e.getHoldoverBounds().span(wall)
 	estimate := e.bounds.lower + e.config.MaxDrift
 	if e.isSpanningDates() {
-		// No slot opens before the Date headers reach it. Within it, they delay a duty only by what drift cannot explain.
+		// No slot opens before the Date headers reach it. In it, they delay a duty by what drift cannot explain.
 		e.bounds.lower = min(e.bounds.lower, e.record.DateOffset)
 		estimate = min(estimate, e.record.DateOffset+e.upstreams.maxDrift+e.config.MaxDrift)
 	}
@@ -286,7 +287,7 @@ func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCom
 		}
 	}
 	if s.spec == nil {
-		s.extendWait(e.reading.Elapsed.Add(time.Millisecond)) // The heads that waited for the spec arrive at this instant.
+		s.extendWait(e.reading.Elapsed.Add(time.Millisecond)) // The heads that waited for the spec arrive now.
 	}
 	s.spec = spec
 	e.lastCommit = lastCommit
@@ -370,7 +371,7 @@ func (e *Estimator) CheckInvariants() error {
 	case r.Accepted.Earliest.After(r.Wall.Add(-maxDrift)) || r.Latest.Before(r.Wall.Add(maxDrift)):
 		return fmt.Errorf("clock: interval %+v does not cover the wall clock %s ± %s", r.Accepted, r.Wall, maxDrift)
 	case r.Earliest.Before(r.Accepted.Earliest) || r.Estimate.Before(r.Earliest) || r.Latest.Before(r.Estimate):
-		return fmt.Errorf("clock: earliest %s and estimate %s are not nested in %+v", r.Earliest, r.Estimate, r.Accepted)
+		return fmt.Errorf("clock: earliest %s and estimate %s are outside %+v", r.Earliest, r.Estimate, r.Accepted)
 	}
 	return nil
 }

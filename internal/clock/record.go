@@ -24,7 +24,7 @@ const (
 // Record is one setting of the wall clock, continued on the counter. The zero value describes no clock.
 type Record struct {
 	ID ID
-	// Offset is the clock's time since the Unix epoch minus the counter. It was within MaxDrift of true time at ValidAt.
+	// Offset is the clock's time since the Unix epoch minus the counter. It was within MaxDrift at ValidAt.
 	Offset  time.Duration
 	ValidAt Counter
 	State   State

@@ -31,11 +31,11 @@ func (e *Estimator) applySources(estimate time.Duration) (earliest, narrowedEsti
 	if agreed.isEmpty() {
 		return bounds.lower, estimate
 	}
-	widened := e.sources.intersectMajority(func(s *source) interval { return s.getBoundsOnBothClocks(e.reading.Sample) })
-	bounds.lower = max(bounds.lower, widened.lower)
+	getWidenedBounds := func(s *source) interval { return s.getBoundsOnBothClocks(e.reading.Sample) }
+	bounds.lower = max(bounds.lower, e.sources.intersectMajority(getWidenedBounds).lower)
 	estimate = agreed.getMidpoint()
-	// On a wall clock that is MaxDrift fast, Latest is 2 × MaxDrift after the sources' estimate. If that closes the last
-	// duty's window, the sources do not delay the estimate.
+	// On a wall clock that is MaxDrift fast, Latest is 2 × MaxDrift after the sources' estimate. If that closes the
+	// last duty's window, the sources do not delay the estimate.
 	if e.getWindowSlack() < 2*maxDrift {
 		estimate = max(estimate, e.wallOffset)
 	}

@@ -379,14 +379,12 @@ func TestSmallStepTowardsAFormerClockKeepsTheAcceptedOne(t *testing.T) {
 	}
 }
 
-func TestOldHeadWithADateThatFitsBothClocksSelectsNeither(t *testing.T) {
+func TestSmallStepWithADateThatFitsBothClocksIsAcceptedBesideAnOldHead(t *testing.T) {
 	const step = 1200 * time.Millisecond
 	f := newAcceptedFixture(t, mainnetSlot, 1, -step/2)
 	f.stepWall(step)
 	f.run(f.spec.SlotStart(startSlot + 2).Add(3 * time.Second).Sub(f.trueTime))
 	f.addHead(clock.HeadReport{Slot: startSlot, SentAt: f.reading.Elapsed, Date: f.trueTime})
-	f.assertState("spanning", true)
-	f.probe(0, 0, 0)
 	f.assertState("accepted", true)
 }
 
@@ -403,4 +401,15 @@ func TestDateOfAHungProbeDoesNotAcceptARejectedStep(t *testing.T) {
 	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: sentAt, Date: f.trueTime.Truncate(time.Second)})
 	f.run(time.Second)
 	f.assertHoldover()
+}
+
+func TestSlewThatCorrectsAnAcceptedClockNeedsNoCurrentHead(t *testing.T) {
+	f := newAcceptedFixture(t, 2*time.Second, 1, -700*millisecond)
+	f.slew = 0.08
+	haltedAt := f.trueTime.Add(5 * time.Second)
+	for !f.read().Ambiguous {
+		f.advance(100 * millisecond)
+	}
+	f.probe(0, f.trueTime.Sub(haltedAt), 0)
+	f.assertState("accepted", true)
 }

@@ -88,7 +88,8 @@ func (u *upstream) getOlderHead() head {
 }
 
 func (u *upstream) raiseFloor(now Counter) {
-	if older := u.getOlderHead(); older.slot > 0 && (u.floor.isEmpty() || older.offset > u.floor.widenByAge(now).lower) {
+	older := u.getOlderHead()
+	if older.slot > 0 && (u.floor.isEmpty() || older.offset > u.floor.widenByAge(now).lower) {
 		u.floor = timedBounds{newInterval(older.offset, 0), now}
 	}
 }

@@ -165,8 +165,10 @@ func (e *Estimator) supportsWall(u *upstream, v vote) bool {
 	case !e.isInHoldover:
 		return isCurrent
 	case v == voteFits:
-		// The chain or the upstream has stalled if the head is too old for both clocks, by as much as they differ.
-		return isCurrent || s.getHeadAge(u, wall, now) > GetMaxHeadAge(s.spec)+2*max(e.wallOffset-e.record.Offset, 0)
+		// After a smaller step, the next head would be current anyway. After a larger one, the chain or the upstream
+		// has stalled once the head is too old for both clocks, by as much as they differ.
+		step, maxAge := e.wallOffset-e.record.Offset, GetMaxHeadAge(s.spec)
+		return isCurrent || step <= maxAge-s.spec.SlotDuration || s.getHeadAge(u, wall, now) > maxAge+2*step
 	case !isCurrent || !u.hasAnswered:
 		return false
 	}

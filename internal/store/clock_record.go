@@ -35,7 +35,8 @@ func (s *Store) ReadClockRecord() clock.Record {
 	}
 	if len(block) != shortClockRecordSize {
 		flags, _ := d.ReadUint64(), d.ReadUint64()
-		r.Former = clock.FormerClock{LatestOffset: time.Duration(d.ReadUint64()), UsedUntil: clock.Counter(d.ReadUint64())}
+		r.Former.LatestOffset = time.Duration(d.ReadUint64())
+		r.Former.UsedUntil = clock.Counter(d.ReadUint64())
 		d.ReadUint64()
 		r.DateOffset = time.Duration(d.ReadUint64())
 		if flags&usedClockFlag != 0 {
