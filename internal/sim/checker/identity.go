@@ -112,9 +112,10 @@ func (c *checker) isRedelivery(earlier, later *observation) bool {
 func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 	t, slot := c.timelines[event.operator], c.getSlotInterval(event.Slot)
 	isReported := slices.ContainsFunc(missed, func(miss *observation) bool { return miss.Voided && miss.Slot == event.Slot })
-	isDelayed := t.diskBlocked.overlaps(slot) || t.getSyncLatency(slot) > 0 || t.paused.overlaps(slot)
+	blocked := mergeIntervals(t.diskBlocked, t.paused, t.clock.wrong)
+	isDelayed := blocked.overlaps(slot) || t.getSyncLatency(slot) > 0
 	commitTime := minActionTime + storeSyncCount*t.getSyncLatency(slot)
-	commit, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(slot.end, commitTime)
+	commit, _ := t.running.subtract(blocked).findFirstFit(slot.end, commitTime)
 	pending := interval{slot.start, commit.start + commitTime}
 	isPending := func(at time.Duration) bool { return pending.overlaps(interval{at, at}) }
 	isInterrupted := slices.ContainsFunc(t.losses, func(end loss) bool { return isPending(end.at) || isPending(end.keptUntil) })

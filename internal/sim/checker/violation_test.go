@@ -277,6 +277,12 @@ func TestAvoidableLossIsClassedAndDescribed(t *testing.T) {
 	}
 }
 
+func TestFiringThatIsLateByItsSyncIsALoss(t *testing.T) {
+	r := generateRun(t, "chain.slot_duration=12s")
+	r.findDutyEvent(2, duty.Aggregator, 126).ReceivedAt += 1200 * time.Millisecond
+	requireRules(t, r.checkRecords(), "P5 fired_late")
+}
+
 func TestRecordUnderAnOverruledRootExcusesNothing(t *testing.T) {
 	// The fork has attestations in slot 126 that are canonical in later slots.
 	countClasses := func(upstreams string) map[string]int {
