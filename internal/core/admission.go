@@ -3,7 +3,6 @@ package core
 import (
 	"slices"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
@@ -73,12 +72,9 @@ func (m *Machine) awaitsSyncRepetition(h *heldInput) bool {
 }
 
 // admitEvent admits an event of the connection that opened at openedAt. All events of a connection come from one node,
-// so one that names a known block shows that the upstream has served this chain from openedAt on.
+// so one proof after openedAt covers them.
 func (m *Machine) admitEvent(event *exchange.Event, openedAt clock.Instant) {
 	upstream, receivedAt := event.Upstream, m.now.Elapsed
-	if slices.ContainsFunc([]duty.Root{event.PreviousRoot, event.CurrentRoot, event.OldHead}, m.isRootKnown) {
-		m.identity.MarkShown(upstream, openedAt)
-	}
 	if !m.admitInput(heldInput{upstream: upstream, since: openedAt, isEvent: true, apply: func() { m.applyHeadEvent(event, receivedAt) }}) && m.views != nil {
 		m.views.ApplyHeldEvent(event)
 	}
@@ -90,11 +86,15 @@ func (m *Machine) dropHeldEvents(upstream int) {
 }
 
 // getGenesisRecheckTime returns the time from which a genesis request would release the upstream's oldest held input, or zero.
+// The proof of a stream that has reconnected is requested at once, so that the next probe and event need not wait.
 func (m *Machine) getGenesisRecheckTime(upstream int) clock.Instant {
 	for index := range m.heldInputs {
 		if h := &m.heldInputs[index]; h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) {
 			return h.since
 		}
+	}
+	if u := &m.upstreams[upstream]; max(u.switchedAt, u.stream.openedAt) > m.identity.GetShownTime(upstream) {
+		return u.switchedAt
 	}
 	return 0
 }

@@ -86,6 +86,7 @@ func (m *Machine) observeEvent(event *exchange.Event) {
 		m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
 		m.schedule.ForgetSyncVoters(event.Upstream)
 		m.noteClosedStream(event.Upstream)
+		m.dispatcher.ResetPacing(event.Upstream)
 		m.dropHeldEvents(event.Upstream)
 	case m.canChangeSyncCommittee(event):
 		m.schedule.RepeatSyncVotes(event.Upstream, m.now.Elapsed)
@@ -164,16 +165,17 @@ func (m *Machine) isStoredRootSuperseded(set stored.Set) bool {
 // saveState emits what the next start needs, if that has changed.
 func (m *Machine) saveState() {
 	// The next start takes the spec of a bound store as bound. An unbound store needs the spec to name its lookups' chain.
-	if m.spec == nil || (!m.identity.IsBound() && m.wasStoreBound()) {
+	reported, isConfirmed := m.identity.GetReportedSpec()
+	if reported == nil || (!m.identity.IsBound() && m.wasStoreBound()) {
 		return
 	}
 	var buffer [16]stored.Set
 	next, sets := stored.State{HeadSlot: m.savedState.HeadSlot, LookupDate: m.schedule.GetLookupDate()}, m.savedState.Sets
-	if len(m.votes) > 0 {
+	if len(m.votes) > 0 && m.identity.IsSlotDurationProven() {
 		next.HeadSlot, sets = max(next.HeadSlot, scheduleChain{m}.GetHeadSlot()), m.schedule.AppendStoredSets(buffer[:0])
 		m.firer.MarkSetsOfDowntime(sets)
 	}
-	next.Spec, next.IsSpecConfirmed = m.identity.GetReportedSpec()
+	next.Spec, next.IsSpecConfirmed = reported, isConfirmed
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
 	// The clock check of a start uses only the head's epoch.
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)

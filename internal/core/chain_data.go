@@ -28,9 +28,9 @@ func (m *Machine) admitParameters(attempt *dispatch.Attempt, parameters *exchang
 // admitHeader admits a probe's first response. Its block is used as a root only if it is known, so any proof will do.
 func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHeader) {
 	upstream, sentAt, receivedAt := attempt.Upstream, attempt.SentAt, m.now.Counter
-	if m.isRootKnown(header.Block) || m.isRootKnown(header.Parent) {
-		m.identity.MarkShown(upstream, sentAt)
-	} else if m.spec != nil && header.Slot > m.getSlot() && m.getGenesisRecheckTime(upstream) == 0 {
+	isLinked := m.linkHeader(upstream, header)
+	isEarly := m.spec != nil && header.Slot > m.getSlot()
+	if !isLinked && isEarly && m.getGenesisRecheckTime(upstream) == 0 {
 		// An early head ends the probe, so no root will ask for the proof. The clock must not wait for it.
 		m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {}})
 	}
@@ -44,7 +44,8 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 	}})
 }
 
-// admitRoot admits the root of boundary that a duty response names.
+// admitRoot admits the root of boundary that a duty response names. An unknown root needs a later proof of the chain.
+// A known one needs a proof since the stream closed, so that one upstream's root of another chain gains no second vote.
 func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
 	upstream, sentAt, isProbe := attempt.Upstream, attempt.SentAt, attempt.Kind == exchange.ProbeRoot
 	// From a head before both boundaries, one response replaces a root, and no final root contradicts another chain's.
@@ -64,8 +65,9 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 		input.attempt = attempt
 	}
 	if !isUnknown {
-		input.since = sentAt
-		m.identity.MarkShown(upstream, sentAt)
+		u := &m.upstreams[upstream]
+		input.since = u.switchedAt
+		u.head.probed = u.head.latest
 	}
 	if !m.admitInput(input) {
 		m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)

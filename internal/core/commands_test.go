@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -152,6 +153,8 @@ func (h *host) startProcess(options []string) {
 			config.ClockRecord, config.Start.Marker = clock.Record{}, stored.Marker{}
 		case "network":
 			config.Network.GenesisValidatorsRoot = duty.Root{byte(parseInt(value))}
+		case "named-network":
+			config.Network = identity.NewChain(&h.spec)
 		case "proposer-offset":
 			config.DutyOffsets = map[duty.Type]time.Duration{duty.Proposer: parseDuration(value)}
 		default:

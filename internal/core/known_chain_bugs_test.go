@@ -33,12 +33,6 @@ func TestProxyThatMisroutesEverySyncRequestSuppliesNoCommittee(t *testing.T) {
 	(&host{}).runLines("nodes 2", "set 0 other-committee", "start", "advance 4s", "expect sync_message 10 unresolved|a")
 }
 
-// The request for the header reaches a node of another chain, and those for the roots the right one again.
-func TestBriefSwitchWithoutAStreamSuppliesNoHead(t *testing.T) {
-	knownbug.ExpectFailure(t, "switch-without-a-stream", "chain-head=x340")
-	(&host{}).runLines("init 1 stream=refuse", "hold head", "advance 13s", "answer head head=x340", "expect-no-status chain-head=x until 1s")
-}
-
 // The pause ends before a step is 500 ms overdue, and the query precedes the event that has arrived meanwhile.
 func TestQueryAfterAShortPauseFollowsItsReorg(t *testing.T) {
 	knownbug.ExpectFailure(t, "short-pause-delays-a-reorg", `got \[assigned  a287\]`)

@@ -37,7 +37,9 @@ func (m *Machine) listNeeds() []dispatch.Need {
 		}
 	}
 	for index := range list.fetches {
-		m.addFetchNeed(&list.fetches[index])
+		if fetch := &list.fetches[index]; fetch.Request.Kind != exchange.FetchDuties || m.identity.IsSlotDurationProven() {
+			m.addFetchNeed(fetch)
+		}
 	}
 	m.addBranchCheckNeeds()
 	m.addFinalityNeed()

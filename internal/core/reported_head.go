@@ -6,6 +6,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/quorum"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // maxBranchLength bounds reportedHead.branch. An upstream that is further behind has no vote on the head.
@@ -21,6 +22,24 @@ type reportedHead struct {
 	branch []duty.Block
 	// announcedRoot is the block of the last event. The proof of its connection covers it.
 	announcedRoot duty.Root
+	// probed is the last head that a response with a known dependent root has followed. That is no proof, because the
+	// two responses can be of different nodes.
+	probed duty.Block
+	// linkedRoot is the block of the last header that linkHeader has accepted.
+	linkedRoot duty.Root
+}
+
+// linkHeader reports whether an earlier input of this chain has named the block of header or its parent.
+func (m *Machine) linkHeader(upstream int, header *exchange.HeadHeader) bool {
+	h := &m.upstreams[upstream].head
+	isLinked := slices.ContainsFunc([]duty.Root{header.Block, header.Parent}, func(root duty.Root) bool {
+		isEarlierHead := root == h.probed.Root || root == h.getProvenHead().Root
+		return !root.IsZero() && (isEarlierHead || m.isRootKnown(root))
+	})
+	if isLinked {
+		h.linkedRoot = header.Block
+	}
+	return isLinked
 }
 
 func (m *Machine) updateReportedHeads() {
@@ -35,7 +54,11 @@ func (m *Machine) updateReportedHeads() {
 		if head.Block == u.head.announcedRoot && !head.Block.IsZero() {
 			since = u.stream.openedAt
 		}
-		if u.head.getProvenHead() != block && (m.identity.HasShownChain(upstream, since) || m.isRootKnown(head.Block)) {
+		isLinked := head.Block == u.head.linkedRoot
+		if head.Block.IsZero() { // The sync status names no block to link.
+			isLinked = u.head.probed == u.head.latest
+		}
+		if u.head.getProvenHead() != block && (isLinked || m.identity.HasShownChain(upstream, since)) {
 			u.head.addProvenHead(block)
 		}
 	}

@@ -203,7 +203,7 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 	if !m.now.Confirmed {
 		reasons = append(reasons, "clock: the beacon nodes' heads do not agree with this host's clock")
 	}
-	if !m.identity.IsBound() {
+	if !m.identity.IsBound() || !m.identity.IsSlotDurationProven() {
 		reasons = append(reasons, fmt.Sprintf("starting: no beacon node has shown a recent head that fits its slot duration of %s", m.spec.SlotDuration))
 	}
 	if age := m.getHeadAge(); uint64(age) > m.spec.SlotsPerEpoch {

@@ -86,6 +86,15 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	return advice
 }
 
+// ResetPacing ends the delays that follow the upstream's successes, because its answers can have changed.
+func (d *Dispatcher) ResetPacing(upstream int) {
+	for _, j := range d.jobs {
+		if j.backoffs[upstream].followsSuccess {
+			j.backoffs[upstream] = Backoff{}
+		}
+	}
+}
+
 // PostponeAttempt ends an attempt that was too early for the upstream's clock. That says nothing about the upstream, so the
 // backoff does not grow. An answer is possible from readyAt.
 func (d *Dispatcher) PostponeAttempt(now clock.Instant, attempt *Attempt, readyAt clock.Instant) {

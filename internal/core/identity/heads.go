@@ -63,9 +63,44 @@ func (t *Tracker) NeedsForeignHead(upstream int) bool {
 	return !t.isBound || (spec.GenesisTime.Equal(t.spec.GenesisTime) && spec.SlotDuration != t.spec.SlotDuration)
 }
 
-// hasHead reports whether an upstream of the chain of spec has a head that passes isAccepted.
-func (t *Tracker) hasHead(spec *duty.ChainSpec, now *clock.Reading, isAccepted func(head, *duty.ChainSpec, *clock.Reading) bool) bool {
-	return len(t.listSpecs(func(n *node) bool { return NewChain(n.spec) == NewChain(spec) && isAccepted(n.head, spec, now) })) > 0
+// headFit says how well a head supports a slot duration. An old head is no evidence against one, because an upstream
+// can lag by any number of slots.
+type headFit uint8
+
+const (
+	// noFit means that the head is unknown, or that its slot had not started when it arrived.
+	noFit headFit = iota
+	// oldFit also results from a wrong duration, under which upstreams serve the duties of another slot.
+	oldFit
+	// recentFit bounds the error of a wrong duration by two epochs.
+	recentFit
+	// exactFit means that the head is current, or that the chain is too old for any other duration to explain its age.
+	exactFit
+)
+
+func computeFit(h head, spec *duty.ChainSpec, now *clock.Reading) headFit {
+	switch {
+	case isCurrent(h, spec, now):
+		return exactFit
+	case !isPast(h, spec, now):
+		return noFit
+	case excludesLongerSlots(h, spec, now):
+		return exactFit
+	case spec.EpochOf(spec.SlotAt(now.Estimate)) <= spec.EpochOf(h.slot)+1:
+		return recentFit
+	default:
+		return oldFit
+	}
+}
+
+// findBestFit returns the best fit among the heads of the upstreams that serve the chain of spec.
+func (t *Tracker) findBestFit(spec *duty.ChainSpec, now *clock.Reading) (best headFit) {
+	for upstream := range t.nodes {
+		if n := &t.nodes[upstream]; n.spec != nil && NewChain(n.spec) == NewChain(spec) {
+			best = max(best, computeFit(n.head, spec, now))
+		}
+	}
+	return best
 }
 
 // isPast reports whether, under spec, the head's slot had started when it arrived.
@@ -73,17 +108,11 @@ func isPast(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	return h.isKnown && h.slot <= spec.SlotAt(now.GetLatestAt(h.arrivedAt).Add(maxHeadLead))
 }
 
-// isOfLastTwoEpochs reports whether the head is past under spec, and of the current or the previous epoch. An older head
-// also fits a duration that is too long, under which upstreams serve the duties of slots that have ended.
-func isOfLastTwoEpochs(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
-	return isPast(h, spec, now) && spec.EpochOf(spec.SlotAt(now.Estimate)) <= spec.EpochOf(h.slot)+1
-}
-
-// excludesLongerSlots reports whether the head is past under spec, and early under any longer duration in milliseconds.
+// excludesLongerSlots reports whether a head that is past under spec is early under any longer duration in milliseconds.
 // Its age is then a lag, and not the effect of a slot duration that is too short.
 func excludesLongerSlots(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	longer := duty.ChainSpec{GenesisTime: spec.GenesisTime, SlotDuration: spec.SlotDuration + time.Millisecond}
-	return isPast(h, spec, now) && !isPast(h, &longer, now)
+	return !isPast(h, &longer, now)
 }
 
 // isCurrent reports whether, under spec, the head is of the last slots. An unknown head counts as the genesis block,

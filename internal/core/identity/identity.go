@@ -3,7 +3,8 @@
 // Invariant: an upstream counts as having shown this chain only while its own genesis and slot parameters match the
 // spec in use. Data from any other is held or dropped.
 //
-// A chain is first adopted, so that requests can be sent, and then bound, after which slots and duties are published.
+// A chain is first adopted, so that requests can be sent, and then bound, after which slots are published.
+// Duties are fetched only once a recent head has proven its slot duration.
 package identity
 
 import (
@@ -18,9 +19,6 @@ import (
 // specLifetimeEpochs is the age at which a spec is read again. A load balancer can hide an upgrade completely.
 const specLifetimeEpochs = 16
 
-// specCacheLifetime is how long go-eth2-client can answer from its cache after an upgrade.
-const specCacheLifetime = 5 * time.Minute
-
 // Config holds what is known about the chain before any upstream has answered.
 type Config struct {
 	UpstreamCount int
@@ -33,7 +31,8 @@ type Config struct {
 	IsStoredSpecConfirmed bool
 	// IsStoreBound is true if a commit has named a chain, and HasStoredProposers if a set of proposers is stored.
 	IsStoreBound, HasStoredProposers bool
-	StoredHeadSlot                   duty.Slot
+	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
+	StoredHeadSlot duty.Slot
 }
 
 // State says whether an upstream serves this chain.
@@ -51,10 +50,13 @@ const (
 type Tracker struct {
 	config Config
 	nodes  []node
-	// reported is the spec as the upstreams give it, and spec is that with Config.DutyOffsets. Both are nil at first.
+	// reported is the spec as the upstreams give it, and spec is that with Config.DutyOffsets. Both are nil at first,
+	// and reported stays nil while spec is that of useNamedNetwork.
 	reported, spec *duty.ChainSpec
 	// isConfirmed is true if the chain is bound, and the configuration or a majority has named its genesis.
 	isBound, isConfirmed bool
+	// isSlotDurationProven is true once the configuration or a head of recentFit has supported the spec in use.
+	isSlotDurationProven bool
 	// hasHadProposers and newestCurrentSlot, the newest head that was current, are the evidence for the slot parameters.
 	hasHadProposers   bool
 	newestCurrentSlot duty.Slot
@@ -62,9 +64,9 @@ type Tracker struct {
 	newestForkSlot duty.Slot
 	// epoch is that of the last UpdateParameters, which also sets possibleGloasEpoch.
 	epoch, possibleGloasEpoch duty.Epoch
-	// selectionDeadline is when the wait for a majority ends.
-	selectionDeadline clock.Instant
-	err               error
+	// selectionDeadline is when the wait for a majority ends, and deadline when SelectChain next stops waiting.
+	selectionDeadline, deadline clock.Instant
+	err                         error
 }
 
 type node struct {
@@ -74,8 +76,6 @@ type node struct {
 	spec *duty.ChainSpec
 	// genesisSentAt and specSentAt are when the last answered requests were sent.
 	genesisSentAt, specSentAt clock.Instant
-	// shownAt is the latest time at which the address is known to have led to genesis.
-	shownAt clock.Instant
 	// specNeededSince is when the node may last have been upgraded.
 	specNeededSince clock.Instant
 	hasFailed       bool
@@ -92,6 +92,7 @@ func New(config Config, startedAt clock.Instant) *Tracker {
 			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot
 			t.newestForkSlot = config.StoredHeadSlot
 			t.isBound = t.isConfirmed || config.IsStoreBound
+			t.isSlotDurationProven = t.isBound && config.StoredHeadSlot > 0
 		}
 	}
 	return t
@@ -105,10 +106,14 @@ func (t *Tracker) ResetUpstreams(upstreamCount int, now clock.Instant) {
 // GetSpec returns the spec in use, or nil. The pointer changes only when the spec does.
 func (t *Tracker) GetSpec() *duty.ChainSpec { return t.spec }
 
-// IsBound reports whether slots and duties can be published under the spec in use. It then stays true.
+// IsSlotDurationProven reports whether duties can be fetched under the spec in use.
+func (t *Tracker) IsSlotDurationProven() bool { return t.isSlotDurationProven }
+
+// IsBound reports whether slots can be published under the spec in use. It then stays true.
 func (t *Tracker) IsBound() bool { return t.isBound }
 
-// GetReportedSpec returns the spec without the host's offsets, and whether the configuration or a majority named its genesis.
+// GetReportedSpec returns the spec without the host's offsets, or nil if no upstream has provided one, and
+// whether the configuration or a majority named its genesis.
 func (t *Tracker) GetReportedSpec() (spec *duty.ChainSpec, isConfirmed bool) {
 	return t.reported, t.isConfirmed
 }
@@ -132,19 +137,15 @@ func (t *Tracker) GetState(upstream int) State {
 	}
 }
 
-// HasShownChain reports whether the upstream serves this chain, and has shown that at since or later. An address can
-// start to lead to another node at any time, so data that does not name its chain needs a later proof.
+// HasShownChain reports whether the upstream serves this chain, and has answered a genesis request of since or later.
+// An address can start to lead to another node at any time, so data that does not name its chain needs a later proof.
+// A known root is no proof, because it can have come from another chain itself.
 func (t *Tracker) HasShownChain(upstream int, since clock.Instant) bool {
-	return t.GetState(upstream) == Matching && t.nodes[upstream].shownAt >= since
+	return t.GetState(upstream) == Matching && t.nodes[upstream].genesisSentAt >= since
 }
 
-// GetShownTime returns the latest time at which the upstream has shown its genesis or a block of this chain.
-func (t *Tracker) GetShownTime(upstream int) clock.Instant { return t.nodes[upstream].shownAt }
-
-// MarkShown records that a request or a connection that began at shownAt has named a block of this chain.
-func (t *Tracker) MarkShown(upstream int, shownAt clock.Instant) {
-	t.nodes[upstream].shownAt = max(t.nodes[upstream].shownAt, shownAt)
-}
+// GetShownTime returns when the last genesis request that the upstream has answered was sent.
+func (t *Tracker) GetShownTime(upstream int) clock.Instant { return t.nodes[upstream].genesisSentAt }
 
 // ApplyGenesis applies the response to a request that was sent at sentAt. A zero genesis stands for an unknown chain.
 func (t *Tracker) ApplyGenesis(upstream int, genesis exchange.Genesis, sentAt clock.Instant) {
@@ -153,9 +154,9 @@ func (t *Tracker) ApplyGenesis(upstream int, genesis exchange.Genesis, sentAt cl
 		return
 	}
 	if n.genesisSentAt != 0 && (genesis.ValidatorsRoot != n.genesis.ValidatorsRoot || !genesis.Time.Equal(n.genesis.Time)) {
-		*n = node{specNeededSince: sentAt, specSentAt: sentAt} // The address leads to another node.
+		*n = node{specNeededSince: sentAt, specSentAt: sentAt, head: n.head} // The address leads to another node.
 	}
-	n.genesis, n.genesisSentAt, n.shownAt = genesis, sentAt, max(n.shownAt, sentAt)
+	n.genesis, n.genesisSentAt = genesis, sentAt
 	n.combineSpec()
 }
 
@@ -205,21 +206,13 @@ func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needs
 	if t.GetState(upstream) == Matching {
 		// No deadline is needed, because each slot has several steps.
 		expiresAt := n.specSentAt.Add(specLifetimeEpochs * time.Duration(t.spec.SlotsPerEpoch) * t.spec.SlotDuration)
-		if cacheEnd := n.specNeededSince.Add(specCacheLifetime); n.specSentAt < cacheEnd {
-			expiresAt = min(expiresAt, cacheEnd)
-		}
 		needsSpec = needsSpec || now >= expiresAt || t.IsOnOtherFork(upstream, t.epoch)
 	}
 	return needsGenesis, needsSpec
 }
 
-// NextDeadline returns the end of the wait for a majority.
-func (t *Tracker) NextDeadline() clock.Instant {
-	if !t.isBound {
-		return t.selectionDeadline
-	}
-	return clock.Never
-}
+// NextDeadline returns when the last SelectChain stops waiting for a majority or for a head.
+func (t *Tracker) NextDeadline() clock.Instant { return t.deadline }
 
 // CheckInvariants returns an error if the spec in use is not of the required chain, or an upstream of another chain
 // counts as having shown this one.

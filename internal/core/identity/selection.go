@@ -14,6 +14,9 @@ import (
 // selectionTimeout is how long a first start waits for a majority of the upstreams to name one chain.
 const selectionTimeout = 3 * time.Second
 
+// defaultSyncPeriodEpochs is EPOCHS_PER_SYNC_COMMITTEE_PERIOD of the mainnet preset.
+const defaultSyncPeriodEpochs = 256
+
 // Chain holds the parameters that no upgrade changes.
 type Chain struct {
 	GenesisValidatorsRoot duty.Root
@@ -58,10 +61,12 @@ type election struct {
 	leader *duty.ChainSpec
 	// genesisCount is the number of upstreams with the leader's genesis, and chainCount of those with its slot parameters too.
 	genesisCount, chainCount int
+	// fit is the best one of the leader's heads.
+	fit headFit
 }
 
-// electChain selects the genesis of most upstreams, and then the slot parameters of most of those whose head is current
-// under their own. A tie goes to the earliest upstream.
+// electChain selects the genesis of most upstreams, and then the slot parameters of most of those whose heads fit
+// their own best. A tie goes to the earliest upstream.
 func (t *Tracker) electChain(now *clock.Reading) (e election) {
 	getGenesis := func(spec *duty.ChainSpec) Chain { return NewChain(spec).getGenesis() }
 	votes := t.listSpecs(func(n *node) bool { return t.config.Required.matches(n.spec) })
@@ -70,9 +75,10 @@ func (t *Tracker) electChain(now *clock.Reading) (e election) {
 	}
 	genesis := getGenesis(e.leader)
 	votes = slices.DeleteFunc(votes, func(spec *duty.ChainSpec) bool { return !genesis.matches(spec) })
-	if current := slices.DeleteFunc(slices.Clone(votes), func(spec *duty.ChainSpec) bool { return !t.hasHead(spec, now, isCurrent) }); len(current) > 0 {
-		votes = current
+	for _, spec := range votes {
+		e.fit = max(e.fit, t.findBestFit(spec, now))
 	}
+	votes = slices.DeleteFunc(votes, func(spec *duty.ChainSpec) bool { return t.findBestFit(spec, now) < e.fit })
 	e.leader, e.chainCount = findPlurality(votes, NewChain)
 	return e
 }
@@ -89,39 +95,72 @@ func (t *Tracker) listSpecs(filter func(*node) bool) (specs []*duty.ChainSpec) {
 
 func (t *Tracker) isMajority(upstreamCount int) bool { return 2*upstreamCount > len(t.nodes) }
 
-// SelectChain adopts a chain, binds it once the heads support its slot duration, and reports whether it has replaced
-// another. hasProposers says that an upstream has served the proposers of the current slot under the spec in use.
+// SelectChain adopts a chain, binds it, and reports whether it has replaced another. hasProposers says that an upstream
+// has served the proposers of the current slot under the spec in use.
 func (t *Tracker) SelectChain(now *clock.Reading, hasProposers bool) (isReplaced bool) {
 	t.hasHadProposers = t.hasHadProposers || hasProposers
-	if t.isConfirmed && !slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec != nil && NewChain(n.spec) != NewChain(t.spec) }) {
-		return false
+	t.deadline = clock.Never
+	isDisputed := slices.ContainsFunc(t.nodes, func(n node) bool {
+		return n.spec != nil && t.reported != nil && NewChain(n.spec) != NewChain(t.spec)
+	})
+	if !t.isConfirmed || isDisputed {
+		isReplaced = t.followElection(t.electChain(now), now)
 	}
-	e := t.electChain(now)
-	if e.leader == nil {
-		return false
+	if t.spec != nil && !t.isSlotDurationProven {
+		t.isSlotDurationProven = NewChain(t.spec) == t.config.Required || t.findBestFit(t.spec, now) >= recentFit
 	}
-	if t.isBound {
+	return isReplaced
+}
+
+func (t *Tracker) followElection(e election, now *clock.Reading) (isReplaced bool) {
+	switch {
+	case e.leader == nil:
+		t.useNamedNetwork(now)
+		return false
+	case t.isBound && t.reported != nil:
 		isReplaced = t.canReplaceBoundChain(e, now) && t.adoptChain(e.leader) == nil
-	} else {
-		isReplaced = t.selectUnboundChain(e, now, hasProposers)
+	default:
+		isReplaced = t.selectUnboundChain(e, now)
 	}
-	isGenesisInUse := t.isBound && NewChain(e.leader).getGenesis().matches(t.spec)
+	isGenesisInUse := t.isBound && t.reported != nil && NewChain(e.leader).getGenesis().matches(t.spec)
 	t.isConfirmed = t.isConfirmed || (isGenesisInUse && (t.isMajority(e.genesisCount) || t.isGenesisGiven()))
 	return isReplaced
 }
 
 func (t *Tracker) isGenesisGiven() bool { return !t.config.Required.GenesisValidatorsRoot.IsZero() }
 
+// hasReached reports whether now is at or after instant, and otherwise schedules a step for it.
+func (t *Tracker) hasReached(now *clock.Reading, instant clock.Instant) bool {
+	t.deadline = t.deadline.GetNext(now.Elapsed, instant)
+	return now.Elapsed >= instant
+}
+
+// useNamedNetwork binds a named network whose spec no upstream has provided in time. Slots need only the parameters that
+// its name determines. No request is answered under the others, because the first upstream's spec replaces them.
+func (t *Tracker) useNamedNetwork(now *clock.Reading) {
+	named := t.config.Required
+	if t.spec != nil || named.SlotDuration == 0 || !t.hasReached(now, t.selectionDeadline) {
+		return
+	}
+	t.isBound = true
+	t.spec = &duty.ChainSpec{
+		GenesisTime: time.Unix(named.GenesisUnixSeconds, 0), GenesisValidatorsRoot: named.GenesisValidatorsRoot,
+		SlotDuration: named.SlotDuration, SlotsPerEpoch: named.SlotsPerEpoch,
+		EpochsPerSyncCommitteePeriod: defaultSyncPeriodEpochs, GloasForkEpoch: duty.FarFutureEpoch,
+	}
+}
+
 // selectUnboundChain follows the leader once a majority has named it or the wait for one is over. Nothing has been
-// published, so a change costs nothing.
-func (t *Tracker) selectUnboundChain(e election, now *clock.Reading, hasProposers bool) (isReplaced bool) {
+// published under another chain, so a change costs nothing.
+func (t *Tracker) selectUnboundChain(e election, now *clock.Reading) (isReplaced bool) {
 	isNamed, hasMajority := NewChain(e.leader) == t.config.Required, t.isMajority(e.chainCount)
 	// A refused connection ends the wait only if the genesis is given. Otherwise the majority may be about to listen.
-	isWaitOver := now.Elapsed >= t.selectionDeadline || !slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec == nil && (!n.hasFailed || !t.isGenesisGiven()) })
+	isPending := func(n node) bool { return n.spec == nil && (!n.hasFailed || !t.isGenesisGiven()) }
+	isWaitOver := t.hasReached(now, t.selectionDeadline) || !slices.ContainsFunc(t.nodes, isPending)
 	if !isNamed && !hasMajority && !isWaitOver {
 		return false
 	}
-	if hadSpec := t.spec != nil; !hadSpec || NewChain(e.leader) != NewChain(t.spec) {
+	if hadSpec := t.reported != nil; !hadSpec || NewChain(e.leader) != NewChain(t.spec) {
 		if err := t.adoptChain(e.leader); err != nil {
 			// The upstreams that have yet to answer can outvote an offset that leaves no window.
 			if isWaitOver && !hadSpec {
@@ -129,12 +168,16 @@ func (t *Tracker) selectUnboundChain(e election, now *clock.Reading, hasProposer
 			}
 			return false
 		}
-		isReplaced, hasProposers = hadSpec, false
+		isReplaced = hadSpec
 	}
-	// A chain that waits for this node's proposal has no current head. Its upstreams serve the duties of this slot
-	// only if they count the slots alike, to within two epochs.
-	fitsOldHead := hasMajority && t.hasHead(t.spec, now, isOfLastTwoEpochs) || t.hasHead(t.spec, now, excludesLongerSlots)
-	t.isBound = isNamed || t.hasHead(t.spec, now, isCurrent) || (hasProposers && fitsOldHead)
+	// The slot cursor never moves back, so an old head first waits one slot for a better one.
+	minFit := exactFit
+	if t.hasReached(now, t.selectionDeadline.Add(t.spec.SlotDuration)) {
+		minFit = oldFit
+	} else if t.hasHadProposers && hasMajority {
+		minFit = recentFit
+	}
+	t.isBound = isNamed || e.fit >= minFit
 	return isReplaced
 }
 
@@ -146,9 +189,11 @@ func (t *Tracker) canReplaceBoundChain(e election, now *clock.Reading) bool {
 	case own == other || own.GenesisUnixSeconds != other.GenesisUnixSeconds:
 		return false
 	case own.GenesisValidatorsRoot != other.GenesisValidatorsRoot:
-		return t.isOutvoted(e) && (own.SlotDuration == other.SlotDuration || t.hasHead(e.leader, now, isCurrent))
+		return t.isOutvoted(e) && (own.SlotDuration == other.SlotDuration || e.fit == exactFit)
 	case own.SlotDuration != other.SlotDuration:
-		return t.isMajority(e.chainCount) && t.hasHead(e.leader, now, t.refutesSlotDuration)
+		return t.isMajority(e.chainCount) && slices.ContainsFunc(t.nodes, func(n node) bool {
+			return n.spec != nil && NewChain(n.spec) == other && t.refutesSlotDuration(n.head, e.leader, now)
+		})
 	default:
 		// No response is a valid set of proposers under a wrong number of slots per epoch.
 		return t.isMajority(e.chainCount) && !t.hasHadProposers
@@ -164,7 +209,7 @@ func (t *Tracker) isOutvoted(e election) bool {
 // FindOverrulingChain returns the chain of a majority that cannot replace the chain in use, while a minority still
 // serves that one and would have its duties fired.
 func (t *Tracker) FindOverrulingChain(now *clock.Reading) (served Chain, isFound bool) {
-	if !t.isBound || t.isConfirmed {
+	if !t.isBound || t.isConfirmed || t.reported == nil {
 		return Chain{}, false
 	}
 	e := t.electChain(now)
@@ -178,7 +223,8 @@ func (t *Tracker) FindOverrulingChain(now *clock.Reading) (served Chain, isFound
 func (t *Tracker) adoptChain(leader *duty.ChainSpec) error {
 	err := t.adoptSpec(t.voteOnParameters(leader, func(upstream int) *duty.ChainSpec { return t.nodes[upstream].spec }))
 	if err == nil {
-		t.hasHadProposers, t.newestCurrentSlot, t.newestForkSlot = false, 0, 0
+		t.hasHadProposers, t.isSlotDurationProven = false, false
+		t.newestCurrentSlot, t.newestForkSlot = 0, 0
 	}
 	return err
 }
@@ -201,7 +247,7 @@ func (t *Tracker) GetError() error { return t.err }
 // FindConflict returns the required chain and that of the first upstream, if no spec is in use and every upstream serves
 // another chain. With a stored spec the process has duties to fire, and reports such upstreams as in any outage.
 func (t *Tracker) FindConflict() (required, served Chain, hasConflict bool) {
-	if t.spec != nil || slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec == nil || t.config.Required.matches(n.spec) }) {
+	if t.reported != nil || slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec == nil || t.config.Required.matches(n.spec) }) {
 		return Chain{}, Chain{}, false
 	}
 	return t.config.Required, NewChain(t.nodes[0].spec), true
