@@ -28,7 +28,12 @@ type Backoff struct {
 func (b *Backoff) AddFailure(now clock.Instant, random *rand.Rand, retryAfter, maxDelay time.Duration) {
 	limit := min(MinBackoff<<min(b.failureCount, 16), maxDelay)
 	b.failureCount++
-	b.retryAt = now.Add(min(retryAfter, maxRetryAfter) + 1 + time.Duration(random.Int64N(int64(limit))))
+	b.retryAt = now.Add(min(retryAfter, maxRetryAfter) + drawDelay(random, limit))
+}
+
+// drawDelay returns a uniform duration in (0, limit].
+func drawDelay(random *rand.Rand, limit time.Duration) time.Duration {
+	return 1 + time.Duration(random.Int64N(int64(limit)))
 }
 
 // GetRetryTime returns the earliest time of the next attempt.

@@ -25,6 +25,8 @@ const (
 	initialTokens, maxTokens, tokensPerSuccess = 3.0, 16.0, 0.5
 	// maxConcurrency is the highest limit on the attempts in flight. A rejection halves the limit, and a success adds one.
 	maxConcurrency = 16
+	// maxPollInterval leaves two polls in the time that a pending vote lasts.
+	maxPollInterval = minTimeout / 4
 )
 
 // controller derives one upstream's hedge delay, retry budget and concurrency limit from its responses.
@@ -39,6 +41,9 @@ type controller struct {
 	tokens           float64
 	hedgeCount       int
 	concurrencyLimit int
+	// pollInterval is the least delay between two polls, which is drawn up to twice as long. A rejection doubles it,
+	// and a success takes off a sixteenth, so the processes that share a rate limit leave most of it unused.
+	pollInterval time.Duration
 	// isUnresponsive is true from a request without a response until the next response.
 	isUnresponsive bool
 	// retryAfter holds the ends of Retry-After delays. Each applies to one route, so that it cannot hold up other duty types.
@@ -46,7 +51,7 @@ type controller struct {
 }
 
 func newController() controller {
-	return controller{tokens: initialTokens, concurrencyLimit: maxConcurrency, medianLatency: 2 * minHedgeDelay}
+	return controller{tokens: initialTokens, concurrencyLimit: maxConcurrency, medianLatency: 2 * minHedgeDelay, pollInterval: MinBackoff}
 }
 
 func (c *controller) addSuccess(latency time.Duration) {
@@ -57,9 +62,13 @@ func (c *controller) addSuccess(latency time.Duration) {
 	slices.Sort(sorted[:count])
 	c.medianLatency = sorted[count/2]
 	c.tokens, c.concurrencyLimit = min(c.tokens+tokensPerSuccess, maxTokens), min(c.concurrencyLimit+1, maxConcurrency)
+	c.pollInterval = max(c.pollInterval*15/16, MinBackoff)
 }
 
-func (c *controller) addRejection() { c.concurrencyLimit = max(c.concurrencyLimit/2, 1) }
+func (c *controller) addRejection() {
+	c.concurrencyLimit = max(c.concurrencyLimit/2, 1)
+	c.pollInterval = min(2*c.pollInterval, maxPollInterval)
+}
 
 // getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream
 // with a constant latency gets no hedge. After an overload the median still holds the time in the queue, so the last responses cap it.

@@ -2,7 +2,8 @@
 // retries and cancels, by the latencies and rejections that it observes.
 //
 // Invariant: an upstream's hedges are a bounded fraction of its successes, and a need has a bounded number of attempts
-// in flight. The need with the earliest due time goes first.
+// in flight. Other attempts repeat a lost one, or follow an advance of the need's due time.
+// The need with the earliest due time goes first.
 package dispatch
 
 import (
@@ -73,6 +74,8 @@ type job struct {
 	listedAt clock.Instant
 	dueAt    clock.Instant
 	isPolled bool
+	// advancedAt is when dueAt last moved earlier while an attempt was in flight, or zero.
+	advancedAt clock.Instant
 }
 
 // Attempt is a request in flight.
@@ -88,9 +91,11 @@ type Attempt struct {
 	timeoutAt clock.Instant
 	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row postpones that.
 	yieldsAt clock.Instant
-	// partCount is the number of parts of the response that have arrived. From the first, a hedge would be wasted.
-	partCount   int
-	firstPartAt clock.Instant
+	// partCount is the number of parts of the response that have arrived.
+	partCount               int
+	firstPartAt, lastPartAt clock.Instant
+	// longestPartWait is the longest time from SentAt or from one part to the next.
+	longestPartWait time.Duration
 	// leaderPartCount is the highest partCount of the need's attempts at that upstream at firstPartAt.
 	leaderPartCount int
 	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response, or has answered
@@ -136,6 +141,9 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range needs {
 		j := d.ensureJob(&needs[index])
+		if needs[index].DueAt < j.dueAt && j.key.kind == exchange.FetchDuties && d.findLastAttempt(j) != nil {
+			j.advancedAt = now
+		}
 		j.listedAt, j.dueAt, j.isPolled = now, needs[index].DueAt, needs[index].IsPolled
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
@@ -187,77 +195,6 @@ func (d *Dispatcher) findLastAttempt(j *job) *Attempt {
 	return nil
 }
 
-// getAttemptTime returns when the need's next attempt can go to upstream, and whether the retry budget pays for it.
-func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstream int) (dueAt clock.Instant, isHedge bool) {
-	c := &d.controllers[upstream]
-	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream, need.DueAt, c.concurrencyLimit))
-	if now < need.YieldsUntil {
-		dueAt = max(dueAt, min(need.YieldsUntil, d.getConcurrencyWaitEnd(now, upstream, clock.Never, yieldingConcurrency)))
-	}
-	if need.IsOrdered {
-		dueAt = max(dueAt, d.getPrecedenceEnd(need, j, upstream))
-	}
-	for _, a := range d.attempts {
-		if a.job == j && a.Upstream == upstream && a.partCount > 0 {
-			dueAt = max(dueAt, a.timeoutAt)
-		}
-	}
-	last := d.findLastAttempt(j)
-	if last == nil || last.yieldsAt <= max(now, dueAt) {
-		return dueAt, false
-	}
-	// A PTC request blocks some servers for as long as it runs.
-	isBlocking := j.key.endpoint == dutyset.PTCEndpoint && d.countAttempts(j, upstream) > 0
-	// Polls and repeated hedges leave one token, or they would keep the budget empty for a probe that decides a vote.
-	attemptCount, requiredTokens := d.countAttempts(j, anyUpstream), 1.0
-	if need.IsPolled || attemptCount > 1 {
-		requiredTokens++
-	}
-	isAffordable := c.tokens >= requiredTokens && attemptCount < maxAttemptsPerNeed
-	if !isAffordable || isBlocking || last.partCount > 0 {
-		return last.yieldsAt, false
-	}
-	cost := getSizeLatency(&need.Request)
-	hedgeAt := last.SentAt.Add(min(c.getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost)))
-	dueAt = max(dueAt, hedgeAt, need.DueAt.Add(-hedgeHorizon))
-	return min(dueAt, last.yieldsAt), dueAt < last.yieldsAt
-}
-
-// getPrecedenceEnd returns when each source before upstream has failed at the need, or has left any request unanswered
-// for too long.
-func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clock.Instant) {
-	for _, earlier := range need.Sources[:slices.Index(need.Sources, upstream)] {
-		c := &d.controllers[earlier]
-		if j.backoffs[earlier].failureCount > 0 || c.isUnresponsive || c.medianLatency > minTimeout || c.retryAfter[j.key.kind][j.key.endpoint] > j.listedAt {
-			continue
-		}
-		timeoutAt := clock.Never
-		for _, a := range d.attempts {
-			if a.Upstream == earlier {
-				timeoutAt = min(timeoutAt, a.yieldsAt)
-			}
-		}
-		end = max(end, timeoutAt)
-	}
-	return end
-}
-
-// getConcurrencyWaitEnd returns zero if the upstream has fewer than limit attempts, or else when its next attempt is lost.
-// Under a reduced limit, a duty request that is due after dueAt does not count, or the next epoch would hold up the current one.
-func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int, dueAt clock.Instant, limit int) clock.Instant {
-	count, nextTimeoutAt := 0, clock.Never
-	for _, a := range d.attempts {
-		yields := limit < maxConcurrency && a.Kind == exchange.FetchDuties && a.job.dueAt > dueAt
-		if a.Upstream == upstream && a.timeoutAt > now && !yields {
-			count, nextTimeoutAt = count+1, min(nextTimeoutAt, a.timeoutAt)
-		}
-	}
-	if count < limit {
-		return 0
-	}
-	return nextTimeoutAt
-}
-
 // getSizeLatency returns the part of a request's latency that is due to its size.
 func getSizeLatency(request *exchange.Request) time.Duration {
 	switch {
@@ -292,8 +229,8 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 		d.controllers[last.Upstream].isUnresponsive = true
 	}
 	if d.countAttempts(j, anyUpstream) == maxAttemptsPerNeed {
-		// The older attempts stay, because they finish first on an upstream that is merely slow.
-		d.cancelAttempts(changes, func(a *Attempt) bool { return a == last })
+		evicted := d.selectEvictedAttempt(now, j)
+		d.cancelAttempts(changes, func(a *Attempt) bool { return a == evicted })
 	}
 	d.lastID++
 	attempt := &Attempt{Request: need.Request, Root: need.Root, SentAt: now, job: j, timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request)))}
@@ -301,6 +238,18 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(need, j, best) > now
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)
+}
+
+// selectEvictedAttempt returns the newest lost attempt at j, or else the second oldest. The oldest stays, because it
+// finishes first on an upstream that is merely slow.
+func (d *Dispatcher) selectEvictedAttempt(now clock.Instant, j *job) *Attempt {
+	candidates := slices.DeleteFunc(slices.Clone(d.attempts), func(a *Attempt) bool { return a.job != j })[1:]
+	for _, a := range slices.Backward(candidates) {
+		if a.yieldsAt <= now {
+			return a
+		}
+	}
+	return candidates[0]
 }
 
 func (d *Dispatcher) cancelAttempts(changes *Changes, isCancelled func(*Attempt) bool) {

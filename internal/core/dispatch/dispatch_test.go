@@ -214,10 +214,9 @@ func TestOneTokenRemainsForTheFirstHedgeOfAnotherNeed(t *testing.T) {
 
 func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture, *dispatch.Need){
-		"due much later":        func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },
-		"PTC on the same node":  func(_ *fixture, need *dispatch.Need) { need.Request.Endpoint = dutyset.PTCEndpoint },
-		"many validators":       func(_ *fixture, need *dispatch.Need) { need.Request.Indices = make([]duty.ValidatorIndex, 2_000_000) },
-		"its rows are arriving": func(f *fixture, _ *dispatch.Need) { f.dispatcher.MarkStarted(f.now, f.sent[0].ID) },
+		"due much later":       func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },
+		"PTC on the same node": func(_ *fixture, need *dispatch.Need) { need.Request.Endpoint = dutyset.PTCEndpoint },
+		"many validators":      func(_ *fixture, need *dispatch.Need) { need.Request.Indices = make([]duty.ValidatorIndex, 2_000_000) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(1)

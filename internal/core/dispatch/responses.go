@@ -24,6 +24,8 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 		return
 	}
 	a.timeoutAt = now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
+	a.longestPartWait = max(a.longestPartWait, now.Sub(max(a.SentAt, a.lastPartAt)))
+	a.lastPartAt = now
 	if a.partCount++; a.partCount == 1 {
 		a.firstPartAt, a.yieldsAt = now, a.timeoutAt
 	}
@@ -77,8 +79,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	case advice == exchange.Continue && (response.Progress != nil || backoff.failureCount == 0):
 		*backoff = Backoff{} // Another variant follows at once, unless that has failed before too.
 	case response.Err == nil && attempt.job.isPolled:
-		*backoff = Backoff{}
-		backoff.AddFailure(now, d.random, MinBackoff, MinBackoff)
+		*backoff = Backoff{retryAt: now.Add(c.pollInterval + drawDelay(d.random, c.pollInterval))}
 	default:
 		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)
 		backoff.followsSuccess = response.Err == nil

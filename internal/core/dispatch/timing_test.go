@@ -1,0 +1,94 @@
+package dispatch_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+func TestResponseIsHedgedOnceItsRowsStop(t *testing.T) {
+	for _, sources := range [][]int{{0}, {0, 1}} {
+		f := newFixture(2)
+		f.setNeeds(newNeed(1, sources...))
+		for range 14 {
+			f.advanceBy(200 * time.Millisecond)
+			f.dispatcher.MarkStarted(f.now, f.sent[0].ID)
+			f.dispatchNeeds()
+		}
+		f.assertSentCount(t, 1)
+		f.advanceBy(450 * time.Millisecond)
+		if len(f.sent) < 2 || f.sent[1].Upstream != slices.Max(sources) {
+			t.Errorf("sources %v: the requests are %+v, expected a second one to the last source", sources, f.sent)
+		}
+	}
+}
+
+func TestStalledResponseGetsOneHedgeAtItsUpstream(t *testing.T) {
+	f := newFixture(1)
+	f.setNeeds(newNeed(1, 0))
+	f.dispatcher.MarkStarted(f.now, f.sent[0].ID)
+	f.dispatchNeeds()
+	f.advanceBy(2900 * time.Millisecond)
+	f.assertSentCount(t, 2)
+}
+
+func TestUnansweredRequestIsRepeatedSoonAfterItsDueTimeAdvances(t *testing.T) {
+	f, need := newFixture(1), newNeed(1, 0)
+	need.DueAt = f.now.Add(time.Minute)
+	f.setNeeds(need)
+	f.advanceBy(20 * time.Second)
+	firstID := f.sent[0].ID
+	f.setNeeds(newNeed(1, 0))
+	for step := range 4 {
+		sentCount := len(f.sent)
+		f.advanceBy(400 * time.Millisecond)
+		if len(f.sent) == sentCount {
+			t.Errorf("no request was sent in interval %d of 400 ms", step)
+		}
+	}
+	f.advanceBy(3 * time.Second)
+	if len(f.sent) > 13 || f.inFlight[0].ID != firstID {
+		t.Errorf("%d requests with %+v in flight, expected at most 13 and the first to stay", len(f.sent), f.inFlight)
+	}
+}
+
+// Four processes share a limit of 20 requests/s without a burst.
+func TestPollsLeaveMostOfASharedRateLimitUnused(t *testing.T) {
+	const duration, tick, minSpacing = time.Minute, 10 * time.Millisecond, 50 * time.Millisecond
+	poll := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead}, Sources: []int{0}, IsPolled: true}
+	var fixtures []*fixture
+	for range 4 {
+		f := newFixture(1)
+		f.setNeeds(poll)
+		fixtures = append(fixtures, f)
+	}
+	var busyTime, busyUntil time.Duration
+	for now := time.Duration(0); now < duration; now += tick {
+		for _, f := range fixtures {
+			for f.advanceBy(tick); len(f.inFlight) > 0; f.setNeeds(poll) {
+				statusCode := exchange.StatusTooManyRequests
+				if now >= busyUntil {
+					statusCode, busyUntil, busyTime = 200, now+minSpacing, busyTime+minSpacing
+				}
+				f.completeWithoutDispatch(statusCode)
+			}
+		}
+	}
+	if busyTime > duration/3 {
+		t.Errorf("the polls use the limit for %s of %s, expected at most a third", busyTime, duration)
+	}
+}
+
+// completeWithoutDispatch answers the oldest request, and leaves its need listed.
+func (f *fixture) completeWithoutDispatch(statusCode int) {
+	var response exchange.Response
+	if statusCode != 200 {
+		response = exchange.Response{StatusCode: statusCode, Err: errors.New("rejected")}
+	}
+	f.dispatcher.CompleteAttempt(f.now, f.dispatcher.FindAttempt(f.inFlight[0].ID), &response)
+	f.inFlight = f.inFlight[1:]
+}
