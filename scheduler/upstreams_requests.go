@@ -36,17 +36,17 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 	timedCtx, timer, release := startRequestTimer(ctx)
 	defer release()
 	startedAt := time.Now()
-	resetTimer := func() { timer.Reset(exchange.RequestTimeout) }
-	reportPart := func() {
-		resetTimer()
-		d.sendInput(upstreamInput{pool, core.ResponseStarted{RequestID: request.ID}})
+	reportProgress := func(input core.Input) {
+		timer.Reset(exchange.RequestTimeout)
+		d.sendInput(upstreamInput{pool, input})
 	}
+	reportUpload := func() { reportProgress(core.UploadProgressed{RequestID: request.ID}) }
+	reportPart := func() { reportProgress(core.ResponseStarted{RequestID: request.ID}) }
 	var monitor beaconhttp.TransferMonitor
 	requestCtx := timedCtx
 	if request.Kind == exchange.LookUpValidators || request.Kind == exchange.FetchDuties {
 		requestCtx = monitor.TraceRequests(timedCtx)
-		// A slow upload is still repeated, because only its connection may be slow.
-		d.workers.Go(func() { monitor.ReportParts(timedCtx, resetTimer, reportPart) })
+		d.workers.Go(func() { monitor.ReportParts(timedCtx, reportUpload, reportPart) })
 	}
 	response := adapter.Execute(requestCtx, pool.clients[request.Upstream], request, func() {
 		monitor.SkipRequest() // Its rows show its progress from here on.

@@ -20,7 +20,7 @@ type Clock interface {
 type Driver interface {
 	// ArmTimer replaces the pending expiry. An expiry is the input core.Wakeup.
 	ArmTimer(delay time.Duration)
-	// SendRequest starts a request. Its inputs are core.ResponseStarted and exchange.Response.
+	// SendRequest starts a request. Its inputs are core.UploadProgressed, core.ResponseStarted and exchange.Response.
 	SendRequest(request exchange.Request)
 	// CancelRequest ends a request whose response is no longer needed.
 	CancelRequest(requestID uint64)

@@ -39,7 +39,9 @@ func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request 
 		request.Header.Set("Content-Type", "application/json")
 		// This header is not sent. It lets the transport resend a POST that met a closed idle connection.
 		request.Header["Idempotency-Key"] = nil
-		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(call.body.newReader()), nil }
+		request.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(monitorBody(ctx, call.body.newReader(), request.ContentLength)), nil
+		}
 		request.Body, _ = request.GetBody()
 	}
 	return request.WithContext(ctx)

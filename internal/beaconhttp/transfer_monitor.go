@@ -3,6 +3,8 @@ package beaconhttp
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -18,8 +20,41 @@ const (
 
 // TransferMonitor reports the progress of a slow request that has no rows yet: its body is being sent, or a host's client reads
 // the whole response first. It samples the kernel's counters, because a write completes when the kernel has buffered it, and a
-// host's client hides its reads. It ignores HTTP/2, where they include other requests. The zero value is ready for use.
-type TransferMonitor struct{ current atomic.Pointer[transfer] }
+// host's client hides its reads.
+//
+// Under HTTP/2 those counters include other requests, and outside Linux there are none. It then samples how much of a
+// Client's request body the transport has read, which flow control paces. The zero value is ready for use.
+type TransferMonitor struct {
+	current atomic.Pointer[transfer]
+	// bodyByteCount is the number of bytes that have been read from the bodies of all requests.
+	bodyByteCount atomic.Uint64
+	// bodyEnd is the bodyByteCount at which the latest body ends.
+	bodyEnd atomic.Uint64
+}
+
+type monitorKey struct{}
+
+// countedBody adds the bytes that are read to its monitor.
+type countedBody struct {
+	io.Reader
+	monitor *TransferMonitor
+}
+
+func (b countedBody) Read(buffer []byte) (int, error) {
+	count, err := b.Reader.Read(buffer)
+	b.monitor.bodyByteCount.Add(uint64(count))
+	return count, err
+}
+
+// monitorBody returns a reader of body, which has length bytes, for the monitor of ctx if that has one.
+func monitorBody(ctx context.Context, body io.Reader, length int64) io.Reader {
+	monitor, isMonitored := ctx.Value(monitorKey{}).(*TransferMonitor)
+	if !isMonitored {
+		return body
+	}
+	monitor.bodyEnd.Store(monitor.bodyByteCount.Load() + uint64(length))
+	return countedBody{body, monitor}
+}
 
 // socketCounters are totals of a connection. sentBytes counts only what the peer has acknowledged.
 type socketCounters struct {
@@ -29,14 +64,14 @@ type socketCounters struct {
 
 // transfer is one request's use of a connection.
 type transfer struct {
-	connection       net.Conn
+	readCounters     func() (socketCounters, error)
 	upload, download partCounter
 }
 
 // TraceRequests returns a context whose latest HTTP request is monitored, until it ends or SkipRequest is called.
 func (m *TransferMonitor) TraceRequests(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:     func(info httptrace.GotConnInfo) { m.current.Store(newTransfer(info.Conn)) },
+	return httptrace.WithClientTrace(context.WithValue(ctx, monitorKey{}, m), &httptrace.ClientTrace{
+		GotConn:     func(info httptrace.GotConnInfo) { m.current.Store(m.newTransfer(info.Conn)) },
 		PutIdleConn: func(error) { m.SkipRequest() },
 	})
 }
@@ -66,36 +101,48 @@ func (m *TransferMonitor) ReportParts(ctx context.Context, onSent, onReceived fu
 	}
 }
 
-// newTransfer returns nil if connection has no counters of its own.
-func newTransfer(connection net.Conn) *transfer {
+func (m *TransferMonitor) newTransfer(connection net.Conn) *transfer {
+	t := &transfer{readCounters: func() (socketCounters, error) { return readConnectionCounters(connection) }}
+	counters, err := t.readCounters()
+	if err != nil {
+		t.readCounters = m.readBodyCounters
+		counters, _ = t.readCounters()
+	}
+	t.upload = partCounter{partBytes: uploadPartBytes, byteCount: counters.sentBytes}
+	t.download = partCounter{partBytes: downloadPartBytes, byteCount: counters.receivedBytes}
+	return t
+}
+
+// readBodyCounters never fails.
+func (m *TransferMonitor) readBodyCounters() (socketCounters, error) {
+	byteCount := m.bodyByteCount.Load()
+	return socketCounters{sentBytes: byteCount, hasUnacknowledgedBytes: byteCount < m.bodyEnd.Load()}, nil
+}
+
+// readConnectionCounters fails if connection has no counters that belong to one request.
+func readConnectionCounters(connection net.Conn) (socketCounters, error) {
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		if usesHTTP2(encrypted) {
-			return nil
+			return socketCounters{}, errors.ErrUnsupported
 		}
 		connection = encrypted.NetConn()
 	}
 	counters, err := readSocketCounters(connection)
-	if err != nil {
-		return nil
+	if socket, isTCP := connection.(*net.TCPConn); isTCP && counters.hasUnacknowledgedBytes {
+		// After a cancellation the kernel would still send its buffer, at the expense of the attempt that goes on.
+		_ = socket.SetLinger(0)
 	}
-	return &transfer{
-		connection: connection,
-		upload:     partCounter{partBytes: uploadPartBytes, byteCount: counters.sentBytes},
-		download:   partCounter{partBytes: downloadPartBytes, byteCount: counters.receivedBytes},
-	}
+	return counters, err
 }
 
 // takeSample returns the number of parts that have ended since the last call.
 func (t *transfer) takeSample() (sentCount, receivedCount uint64) {
-	counters, err := readSocketCounters(t.connection)
+	counters, err := t.readCounters()
 	if err != nil {
 		return 0, 0 // The connection is closed, and the request reports that.
 	}
-	if socket, isTCP := t.connection.(*net.TCPConn); isTCP && counters.hasUnacknowledgedBytes {
-		// After a cancellation the kernel would still send its buffer, at the expense of the attempt that goes on.
-		_ = socket.SetLinger(0)
-	}
-	return t.upload.addSample(counters.sentBytes, counters.hasUnacknowledgedBytes), t.download.addSample(counters.receivedBytes, true)
+	sentCount = t.upload.addSample(counters.sentBytes, counters.hasUnacknowledgedBytes)
+	return sentCount, t.download.addSample(counters.receivedBytes, true)
 }
 
 // partCounter divides one direction of a transfer into parts. The first part ends with the second interval of progress,

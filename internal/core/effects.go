@@ -11,8 +11,9 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// Input is one of Wakeup, Cancel, ReplaceValidators, ReplaceUpstreams, ResponseStarted, exchange.Response, exchange.Event,
-// record.Result, firing.BackgroundResult, firing.StateSaved, firing.GapMisses and clock.Measurement.
+// Input is one of Wakeup, Cancel, ReplaceValidators, ReplaceUpstreams, UploadProgressed, ResponseStarted,
+// exchange.Response, exchange.Event, record.Result, firing.BackgroundResult, firing.StateSaved, firing.GapMisses and
+// clock.Measurement.
 type Input any
 
 // Wakeup says that time may have passed. It can arrive early, late or without cause.
@@ -28,7 +29,10 @@ type ReplaceValidators struct {
 	Change   firing.ListChange
 }
 
-// ResponseStarted says that the body of a successful response is arriving, so that a hedge would be wasted.
+// UploadProgressed says that a request whose body takes seconds to send has sent a further part.
+type UploadProgressed struct{ RequestID uint64 }
+
+// ResponseStarted says that the first or a further part of a successful response has arrived.
 type ResponseStarted struct{ RequestID uint64 }
 
 // Effects lists what the caller must do after a step, in the order of the fields.

@@ -187,6 +187,8 @@ func (m *Machine) applyInput(input Input) {
 		m.applyStreamEvent(&input)
 	case exchange.Response:
 		m.applyResponse(&input)
+	case UploadProgressed:
+		m.dispatcher.MarkUploading(m.now.Elapsed, input.RequestID)
 	case ResponseStarted:
 		m.dispatcher.MarkStarted(m.now.Elapsed, input.RequestID)
 	case clock.Measurement:

@@ -143,14 +143,20 @@ func TestSlowUploadDoesNotHoldUpAFastConnection(t *testing.T) {
 }
 
 func TestSlowUploadIsNotRepeated(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-upload-is-repeated", "[2-9] lookups share the link")
 	f := newFixture(t)
 	var lookups slowLookups
 	lookups.checkOneRemains(t, f, f.serveLookups(t, false, lookups.newHandler(readSlowly)))
 }
 
-// The first lookup is cancelled at its timeout, because an HTTP/2 connection's counters include other requests.
+// An HTTP/2 connection's counters include other requests.
 func TestSlowUploadOverHTTP2OutlastsTheRequestTimeout(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-transfer-without-counters", "cancelled while it was being sent")
 	checkFirstUploadSurvives(t, true)
+}
+
+// The transport reads the body in parts that take longer than the 3 s after which a request counts as lost.
+func TestSlowUploadOverHTTP2IsNotRepeated(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "slow-upload-is-repeated", "[2-9] lookups share the link")
+	f := newFixture(t)
+	var lookups slowLookups
+	lookups.checkOneRemains(t, f, f.serveLookups(t, true, lookups.newHandler(readSlowly)))
 }

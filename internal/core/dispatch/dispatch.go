@@ -98,8 +98,9 @@ type Attempt struct {
 	longestPartWait time.Duration
 	// leaderPartCount is the highest partCount of the need's attempts at that upstream at firstPartAt.
 	leaderPartCount int
-	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response, or has answered
-	// while isUnmeasured.
+	upload          uploadSpeed
+	// isSuperseded is true if another attempt at the need, to the same upstream, is sending a large request or delivering
+	// a large response, or has answered while isUnmeasured.
 	isSuperseded bool
 	// isUnmeasured is true if the upstream had never answered at SentAt, so that only a default latency has timed the attempt.
 	isUnmeasured bool

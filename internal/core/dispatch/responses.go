@@ -15,6 +15,38 @@ func (d *Dispatcher) FindAttempt(requestID uint64) *Attempt {
 	return nil
 }
 
+// uploadSpeed is what is known about the sending of an attempt's request.
+type uploadSpeed uint8
+
+const (
+	// unknownSpeed also applies to a request that was sent at once.
+	unknownSpeed uploadSpeed = iota
+	// slowConnection means that another connection can be faster, so the attempt is repeated as if it were lost.
+	slowConnection
+	// slowLink means that a later attempt at the same upstream was slow too.
+	slowLink
+)
+
+// MarkUploading records that a slow upload has sent a further part. Once a later attempt at the same upstream is slow
+// too, they share one link. The next Dispatch then cancels the later one, and this one is not lost while it progresses.
+func (d *Dispatcher) MarkUploading(now clock.Instant, requestID uint64) {
+	a := d.FindAttempt(requestID)
+	if a == nil || a.isSuperseded {
+		return
+	}
+	a.upload = max(a.upload, slowConnection)
+	for _, other := range d.attempts {
+		isRepetition := other.job == a.job && other.Upstream == a.Upstream && other.ID > a.ID
+		if isRepetition && other.upload != unknownSpeed && other.partCount == 0 {
+			other.isSuperseded = true
+			a.upload = slowLink
+		}
+	}
+	if a.upload == slowLink {
+		a.timeoutAt = now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
+	}
+}
+
 // MarkStarted records that the first or further rows of a response are arriving. Further rows show a large response,
 // which the need's other attempts at that upstream would only slow down, so the next Dispatch cancels those that are behind it.
 // One that is ahead can be waiting for a single slow batch. Those at other upstreams go on, because they can be faster.

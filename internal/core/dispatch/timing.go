@@ -19,8 +19,12 @@ func (d *Dispatcher) getAttemptTime(
 	}
 	lostAt := last.yieldsAt
 	for _, a := range d.attempts {
-		if a.job == j && a.Upstream == upstream && a.partCount > 0 {
+		switch {
+		case a.job != j || a.Upstream != upstream:
+		case a.partCount > 0:
 			lostAt = max(lostAt, a.timeoutAt)
+		case a.upload == slowLink:
+			allowedAt = max(allowedAt, a.timeoutAt)
 		}
 	}
 	// A PTC request blocks some servers for as long as it runs.

@@ -92,3 +92,29 @@ func (f *fixture) completeWithoutDispatch(statusCode int) {
 	f.dispatcher.CompleteAttempt(f.now, f.dispatcher.FindAttempt(f.inFlight[0].ID), &response)
 	f.inFlight = f.inFlight[1:]
 }
+
+func TestUploadIsRepeatedOnlyUntilASecondConnectionIsSlowToo(t *testing.T) {
+	f := newFixture(1)
+	f.setNeeds(newNeed(1, 0))
+	upload := func(duration time.Duration) {
+		for range duration / time.Second {
+			f.advanceBy(time.Second)
+			for _, request := range f.inFlight {
+				f.dispatcher.MarkUploading(f.now, request.ID)
+			}
+			f.dispatchNeeds()
+		}
+	}
+	upload(5 * time.Second)
+	sentCount := len(f.sent)
+	upload(time.Minute)
+	f.assertSentCount(t, sentCount)
+	if len(f.inFlight) != 1 || f.inFlight[0].ID != f.sent[0].ID {
+		t.Errorf("the requests in flight are %+v, expected only the first", f.inFlight)
+	}
+	// The connection has stopped.
+	f.advanceBy(3100 * time.Millisecond)
+	if len(f.sent) == sentCount {
+		t.Error("an upload without progress for 3 s was not repeated")
+	}
+}
