@@ -86,15 +86,17 @@ func (m *Machine) dropHeldEvents(upstream int) {
 }
 
 // getGenesisRecheckTime returns the time from which a genesis request would release the upstream's oldest held input, or zero.
-// The proof of a stream that has reconnected is requested at once, so that the next probe and event need not wait.
+// The proof that follows a change of the stream is requested at once, so that the next probe and event need not wait.
 func (m *Machine) getGenesisRecheckTime(upstream int) clock.Instant {
 	for index := range m.heldInputs {
 		if h := &m.heldInputs[index]; h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) {
 			return h.since
 		}
 	}
-	if u := &m.upstreams[upstream]; max(u.switchedAt, u.stream.openedAt) > m.identity.GetShownTime(upstream) {
-		return u.switchedAt
+	u := &m.upstreams[upstream]
+	if !u.isDisconnected && max(u.switchedAt, u.stream.openedAt) > m.identity.GetShownTime(upstream) {
+		// The result stays constant while a stream keeps closing, so that no close cancels the request.
+		return max(u.switchedAt, 1)
 	}
 	return 0
 }
