@@ -28,6 +28,8 @@ the fix, its cost and its test.
 | | [Restart rules](restart-rules.md) | A downtime across an epoch's start keeps the attestations of the stored root |
 | | [Start time](start-time.md) | From exec to the first firing |
 | Upstreams | [Votes and leases](votes-and-leases.md) | How release 0.1.0 chose the root in use, and for how long it was verified |
+| | [Chain discovery](chain-discovery.md) | Only a genesis response proves a chain, and an old head does not withhold slots |
+| | [Unanswered requests](unanswered-requests.md) | Stalled responses, hung requests, polls under a rate limit and slow uploads |
 | | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |
 | | [Style review](style-review.md) | The code beside raft's conventions, and which lists refuse an unset key |

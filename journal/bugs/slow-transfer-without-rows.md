@@ -14,9 +14,9 @@
   batch at a timeout, because a long hang would leave batches of 16. One attempt at a time after a timeout of 60 s needs no counters, and took 108 s and 162 s
   in the two cases, but notices the recovery of a hung route up to 60 s later.
 - **Cost:** One goroutine per lookup or duty request. Through the adapter, as by URL, a connection that receives 256 KiB per timeout is not replaced, even if a new one would be faster.
-- **Open:** `slow-upload-is-repeated`. Up to four uploads of each request share the link: 273 s at 0.75 Mbit/s, and 138 s with three upstreams at 1.5 Mbit/s. The same tester saw duty
+- **Open then** ([the later fix](../unanswered-requests.md#slow-uploads)): `slow-upload-is-repeated`. Up to four uploads of each request share the link: 273 s at 0.75 Mbit/s, and 138 s with three upstreams at 1.5 Mbit/s. The same tester saw duty
   requests starve at 128 kbit/s even before the undo. Untried: treat the link as slow only once two connections are.
-- **Open:** `slow-transfer-without-counters`. A host's HTTP/2 connection counts other requests too, which could keep a hung one alive for ever. A tunnel on the same host
+- **Open then:** `slow-transfer-without-counters`. A host's HTTP/2 connection counts other requests too, which could keep a hung one alive for ever. A tunnel on the same host
   acknowledges what it only buffers. The counters are read on Linux only.
 - **Test:** `TestSlowUploadOutlastsTheRequestTimeout` and `TestSlowUploadDoesNotHoldUpAFastConnection` in `test/slowlink`;
   `TestHungRequestHasNoParts` in `internal/beaconhttp`.
