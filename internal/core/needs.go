@@ -37,7 +37,8 @@ func (m *Machine) listNeeds() []dispatch.Need {
 		}
 	}
 	for index := range list.fetches {
-		if fetch := &list.fetches[index]; fetch.Request.Kind != exchange.FetchDuties || m.identity.IsSlotDurationProven() {
+		fetch := &list.fetches[index]
+		if fetch.Request.Kind != exchange.FetchDuties || m.identity.IsSlotDurationProven() {
 			m.addFetchNeed(fetch)
 		}
 	}

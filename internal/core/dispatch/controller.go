@@ -51,7 +51,10 @@ type controller struct {
 }
 
 func newController() controller {
-	return controller{tokens: initialTokens, concurrencyLimit: maxConcurrency, medianLatency: 2 * minHedgeDelay, pollInterval: MinBackoff}
+	return controller{
+		tokens: initialTokens, concurrencyLimit: maxConcurrency,
+		medianLatency: 2 * minHedgeDelay, pollInterval: MinBackoff,
+	}
 }
 
 func (c *controller) addSuccess(latency time.Duration) {

@@ -99,8 +99,8 @@ type Attempt struct {
 	// leaderPartCount is the highest partCount of the need's attempts at that upstream at firstPartAt.
 	leaderPartCount int
 	upload          uploadSpeed
-	// isSuperseded is true if another attempt at the need, to the same upstream, is sending a large request or delivering
-	// a large response, or has answered while isUnmeasured.
+	// isSuperseded is true if another attempt at the need, to the same upstream, is sending a large request or
+	// delivering a large response, or has answered while isUnmeasured.
 	isSuperseded bool
 	// isUnmeasured is true if the upstream had never answered at SentAt, so that only a default latency has timed the attempt.
 	isUnmeasured bool

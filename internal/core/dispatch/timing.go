@@ -109,7 +109,8 @@ func (d *Dispatcher) getSilenceEnd(j *job, delay time.Duration) (end clock.Insta
 func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clock.Instant) {
 	for _, earlier := range need.Sources[:slices.Index(need.Sources, upstream)] {
 		c := &d.controllers[earlier]
-		if j.backoffs[earlier].failureCount > 0 || c.isUnresponsive || c.medianLatency > minTimeout || c.retryAfter[j.key.kind][j.key.endpoint] > j.listedAt {
+		hasFailed := j.backoffs[earlier].failureCount > 0 || c.retryAfter[j.key.kind][j.key.endpoint] > j.listedAt
+		if hasFailed || c.isUnresponsive || c.medianLatency > minTimeout {
 			continue
 		}
 		timeoutAt := clock.Never
@@ -123,9 +124,12 @@ func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clo
 	return end
 }
 
-// getConcurrencyWaitEnd returns zero if the upstream has fewer than limit attempts, or else when its next attempt is lost.
-// Under a reduced limit, a duty request that is due after dueAt does not count, or the next epoch would hold up the current one.
-func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int, dueAt clock.Instant, limit int) clock.Instant {
+// getConcurrencyWaitEnd returns zero if the upstream has fewer than limit attempts, or else when its next attempt is
+// lost. Under a reduced limit, a duty request that is due after dueAt does not count, or the next epoch would hold up
+// the current one.
+func (d *Dispatcher) getConcurrencyWaitEnd(
+	now clock.Instant, upstream int, dueAt clock.Instant, limit int,
+) clock.Instant {
 	count, nextTimeoutAt := 0, clock.Never
 	for _, a := range d.attempts {
 		yields := limit < maxConcurrency && a.Kind == exchange.FetchDuties && a.job.dueAt > dueAt

@@ -108,8 +108,8 @@ func isPast(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	return h.isKnown && h.slot <= spec.SlotAt(now.GetLatestAt(h.arrivedAt).Add(maxHeadLead))
 }
 
-// excludesLongerSlots reports whether a head that is past under spec is early under any longer duration in milliseconds.
-// Its age is then a lag, and not the effect of a slot duration that is too short.
+// excludesLongerSlots reports whether a head that is past under spec is early under any longer duration in
+// milliseconds. Its age is then a lag, and not the effect of a slot duration that is too short.
 func excludesLongerSlots(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	longer := duty.ChainSpec{GenesisTime: spec.GenesisTime, SlotDuration: spec.SlotDuration + time.Millisecond}
 	return !isPast(h, &longer, now)

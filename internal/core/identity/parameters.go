@@ -18,7 +18,9 @@ import (
 // the fork would otherwise, while the others restart, make them count as being on another fork.
 func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) bool) {
 	t.epoch, t.possibleGloasEpoch = epoch, duty.FarFutureEpoch
-	isDisputed := t.reported != nil && slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec != nil && *n.spec != *t.reported })
+	isDisputed := t.reported != nil && slices.ContainsFunc(t.nodes, func(n node) bool {
+		return n.spec != nil && *n.spec != *t.reported
+	})
 	if !isDisputed {
 		return
 	}

@@ -135,8 +135,8 @@ func (t *Tracker) hasReached(now *clock.Reading, instant clock.Instant) bool {
 	return now.Elapsed >= instant
 }
 
-// useNamedNetwork binds a named network whose spec no upstream has provided in time. Slots need only the parameters that
-// its name determines. No request is answered under the others, because the first upstream's spec replaces them.
+// useNamedNetwork binds a named network whose spec no upstream has provided in time. Slots need only the parameters
+// that its name determines. No duty is fetched under the others, because the first upstream's spec replaces them.
 func (t *Tracker) useNamedNetwork(now *clock.Reading) {
 	named := t.config.Required
 	if t.spec != nil || named.SlotDuration == 0 || !t.hasReached(now, t.selectionDeadline) {
@@ -247,7 +247,8 @@ func (t *Tracker) GetError() error { return t.err }
 // FindConflict returns the required chain and that of the first upstream, if no spec is in use and every upstream serves
 // another chain. With a stored spec the process has duties to fire, and reports such upstreams as in any outage.
 func (t *Tracker) FindConflict() (required, served Chain, hasConflict bool) {
-	if t.reported != nil || slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec == nil || t.config.Required.matches(n.spec) }) {
+	mayMatch := func(n node) bool { return n.spec == nil || t.config.Required.matches(n.spec) }
+	if t.reported != nil || slices.ContainsFunc(t.nodes, mayMatch) {
 		return Chain{}, Chain{}, false
 	}
 	return t.config.Required, NewChain(t.nodes[0].spec), true
