@@ -1,5 +1,5 @@
 name: reboot_follows_a_switch_to_another_chain
-seed: 14
+seed: 60
 first_slot: 126
 slot_count: 141
 warmup: 4s
