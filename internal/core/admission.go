@@ -94,7 +94,9 @@ func (m *Machine) getGenesisRecheckTime(upstream int) clock.Instant {
 		}
 	}
 	u := &m.upstreams[upstream]
-	if !u.isDisconnected && max(u.switchedAt, u.stream.openedAt) > m.identity.GetShownTime(upstream) {
+	// The proof of the first root usually covers the first connection too.
+	isDue := u.switchedAt != 0 || m.getSupporters().Contains(upstream)
+	if isDue && !u.isDisconnected && max(u.switchedAt, u.stream.openedAt) > m.identity.GetShownTime(upstream) {
 		// The result stays constant while a stream keeps closing, so that no close cancels the request.
 		return max(u.switchedAt, 1)
 	}
