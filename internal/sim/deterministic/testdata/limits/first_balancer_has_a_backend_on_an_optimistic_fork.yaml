@@ -1,5 +1,5 @@
 name: first_balancer_has_a_backend_on_an_optimistic_fork
-seed: 14
+seed: 1
 first_slot: 16000992
 slot_count: 24
 warmup: 1s
