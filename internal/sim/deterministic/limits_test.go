@@ -24,6 +24,9 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
+	"reorg_to_a_lower_head_precedes_a_brief_outage": {
+		bugName: "overlapping-faults-lose-firings", ruleNames: lostFiringRules,
+	},
 
 	"root_of_an_empty_epoch_without_events": {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
 
