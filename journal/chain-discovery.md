@@ -44,7 +44,8 @@ The case of 11.8 s in `nothing_is_published_under_a_slot_duration_that_the_heads
 after 13 s. After 15 s, a sole upstream with that spec is believed. A network's name excludes this.
 
 A named network determines the genesis time and the slot duration, so it now delivers slots 3 s after the start without any upstream.
-That spec is not stored, and the first upstream's replaces it.
+That spec is not stored, and the first upstream's replaces it. The clock must still be confirmed: a real process with a new store, a new runtime directory
+and no time source delivered nothing in 16 s, because no commit or head bounds its clock.
 
 ## Changed tests
 
