@@ -8,7 +8,6 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -19,9 +18,6 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 	for _, kind := range beacontest.ListFaultKinds() {
 		for _, faultSlot := range []duty.Slot{startSlot, startSlot + 3} {
 			t.Run(fmt.Sprintf("%s from slot %d", kind, faultSlot), func(t *testing.T) {
-				if kind == beacontest.FaultExchangedEventRoots {
-					knownbug.ExpectFailure(t, "exchanged-event-roots", `reason "unverified"`)
-				}
 				runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
 					require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: kind, Start: f.getChain().GetSlotStart(faultSlot)}))
 					f.startScheduler()

@@ -68,7 +68,7 @@ func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 // awaitsSyncRepetition reports whether h is a sync committee of an epoch that has not ended, and its second response is outstanding.
 // A request in many batches can outlast exchange.RequestTimeout.
 func (m *Machine) awaitsSyncRepetition(h *heldInput) bool {
-	return h.check != nil && h.check.questions[0].expectedSet != nil && !h.check.hasPassed() && !h.check.hasFailed && h.attempt.Epoch >= m.getEpoch()
+	return h.check != nil && h.check.questions[0].request.Kind == exchange.FetchDuties && !h.check.hasPassed() && !h.check.hasFailed && h.attempt.Epoch >= m.getEpoch()
 }
 
 // admitEvent admits an event of the connection that opened at openedAt. All events of a connection come from one node,

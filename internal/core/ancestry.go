@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -13,7 +14,7 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// headerRequest is a header that the block tree lacks. It ends with the first step that does not repeat requestHeader.
+// headerRequest is a header that the block tree lacks. It is sent only in steps that repeat requestHeader.
 type headerRequest struct {
 	block duty.Root
 	// holders are the upstreams that have named block or a descendant, and failed those whose request has failed.
@@ -24,9 +25,22 @@ type headerRequest struct {
 	retryAt clock.Instant
 }
 
+// headerRoute tells a refusal of headers by root from an unknown block, although both can have status 404.
+type headerRoute struct {
+	hasServed bool
+	// failingSince is the first failure since the last success, or zero. Only blocks that the upstream has named count.
+	failingSince clock.Instant
+}
+
+// refusesHeaders reports whether the upstream's requests have all failed, since the start or for AnswerTimeout.
+func (m *Machine) refusesHeaders(upstream int) bool {
+	r := &m.upstreams[upstream].headerRoute
+	return r.failingSince != 0 && (!r.hasServed || m.now.Elapsed >= r.failingSince.Add(chainview.AnswerTimeout))
+}
+
 // requestHeader has the header of block fetched into m.blocks, from upstream or, if that fails, from any other. The
 // caller repeats the call in each step for as long as it needs the header. isPending is false once the request to
-// upstream has failed or taken chainview.AnswerTimeout, and for a zero block.
+// each upstream that answers has failed or is refused, after chainview.AnswerTimeout, and for a zero block.
 func (m *Machine) requestHeader(upstream int, block duty.Root) (isPending bool) {
 	if block.IsZero() {
 		return false
@@ -38,7 +52,27 @@ func (m *Machine) requestHeader(upstream int, block duty.Root) (isPending bool) 
 	}
 	r.holders |= 1 << upstream
 	r.renewedAt = m.now.Elapsed
-	return !r.failed.Contains(upstream) && m.now.Elapsed < r.startedAt.Add(chainview.AnswerTimeout)
+	if m.now.Elapsed >= r.startedAt.Add(chainview.AnswerTimeout) {
+		route := &m.upstreams[upstream].headerRoute
+		route.failingSince = cmp.Or(route.failingSince, r.startedAt)
+		return false
+	}
+	return m.listHeaderSources(r, upstream) != 0
+}
+
+// listHeaderSources returns holder, unless it has failed at r or refuses the route, or else the other upstreams that
+// answer and have done neither.
+func (m *Machine) listHeaderSources(r *headerRequest, holder int) (sources quorum.UpstreamSet) {
+	for upstream := range m.upstreams {
+		isAnswering := m.views.HasHead(upstream) && m.getAttesterRoot(upstream).LeaseState != chainview.Absent
+		if (upstream == holder || isAnswering) && !r.failed.Contains(upstream) && !m.refusesHeaders(upstream) {
+			sources |= 1 << upstream
+		}
+	}
+	if sources.Contains(holder) {
+		return 1 << holder
+	}
+	return sources
 }
 
 func (m *Machine) findHeaderRequest(block duty.Root) *headerRequest {
@@ -62,16 +96,24 @@ func (m *Machine) resolveAncestor(
 func (m *Machine) addHeaderNeeds() {
 	m.headerRequests = slices.DeleteFunc(m.headerRequests, func(r headerRequest) bool {
 		_, isKnown := m.blocks.FindHeader(r.block)
-		return isKnown || r.renewedAt != m.now.Elapsed
+		return isKnown || m.now.Elapsed > r.renewedAt.Add(chainview.AnswerTimeout)
 	})
 	for _, r := range m.headerRequests {
 		timeoutAt := r.startedAt.Add(chainview.AnswerTimeout)
 		sources := r.holders
-		if r.holders&^r.failed == 0 || m.now.Elapsed >= timeoutAt {
+		for holder := range m.upstreams {
+			if r.holders.Contains(holder) {
+				sources |= m.listHeaderSources(&r, holder)
+			}
+		}
+		if m.now.Elapsed >= timeoutAt {
 			sources = quorum.AllUpstreams
 		}
 		if m.now.Elapsed < r.retryAt {
 			sources &^= r.failed
+		}
+		if r.renewedAt != m.now.Elapsed {
+			sources = 0 // An attempt in flight still fills the tree.
 		}
 		need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: r.block}}
 		for upstream := range m.upstreams {
@@ -87,26 +129,27 @@ func (m *Machine) addHeaderNeeds() {
 // applyHeaderResponse needs no proof of the chain, because no block of this chain descends from one of another.
 func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *exchange.Response) {
 	if response.Err == nil {
-		m.upstreams[attempt.Upstream].servesHeaders = true
+		m.upstreams[attempt.Upstream].headerRoute = headerRoute{hasServed: true}
 		header := &response.Header
 		m.blocks.AddHeader(blocktree.Header{Slot: header.Slot, Block: header.Block, Parent: header.Parent})
 		return
 	}
 	if r := m.findHeaderRequest(attempt.BlockRoot); r != nil && response.StatusCode != exchange.StatusTooManyRequests {
+		if route := &m.upstreams[attempt.Upstream].headerRoute; r.holders.Contains(attempt.Upstream) {
+			route.failingSince = cmp.Or(route.failingSince, m.now.Elapsed)
+		}
 		r.failed |= 1 << attempt.Upstream
 		r.retryAt = m.now.Elapsed.Add(m.views.GetLeaseDuration())
 	}
 }
 
-// addEventLinks adds the skip links of a head event of this chain.
-func (m *Machine) addEventLinks(event *exchange.Event) {
-	if event.Kind == exchange.Head {
-		m.blocks.AddEvent(m.spec, event.Upstream, getTreeEvent(event))
+// findAncestor returns R(boundary) on the branch of descendant, or zero if neither headers, nor the events of the
+// upstreams that agree with the vote, nor a branch check have linked the two.
+func (m *Machine) findAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
+	linkSources := blocktree.UpstreamSet(m.getAgreeingUpstreams())
+	root, _ := m.blocks.FindLastBefore(descendant, m.spec.FirstSlot(boundary), linkSources)
+	if link := &m.rootLink; link.boundary == boundary && link.descendant == descendant {
+		return cmp.Or(root, link.ancestor)
 	}
-}
-
-func getTreeEvent(event *exchange.Event) blocktree.Event {
-	return blocktree.Event{
-		Slot: event.Slot, Block: event.Block, PreviousRoot: event.PreviousRoot, CurrentRoot: event.CurrentRoot,
-	}
+	return root
 }

@@ -39,49 +39,93 @@ func (c *branchCheck) hasPassed() bool {
 
 // checkQuestion is a request that must always give the same answer.
 type checkQuestion struct {
-	request  exchange.Request
-	expected duty.Root
-	// expectedSet is the sync committee that a request for one must give, and nil for any other request.
-	expectedSet *dutyset.Set
-	// minHeadSlot is the lowest slot that a header may have.
-	minHeadSlot duty.Slot
+	request    exchange.Request
+	isExpected func(response *exchange.Response) bool
 	// unanswered has a bit for each repetition that is outstanding.
 	unanswered uint64
 }
 
 func (m *Machine) newRootQuestion(boundary duty.Epoch, expected duty.Root) checkQuestion {
-	return checkQuestion{request: exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}, expected: expected}
+	return checkQuestion{
+		request:    exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1},
+		isExpected: func(response *exchange.Response) bool { return response.Root == expected },
+	}
+}
+
+// newHeadQuestion expects block or its child as the head, in minSlot or later.
+func newHeadQuestion(block duty.Root, minSlot duty.Slot) checkQuestion {
+	return checkQuestion{
+		request: exchange.Request{Kind: exchange.FetchHead},
+		isExpected: func(response *exchange.Response) bool {
+			return (response.Head.Block == block || response.Head.Parent == block) && response.Head.Slot >= minSlot
+		},
+	}
 }
 
 // admitV1ProposerSet admits v1 proposers of an epoch e that depend on R(e-1). The response names R(e), the head or
-// R(e-1) itself. Unless an event links that block to R(e-1), a branch check must.
+// R(e-1) itself, and the schedule keys it by that block's ancestry.
 func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	upstream, boundary, named := attempt.Upstream, attempt.Epoch-1, set.DependentRoot
 	if held := m.views.GetUpstreamRoot(upstream, attempt.Epoch); held.IsFinal && !m.isRootKnown(named) {
 		m.views.ApplyHeldRoot(upstream, attempt.Epoch, named, attempt.SentAt) // It is none of the three.
 	}
-	root, later := cmp.Or(attempt.Root, m.views.GetUpstreamRoot(upstream, boundary).Root), m.newRootQuestion(attempt.Epoch, named)
-	isLinked := func() bool { return named == root || !(scheduleChain{m}).FindAncestor(boundary, named).IsZero() }
-	isAhead := attempt.Epoch > m.getEpoch()
+	link := rootLink{boundary, cmp.Or(attempt.Root, m.views.GetUpstreamRoot(upstream, boundary).Root), named}
+	question, isAhead := m.newRootQuestion(attempt.Epoch, named), attempt.Epoch > m.getEpoch()
 	if isAhead {
-		// A head before the boundary is its own R(boundary), so it is not of the branch of root.
-		later.request, later.minHeadSlot = exchange.Request{Kind: exchange.FetchHead}, m.spec.FirstSlot(boundary)
+		// A head before the boundary is its own R(boundary), so it is not of the branch of link.ancestor.
+		question = newHeadQuestion(named, m.spec.FirstSlot(boundary))
 	}
-	if root.IsZero() || isLinked() || (isAhead && m.views.GetHead(upstream).Block.IsZero()) {
+	if isOwnAncestor := named == link.ancestor || m.findAncestor(boundary, named) == named; isOwnAncestor && isAhead {
 		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, true)
 		return
+	} else if isOwnAncestor { // The response names R(e), so it claims that the previous epoch is empty.
+		m.admitClaimedSet(m.newClaim(attempt, attempt.Epoch, named), set)
+		return
 	}
-	for other := 0; isAhead && other < len(m.upstreams); other++ {
-		if other != upstream && m.views.GetHead(other).Block != named {
-			m.views.RequestProbe(other)
+	getQuestion := func() (_ checkQuestion, canCheck bool) {
+		for other := 0; isAhead && other < len(m.upstreams); other++ {
+			if other != upstream && m.views.GetHead(other).Block != named {
+				m.views.RequestProbe(other)
+			}
 		}
+		return question, !link.ancestor.IsZero() && (!isAhead || !m.views.GetHead(upstream).Block.IsZero())
 	}
-	m.startBranchCheck(upstream, attempt, m.newRootQuestion(boundary, root), later, isLinked, func(hasPassed bool) {
-		isKeyed := hasPassed && m.isBlockElected(upstream, attempt.Epoch, named)
+	m.resolveLink(upstream, attempt, link, getQuestion, func(hasPassedCheck bool) {
+		isKeyed := hasPassedCheck && m.isBlockElected(upstream, attempt.Epoch, named)
 		if isKeyed {
-			set = set.ReplaceDependentRoot(root)
+			set = set.ReplaceDependentRoot(link.ancestor)
 		}
 		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, !isKeyed)
+	})
+}
+
+// resolveLink fetches the headers from link.descendant to its boundary, and then calls apply. Only if upstream refuses
+// them does a branch check test link instead, with the question that getQuestion returns for the descendant.
+func (m *Machine) resolveLink(
+	upstream int, attempt *dispatch.Attempt, link rootLink,
+	getQuestion func() (_ checkQuestion, canCheck bool), apply func(hasPassedCheck bool),
+) {
+	check := &branchCheck{}
+	isReady := func() bool {
+		ancestor, isPending := m.resolveAncestor(upstream, link.descendant, link.boundary, m.getAgreeingUpstreams())
+		switch {
+		case !ancestor.IsZero():
+			*check = branchCheck{}
+			return true
+		case check.since != 0:
+			return check.hasPassed() || check.hasFailed
+		case isPending || !m.refusesHeaders(upstream):
+			return !isPending
+		}
+		question, canCheck := getQuestion()
+		if canCheck {
+			*check = m.newBranchCheck(upstream, m.newRootQuestion(link.boundary, link.ancestor), question)
+		}
+		return !canCheck
+	}
+	m.admitInput(heldInput{
+		upstream: upstream, attempt: attempt, check: check, isReady: isReady,
+		apply: func() { apply(check.since != 0 && m.endBranchCheck(upstream, check)) },
 	})
 }
 
@@ -112,24 +156,29 @@ func (m *Machine) admitForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	earlierRoot := m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1).Root
 	switch {
 	case set.DependentRoot != earlierRoot:
-		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false)
+		m.addSet(attempt, set)
 	case !attempt.Root.IsZero():
 		question := m.newRootQuestion(attempt.Epoch, attempt.Root)
-		m.startBranchCheck(attempt.Upstream, attempt, question, question, func() bool { return false }, func(hasPassed bool) {
-			if hasPassed {
-				m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set.ReplaceDependentRoot(attempt.Root), false)
-			}
+		check := new(m.newBranchCheck(attempt.Upstream, question, question))
+		m.admitInput(heldInput{
+			upstream: attempt.Upstream, attempt: attempt, check: check,
+			isReady: func() bool { return check.hasPassed() || check.hasFailed },
+			apply: func() {
+				if m.endBranchCheck(attempt.Upstream, check) {
+					m.addSet(attempt, set.ReplaceDependentRoot(attempt.Root))
+				}
+			},
 		})
 	}
 }
 
-// rootLink says that a branch check has found ancestor as R(boundary) on the branch of descendant.
+// rootLink says that ancestor is R(boundary) on the branch of descendant.
 type rootLink struct {
 	boundary             duty.Epoch
 	ancestor, descendant duty.Root
 }
 
-// linkRootsInUse checks that the two roots in use are of one branch, if half an epoch has passed without an event that
+// linkRootsInUse finds out whether the two roots in use are of one branch, if half an epoch has passed without an event that
 // names both. Queries for this epoch rely on that link once its boundary has no vote any more.
 func (m *Machine) linkRootsInUse(upstream int) {
 	if s := &m.upstreams[upstream].stream; s.state == streamOpen && s.silentSince == 0 {
@@ -140,36 +189,34 @@ func (m *Machine) linkRootsInUse(upstream int) {
 	}
 	earlier, later := &m.votes[0], &m.votes[1]
 	link := rootLink{earlier.boundary, earlier.choice.Root, later.choice.Root}
-	isLinked := func() bool { return !(scheduleChain{m}).FindAncestor(link.boundary, link.descendant).IsZero() }
 	isChecking := slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.check != nil })
-	if (earlier.choice.Supporters & later.choice.Supporters).Contains(upstream) && !isChecking && !isLinked() {
-		first, second := m.newRootQuestion(earlier.boundary, link.ancestor), m.newRootQuestion(later.boundary, link.descendant)
-		m.startBranchCheck(upstream, nil, first, second, isLinked, func(hasPassed bool) {
-			if hasPassed {
-				m.rootLink = link
-			}
-		})
+	isSupporter := (earlier.choice.Supporters & later.choice.Supporters).Contains(upstream)
+	if !isSupporter || isChecking || !m.findAncestor(link.boundary, link.descendant).IsZero() {
+		return
 	}
+	question := m.newRootQuestion(later.boundary, link.descendant)
+	m.resolveLink(upstream, nil, link, func() (checkQuestion, bool) { return question, true }, func(hasPassedCheck bool) {
+		if hasPassedCheck {
+			m.rootLink = link
+		}
+	})
 }
 
-// startBranchCheck calls apply once the check has ended or isRedundant holds. attempt, unless nil, is not repeated meanwhile.
-func (m *Machine) startBranchCheck(upstream int, attempt *dispatch.Attempt, first, second checkQuestion, isRedundant func() bool, apply func(hasPassed bool)) {
-	check, u := &branchCheck{since: m.now.Elapsed, questions: [2]checkQuestion{first, second}}, &m.upstreams[upstream]
-	for index := range check.questions {
-		check.questions[index].unanswered = 1<<(checkWidth*min(u.failedCheckCount+1, maxCheckRoundCount)) - 1
+func (m *Machine) newBranchCheck(upstream int, first, second checkQuestion) branchCheck {
+	roundCount := min(m.upstreams[upstream].failedCheckCount+1, maxCheckRoundCount)
+	first.unanswered = 1<<(checkWidth*roundCount) - 1
+	second.unanswered = first.unanswered
+	return branchCheck{since: m.now.Elapsed, questions: [2]checkQuestion{first, second}}
+}
+
+// endBranchCheck records the outcome of a check that has passed or failed, and reports whether it has passed.
+func (m *Machine) endBranchCheck(upstream int, check *branchCheck) bool {
+	u := &m.upstreams[upstream]
+	u.failedCheckCount++
+	if check.hasPassed() {
+		u.failedCheckCount = 0
 	}
-	m.admitInput(heldInput{
-		upstream: upstream, attempt: attempt, check: check,
-		isReady: func() bool { return check.hasPassed() || check.hasFailed || isRedundant() },
-		apply: func() {
-			if check.hasFailed {
-				u.failedCheckCount++
-			} else if check.hasPassed() {
-				u.failedCheckCount = 0
-			}
-			apply(check.hasPassed())
-		},
-	})
+	return check.hasPassed()
 }
 
 // listNeeds yields the needs of the next outstanding repetitions of each question, with the question and the bit.
@@ -207,13 +254,12 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 		h.check.listNeeds(h.upstream, func(need dispatch.Need, question *checkQuestion, bit uint64) {
 			switch {
 			case !attempt.Satisfies(&need):
-			case question.expectedSet != nil && !question.expectedSet.AgreesOnSyncCommittee(response.Set):
-				h.check.hasFailed, isConsumed = true, true // Neither response is used, and the next request backs off.
-			case slices.Contains([]duty.Root{response.Root, response.Head.Block, response.Head.Parent}, question.expected) && response.Head.Slot >= question.minHeadSlot:
+			case question.isExpected(response):
 				question.unanswered, isConsumed = question.unanswered&^bit, true
 				h.check.headSlots = append(h.check.headSlots, response.Head.Slot)
 			default:
 				h.check.hasFailed = true
+				isConsumed = isConsumed || response.Set != nil // Neither committee is used, and the next request backs off.
 			}
 		})
 	}

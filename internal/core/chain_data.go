@@ -1,13 +1,9 @@
 package core
 
 import (
-	"fmt"
-
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/blocktree"
 	"bifrost.internal/dutyd/internal/core/dispatch"
-	"bifrost.internal/dutyd/internal/core/dutytable"
-	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -44,9 +40,11 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 	}})
 }
 
-// admitRoot admits the root of boundary that a duty response names. An unknown root needs a later proof of the chain.
-// A known one needs a proof since the stream closed, so that one upstream's root of another chain gains no second vote.
-func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
+// admitRoot admits the root that a duty response names, unless its upstream's headers refute it. An unknown root needs
+// a later proof of the chain. A known one needs a proof since the stream closed, so that one upstream's root of another
+// chain gains no second vote.
+func (m *Machine) admitRoot(c *rootClaim) {
+	attempt, boundary, root := c.attempt, c.boundary, c.root
 	upstream, sentAt, isProbe := attempt.Upstream, attempt.SentAt, attempt.Kind == exchange.ProbeRoot
 	// From a head before both boundaries, one response replaces a root, and no final root contradicts another chain's.
 	// So an unknown one is voided like a lookup, and also by each later close of the stream.
@@ -54,13 +52,17 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 	isVoidable := isUnknown && m.views.HasHead(upstream) && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(m.getAttesterBoundary())
 	isReplacement := isUnknown && m.views.GetUpstreamRoot(upstream, boundary).IsFinal
 	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
-		if isReplacement && m.voidRoot(attempt) {
+		if c.verdict == blocktree.Refuted || (isReplacement && m.voidRoot(attempt)) {
 			return
 		}
 		if !isVoidable || (!m.precedesSwitchProof(attempt) && m.upstreams[upstream].streamClosedAt < sentAt) {
 			m.views.ApplyServedRoot(upstream, boundary, root, m.getFinalRoot(boundary), sentAt, isProbe)
 		}
 	}}
+	if c.verdict == blocktree.Unknown {
+		input.check = c.check
+		input.isReady = func() bool { return m.decideClaim(c) }
+	}
 	if isProbe {
 		input.attempt = attempt
 	}
@@ -69,7 +71,8 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 		input.since = u.switchedAt
 		u.head.probed = u.head.latest
 	}
-	if !m.admitInput(input) {
+	isNews := isUnknown || root != m.views.GetUpstreamRoot(upstream, boundary).Root
+	if !m.admitInput(input) && isNews && !c.isSuspect {
 		m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)
 	}
 }
@@ -82,41 +85,4 @@ func (m *Machine) voidRoot(attempt *dispatch.Attempt) bool {
 		u.rootsVoidedAt = u.streamClosedAt
 	}
 	return attempt.SentAt < u.rootsVoidedAt
-}
-
-// admitSet adds a set that names its root at once, since it is used only under that root.
-func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Response) {
-	upstream, set := attempt.Upstream, response.Set
-	dependency := dutytable.GetDependency(m.spec, attempt.Endpoint, attempt.Epoch)
-	own, root := m.findVote(dependency.Boundary), set.DependentRoot
-	switch {
-	case dependency.IsRootless:
-		m.admitSyncSet(attempt, set)
-		return
-	case own == nil, m.isPredictedProposerSet(attempt, set):
-		return
-	case response.ProposerV1 && dependency.Boundary < attempt.Epoch:
-		m.admitV1ProposerSet(attempt, set)
-		return
-	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
-		m.admitForkPTCSet(attempt, set)
-		return
-	case dependency.Boundary == attempt.Epoch && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(attempt.Epoch):
-		// Until the upstream has a block of the epoch, the response can be a prediction under an earlier root.
-	default:
-		m.recordRootMismatch(attempt, dependency.Boundary, root)
-		m.admitRoot(attempt, dependency.Boundary, root)
-		if m.namesPreviousRoot(attempt, set) {
-			return
-		}
-	}
-	m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, response.ProposerV1)
-}
-
-// recordRootMismatch reports an upstream whose duty endpoints contradict its own head.
-func (m *Machine) recordRootMismatch(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
-	if held := m.views.GetUpstreamRoot(attempt.Upstream, boundary).Root; held == attempt.Root && held != root && !held.IsZero() {
-		err := fmt.Errorf("%s duties of epoch %d name dependent root %s, but the node's head names %s", attempt.Endpoint, attempt.Epoch, root, held)
-		m.upstreams[attempt.Upstream].lastFailure = failure{err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
-	}
 }

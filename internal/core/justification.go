@@ -3,6 +3,7 @@ package core
 import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -49,7 +50,7 @@ func (m *Machine) resolveCheckpoint(upstream int) {
 	}
 	retry.checkpoint = duty.Root{}
 	if ancestor.IsZero() {
-		j.isJustified = !m.upstreams[upstream].servesHeaders && !m.views.HasFirstBlock(upstream, boundary, j.root)
+		j.isJustified = m.refusesHeaders(upstream) && !m.views.HasFirstBlock(upstream, boundary, j.root)
 	} else {
 		j.isJustified = ancestor == j.root
 	}
@@ -75,13 +76,17 @@ func (m *Machine) addFinalityNeed() {
 	if len(m.votes) == 0 || j.isJustified || !m.firer.NeedsJustification(j.epoch) {
 		return
 	}
+	if m.schedule.FindSet(dutyset.AttesterEndpoint, j.epoch) == nil {
+		return // There is no set to lock, and its request goes first.
+	}
 	need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}}
 	for upstream, retry := range j.retries {
 		if !retry.checkpoint.IsZero() {
 			return // Its header decides whether another answer is needed.
 		}
 		isDue := m.views.GetHead(upstream).Slot >= retry.headSlot
-		if retryAt := retry.backoff.GetRetryTime(); retryAt > m.now.Elapsed {
+		// No duty waits for the lock, so its requests yield to those of other processes at an overloaded upstream.
+		if retryAt := max(retry.backoff.GetRetryTime(), m.upstreams[upstream].overloadedUntil); retryAt > m.now.Elapsed {
 			m.needs.deadline = min(m.needs.deadline, retryAt)
 		} else if m.votes[0].choice.Supporters.Contains(upstream) && m.canShowJustification(upstream) && isDue {
 			need.Sources = append(need.Sources, upstream)

@@ -9,9 +9,7 @@ import (
 func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
 		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
-		"balancer-routes-by-request":               "proposer duties of branch a are used under root b287",
 		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
-		"misnamed-root-without-a-reference":        `got \[assigned  a255\]`,
 		"lookup-from-a-frozen-backend":             `got \[not_assigned \]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
@@ -28,7 +26,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
 		"flagged-reorg-beside-a-fork":              `got \[assigned  b287\]`,
-		"slow-clock-predicts-after-an-empty-epoch": "proposer duties of branch d are used under root a340",
 		"reorg-looks-like-a-replay":                `at 343\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

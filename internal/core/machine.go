@@ -211,6 +211,7 @@ func (m *Machine) applyInput(input Input) {
 // Nothing depends on why the step happened, so a wake-up is only a hint.
 func (m *Machine) reconcileState() {
 	m.updateChain()
+	m.reviewEventRoots()
 	m.tallyVotes()
 	if m.releaseHeldInputs() {
 		m.updateChain()

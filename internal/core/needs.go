@@ -165,6 +165,7 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	// A validator's first lookup may. admitLookup then waits for the vote, and doubts its omissions.
 	isFirstLookup := fetch.Request.Kind == exchange.LookUpValidators && fetch.Request.Registry.IsLookupPending() && !m.schedule.IsRenewal(fetch.Request.Registry)
 	need.IsOrdered = isRootless && !isFirstLookup
+	fetch.Answered |= m.listEmptyCommitteeSources(&fetch.Request)
 	for upstream := range m.upstreams {
 		if fetch.Answered.Contains(upstream) || (isRootless && fetch.Request.Kind == exchange.FetchDuties && m.hasLostVote(upstream)) { // admitSyncSet would drop its response.
 			continue

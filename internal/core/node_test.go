@@ -115,6 +115,10 @@ type node struct {
 	rejectedSyncIndex, exitedIndex duty.ValidatorIndex
 	// namesHeadInV1 names the head as the root of the next epoch's v1 proposers.
 	namesHeadInV1 bool
+	// hasEmptyCommittees serves payload and sync committees without rows.
+	hasEmptyCommittees bool
+	// exchangesEventRoots exchanges the two dependent roots of each head event.
+	exchangesEventRoots bool
 	// replacedHeads holds the earlier heads, whose blocks the node still serves by root, unless lacksHeaderByRoot.
 	replacedHeads     []*block
 	lacksHeaderByRoot bool
@@ -134,8 +138,9 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
 		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots, "omits-attester": &n.omitsAttester,
 		"names-head-in-v1": &n.namesHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
-		"keeps-blocks": &n.keepsBlocks,
-		"swaps-keys":   &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
+		"keeps-blocks":     &n.keepsBlocks,
+		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
+		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
 	}
 	switch key {
 	case "head":
@@ -216,10 +221,14 @@ func (n *node) getBoundaryRoot(head *block, epoch, distance duty.Epoch) duty.Roo
 
 func (n *node) newHeadEvent(head *block) exchange.Event {
 	epoch := n.spec.EpochOf(head.slot)
-	return exchange.Event{
+	event := exchange.Event{
 		Kind: exchange.Head, Slot: head.slot, Block: head.getRoot(), IsOptimistic: n.isOptimistic || n.flagsEvents,
 		PreviousRoot: n.getBoundaryRoot(head, epoch, 1), CurrentRoot: n.getBoundaryRoot(head, epoch, 0),
 	}
+	if n.exchangesEventRoots {
+		event.PreviousRoot, event.CurrentRoot = event.CurrentRoot, event.PreviousRoot
+	}
+	return event
 }
 
 // newReorgEvent measures the depth from the old head to the common ancestor.
@@ -358,6 +367,10 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 		}
 	case dutyset.ProposerEndpoint:
 		slotCount = duty.Slot(n.spec.SlotsPerEpoch)
+	default:
+		if n.hasEmptyCommittees {
+			validators = nil
+		}
 	}
 	builder := dutyset.NewBuilder(&n.spec, registry, request.Endpoint, request.Epoch)
 	if request.Endpoint == dutyset.SyncEndpoint && n.rejectedSyncIndex != 0 {

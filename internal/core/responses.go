@@ -35,8 +35,16 @@ type upstreamState struct {
 	rootsVoidedAt clock.Instant
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
-	// servesHeaders is true once the upstream has served a header by root. A 404 is then no refusal of the route.
-	servesHeaders bool
+	headerRoute headerRoute
+	eventRoots  eventRoots
+	// emptyCommittees is indexed by the epoch's parity.
+	emptyCommittees [2]emptyCommittee
+	// overloadedUntil is one lease duration after the last response with status 429.
+	overloadedUntil clock.Instant
+	// firstClaim is the first of the last lease duration that has needed its root's header, or nil.
+	firstClaim *rootClaim
+	// claimsDoubtedUntil is one lease duration after its headers last refuted the root of a duty response.
+	claimsDoubtedUntil clock.Instant
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int
 	// doubtedLookupCount is the number of lookups in a row whose omissions can be those of a backend that is behind.
@@ -60,6 +68,9 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		return
 	}
 	advice := m.dispatcher.CompleteAttempt(m.now.Elapsed, attempt, response)
+	if response.StatusCode == exchange.StatusTooManyRequests && m.views != nil {
+		m.upstreams[attempt.Upstream].overloadedUntil = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+	}
 	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.
 		m.applyHeaderResponse(attempt, response)
 		m.applyRootCheck(attempt, response)
@@ -87,7 +98,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	case exchange.FetchFinality:
 		m.applyFinality(attempt, response)
 	case exchange.ProbeRoot:
-		m.admitRoot(attempt, attempt.Epoch-1, response.Root)
+		m.admitRoot(m.newClaim(attempt, attempt.Epoch-1, response.Root))
 	case exchange.LookUpValidators:
 		m.admitLookup(attempt, response.Registry)
 	case exchange.FetchDuties:
@@ -105,14 +116,13 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 func (m *Machine) getPrematureRetryTime(attempt *dispatch.Attempt, response *exchange.Response) (readyAt clock.Instant, isPremature bool) {
 	isRateLimit := response.StatusCode == exchange.StatusTooManyRequests || response.RetryAfter != 0
 	isRefusal := response.Err != nil && response.StatusCode != 0 && !isRateLimit
-	if m.spec == nil || (!isRefusal && !m.mayBePredictedProposerSet(attempt, response.Set)) {
+	if m.spec == nil || (!isRefusal && !m.isPredictedProposerSet(attempt, response.Set)) {
 		return 0, false
 	}
-	if !isRefusal && !m.isPredictedProposerSet(attempt, response.Set) && m.hasSteadyStream(attempt.Upstream) {
-		return 0, false // The previous epoch is empty, or an event would have named its block.
-	}
 	start := m.spec.EpochStart(m.getRequestBoundary(&attempt.Request))
-	earliestAtSending := m.now.Earliest.Add(attempt.SentAt.Sub(m.now.Elapsed))
+	// Earliest precedes every boundary while the wall clock is hours slow, and no refusal would back off.
+	earliest := m.now.Latest.Add(-min(m.now.Latest.Sub(m.now.Earliest), m.spec.SlotDuration))
+	earliestAtSending := earliest.Add(attempt.SentAt.Sub(m.now.Elapsed))
 	return m.now.GetInstant(m.now.Latest, start).Add(-m.config.MaxDrift), earliestAtSending.Add(-m.config.MaxDrift).Before(start)
 }
 
@@ -126,30 +136,6 @@ func (m *Machine) getRequestBoundary(request *exchange.Request) duty.Epoch {
 	default:
 		return 0
 	}
-}
-
-// mayBePredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous boundary's
-// root. That is what an upstream answers before the epoch starts, whichever blocks it has imported since that boundary.
-func (m *Machine) mayBePredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
-	lacksLookahead := attempt.Endpoint == dutyset.ProposerEndpoint && m.getRequestBoundary(&attempt.Request) == attempt.Epoch
-	return set != nil && lacksLookahead && m.isPreviousRoot(attempt, set.DependentRoot)
-}
-
-// isPredictedProposerSet excludes the set that is expected after an empty epoch, where both boundaries have one root.
-func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
-	return m.mayBePredictedProposerSet(attempt, set) && set.DependentRoot != attempt.Root
-}
-
-// namesPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
-// root. Its rows need not be of that root, and a reorg that empties the epoch between the two would make the name match.
-func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
-	return m.isPreviousRoot(attempt, set.DependentRoot) && set.DependentRoot != attempt.Root
-}
-
-// isPreviousRoot reports whether root is in use for the boundary before that of attempt.
-func (m *Machine) isPreviousRoot(attempt *dispatch.Attempt, root duty.Root) bool {
-	previous := m.findVote(m.getRequestBoundary(&attempt.Request) - 1)
-	return previous != nil && root == previous.choice.Root
 }
 
 // recordRequestOutcome keeps the upstream's last failure for the status. A node that was disconnected has probably restarted.

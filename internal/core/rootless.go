@@ -85,6 +85,7 @@ func (m *Machine) newBackendCheck(attempt *dispatch.Attempt, registry *dutyset.R
 		check.headSlots = []duty.Slot{m.views.GetHead(attempt.Upstream).Slot} // Such a lookup is polled, and its date is old anyway.
 	default:
 		question := checkQuestion{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1<<checkWidth - 1}
+		question.isExpected = func(*exchange.Response) bool { return true }
 		check.questions = [2]checkQuestion{question, question}
 	}
 	return check
@@ -140,7 +141,9 @@ func (m *Machine) admitSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	check := &branchCheck{since: m.now.Elapsed, dueAt: attempt.GetDueTime()}
 	input := heldInput{upstream: upstream, since: since, attempt: attempt, isRootless: true}
 	if m.schedule.NeedsSyncRepetition(attempt.Epoch, set) {
-		input.check, check.questions[0] = check, checkQuestion{request: attempt.Request, expectedSet: set, unanswered: 1}
+		isExpected := func(response *exchange.Response) bool { return set.AgreesOnSyncCommittee(response.Set) }
+		check.questions[0] = checkQuestion{request: attempt.Request, isExpected: isExpected, unanswered: 1}
+		input.check = check
 	}
 	input.isReady = func() bool {
 		return check.hasFailed || (check.hasPassed() && m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided)

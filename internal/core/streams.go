@@ -85,12 +85,6 @@ func (m *Machine) getStreamDeadline() clock.Instant {
 	return next
 }
 
-// hasSteadyStream reports whether the upstream's stream has been open for a lease duration, and has omitted no block. It requires views.
-func (m *Machine) hasSteadyStream(upstream int) bool {
-	s := &m.upstreams[upstream].stream
-	return s.state == streamOpen && s.silentSince == 0 && m.now.Elapsed >= s.openedAt.Add(m.views.GetLeaseDuration())
-}
-
 func (m *Machine) closeStream(index int) {
 	if s := &m.upstreams[index].stream; s.state == streamConnecting || s.state == streamOpen {
 		s.state, m.effects.CloseStreams = streamClosing, append(m.effects.CloseStreams, index)
@@ -176,7 +170,9 @@ func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant
 		m.views.ApplyEarlyEvent(event, receivedAt)
 		return
 	}
-	m.addEventLinks(event)
+	if !m.acceptEventRoots(event) {
+		return
+	}
 	if event.Kind == exchange.ChainReorg {
 		m.upstreams[event.Upstream].head.branch = nil
 	}

@@ -162,10 +162,7 @@ func (m scheduleChain) GetChoice(boundary duty.Epoch) *quorum.Choice {
 }
 
 func (m scheduleChain) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
-	if link := &m.rootLink; link.boundary == boundary && link.descendant == descendant && !descendant.IsZero() {
-		return link.ancestor
-	}
-	return m.views.FindAncestor(uint32(m.getAgreeingUpstreams()), boundary, descendant)
+	return m.findAncestor(boundary, descendant)
 }
 
 func (m scheduleChain) GetHeadSlot() duty.Slot {

@@ -1,7 +1,6 @@
 package chainview
 
 import (
-	"math/bits"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -123,20 +122,4 @@ func (b *Blocks) HasFirstBlock(upstream int, boundary duty.Epoch, root duty.Root
 	return slices.ContainsFunc(b.heads, func(h namedHead) bool {
 		return h.upstreams&(1<<upstream) != 0 && h.Slot == b.spec.FirstSlot(boundary) && h.CurrentRoot == root
 	})
-}
-
-// FindAncestor returns R(boundary) on the branch of descendant, which is a known block or is R(boundary+1) of one.
-// It returns zero if none of upstreams has named both in one event. Where they disagree, the earliest one counts.
-func (b *Blocks) FindAncestor(upstreams uint32, boundary duty.Epoch, descendant duty.Root) (ancestor duty.Root) {
-	for index := len(b.heads) - 1; index >= 0 && upstreams != 0 && !descendant.IsZero(); index-- {
-		head := &b.heads[index]
-		if head.upstreams&upstreams == 0 || (head.Block != descendant && head.getRoot(b.spec, boundary+1) != descendant) {
-			continue
-		}
-		if root := head.getRoot(b.spec, boundary); !root.IsZero() {
-			ancestor = root
-			upstreams &= 1<<bits.TrailingZeros32(head.upstreams&upstreams) - 1
-		}
-	}
-	return ancestor
 }

@@ -228,6 +228,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 	s.noteCatchUp(v, &head, v.headObservedAt)
 	s.noteMoveBack(v, head.Slot)
+	v.extendRivals(header)
 	s.openGap(v, &head, header.Parent)
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
 	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream flags.

@@ -81,7 +81,7 @@ func (v *view) mayHaveRestartedSinceHeader() bool {
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
-	finalAt := s.getFinalityTime(e)
+	finalAt := s.getFinalityTime(v, e)
 	hasMatured := (e.observedAt < finalAt && finalAt <= s.now) || s.getCatchUpProbeTime(v, e) <= s.now
 	neededSince := max(v.invalidatedAt, v.probeRequestedAt, s.getOpposingTimeout(e))
 	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < neededSince || hasMatured
@@ -107,9 +107,12 @@ func (v *view) getProbeTimeout(e *evidence) clock.Instant {
 }
 
 // getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old head, or clock.Never.
-func (s *Views) getFinalityTime(e *evidence) clock.Instant {
+func (s *Views) getFinalityTime(v *view, e *evidence) clock.Instant {
 	if e.isFinal || e.candidateRoot != e.root || e.root.IsZero() {
 		return clock.Never
+	}
+	if clearedAt := v.regression.at.Add(s.GetLeaseDuration()); v.regression.at != 0 && e.observedAt < clearedAt {
+		return min(clearedAt, e.candidateSince.Add(s.GetLeaseDuration())) // hasBeenBehind ends then.
 	}
 	return e.candidateSince.Add(s.GetLeaseDuration())
 }

@@ -1,6 +1,8 @@
 package chainview
 
 import (
+	"cmp"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -36,6 +38,16 @@ func (e *evidence) noteOldHead(oldHead duty.Root) {
 	}
 }
 
+// extendRivals precedes the move to header. A child of the head that a final rival was named with has that rival too.
+func (v *view) extendRivals(header *exchange.HeadHeader) {
+	for index := range v.evidence {
+		r := &v.evidence[index].rival
+		if isChild := header.Parent == v.head.Block && !header.Parent.IsZero(); isChild && r.isFinal() {
+			r.HeadSlot = header.Slot
+		}
+	}
+}
+
 func (e *evidence) hasLastingRival(oldHead duty.Root) bool {
 	r := &e.rival
 	return r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root && (r.Root != oldHead || r.firstFinalSlot < r.Slot)
@@ -47,7 +59,7 @@ func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slo
 	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root), false}
 	rival.followsLastingRival = !rival.IsProvisional && (e.rival.followsLastingRival || (rival.wasNamedForBoth && e.hasLastingRival(root)))
 	if rival.IsProvisional {
-		e.noteOldHead(root)
+		e.noteOldHead(cmp.Or(v.head.Block, root)) // A response that was held can precede that head.
 	} else if e.rival.isFinal() && e.rival.Root != e.root {
 		rival.firstFinalSlot = e.rival.firstFinalSlot
 	}

@@ -175,6 +175,22 @@ func (s *Views) ResetViews(upstreamCount int, random *rand.Rand) {
 	}
 }
 
+// RemoveRival follows a response whose root the upstream's headers have refuted, and which ApplyHeldRoot has applied.
+func (s *Views) RemoveRival(upstream int, boundary duty.Epoch, root duty.Root) {
+	if e := s.views[upstream].findEvidence(boundary); e != nil && e.rival.Root == root {
+		e.rival, e.rivalAt = Rival{}, 0
+	}
+}
+
+// RemoveEvents forgets the roots that the upstream's events have named, and the view that was built from them.
+func (s *Views) RemoveEvents(upstream int) {
+	for index := range s.heads {
+		s.heads[index].upstreams &^= 1 << upstream
+	}
+	s.heads = slices.DeleteFunc(s.heads, func(h namedHead) bool { return h.upstreams == 0 })
+	s.RemoveView(upstream)
+}
+
 // GetLeaseDuration returns how long evidence confirms a root.
 func (s *Views) GetLeaseDuration() time.Duration { return s.spec.SlotDuration + AnswerTimeout }
 
@@ -309,7 +325,7 @@ func (s *Views) NextDeadline() clock.Instant {
 		}
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
-			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil, s.getFinalityTime(e), s.getCatchUpProbeTime(v, e))
+			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil, s.getFinalityTime(v, e), s.getCatchUpProbeTime(v, e))
 			next = next.GetNext(s.now, e.inconsistentUntil, v.getProbeTimeout(e))
 			if v.optimism == Flagged {
 				next = next.GetNext(s.now, v.getFlagTimeout(e))

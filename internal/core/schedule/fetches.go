@@ -5,7 +5,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -138,8 +137,9 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	if duties.IsRootless && (!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
 		return fetch
 	}
-	// A proposer response covers all validators anyway, and the fork's PTC response may name another root than the set.
-	if duties.activeSet != nil && duties.endpoint != dutyset.ProposerEndpoint && duties.Boundary == dutytable.GetPreviousEpoch(duties.epoch) {
+	// A proposer response covers all validators anyway. Only the whole list shows whether a payload committee is empty.
+	isMergeable := duties.endpoint == dutyset.AttesterEndpoint || duties.endpoint == dutyset.SyncEndpoint
+	if duties.activeSet != nil && isMergeable {
 		fetch.Request.Indices, fetch.Request.Base = duties.activeSet.ListUncovered(registry), duties.activeSet.Set
 	}
 	return fetch

@@ -31,7 +31,7 @@ const maxPrefetchWindow = 45 * time.Second
 type Chain interface {
 	// GetChoice returns the vote on boundary, or nil unless that is the current or the previous epoch's.
 	GetChoice(boundary duty.Epoch) *quorum.Choice
-	// FindAncestor returns R(boundary) on the branch of descendant, or zero if no event or branch check has linked the two.
+	// FindAncestor returns R(boundary) on the branch of descendant, or zero if nothing has linked the two.
 	FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root
 	// GetHeadSlot returns the slot of the canonical head.
 	GetHeadSlot() duty.Slot

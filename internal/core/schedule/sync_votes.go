@@ -39,8 +39,8 @@ func isDecisive(voters quorum.UpstreamSet, upstreamCount int) bool {
 	return 2*count > upstreamCount || (2*count == upstreamCount && voters.Contains(0))
 }
 
-// findWinner returns the committee of most upstreams, or in a tie that of the earliest, with those upstreams. Only the
-// responses that cover most validators of registry count.
+// findWinner returns the committee of most upstreams, or in a tie the earliest one with rows, with those upstreams. Only
+// the responses that cover most validators of registry count.
 func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set, supporters quorum.UpstreamSet) {
 	minUncoveredCount := math.MaxInt
 	for _, set := range v.sets {
@@ -58,7 +58,8 @@ func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set,
 				agreeing |= 1 << upstream
 			}
 		}
-		if bits.OnesCount32(uint32(agreeing)) > bits.OnesCount32(uint32(supporters)) {
+		lead := bits.OnesCount32(uint32(agreeing)) - bits.OnesCount32(uint32(supporters))
+		if lead > 0 || (lead == 0 && winner != nil && winner.GetDutyCount() == 0) {
 			winner, supporters = set, agreeing
 		}
 	}
@@ -109,11 +110,24 @@ func (s *Schedule) AddSyncVote(epoch duty.Epoch, set *dutyset.Set, upstream int,
 	v.sets[upstream] = set
 }
 
-// NeedsSyncRepetition reports whether set, a sync committee of epoch, would be confirmed by no other response: the upstreams are
-// too few for a vote, and no committee in use in that period has the same rows and covers the list.
+// NeedsSyncRepetition reports whether set, a sync committee of epoch, would be confirmed by no other response.
 func (s *Schedule) NeedsSyncRepetition(epoch duty.Epoch, set *dutyset.Set) bool {
+	return !s.isSyncVoteOfAll(epoch, set) && !s.isSyncCommitteeInUse(epoch, set)
+}
+
+// isSyncVoteOfAll reports whether each upstream is asked before set, which can be nil, is used. The second of two is
+// asked only after the first has failed, or has answered without rows.
+func (s *Schedule) isSyncVoteOfAll(epoch duty.Epoch, set *dutyset.Set) bool {
+	if s.upstreamCount != minSyncVoterCount-1 {
+		return s.upstreamCount >= minSyncVoterCount
+	}
+	return set != nil && set.GetDutyCount() == 0 && !s.isSyncCommitteeInUse(epoch, set)
+}
+
+// isSyncCommitteeInUse reports whether a committee in use in the period of epoch has the rows of set and covers the list.
+func (s *Schedule) isSyncCommitteeInUse(epoch duty.Epoch, set *dutyset.Set) bool {
 	periodLength := duty.Epoch(s.spec.EpochsPerSyncCommitteePeriod)
-	return s.upstreamCount < minSyncVoterCount && !slices.ContainsFunc(s.duties, func(duties *epochDuties) bool {
+	return slices.ContainsFunc(s.duties, func(duties *epochDuties) bool {
 		held := duties.activeSet
 		isOfPeriod := duties.syncVotes != nil && held != nil && duties.epoch/periodLength == epoch/periodLength
 		return isOfPeriod && held.CoversRegistry(s.validators.registry) && held.HasSameSyncCommittee(set)
@@ -146,8 +160,11 @@ func (s *Schedule) ElectSyncCommittees(now clock.Instant, supporters, awaited qu
 		if now < timeoutAt {
 			expected |= supporters
 		}
-		// The second of two upstreams is asked only after the first has failed or timed out.
-		if !isConfirmed && s.upstreamCount >= minSyncVoterCount && expected&^(winners|v.listVoters(registry)) != 0 {
+		isVoteOfAll := s.isSyncVoteOfAll(duties.epoch, winner)
+		if isVoteOfAll && winner != nil && winner.GetDutyCount() == 0 {
+			isConfirmed = 2*bits.OnesCount32(uint32(winners)) > s.upstreamCount // It would lose a tie.
+		}
+		if !isConfirmed && isVoteOfAll && expected&^(winners|v.listVoters(registry)) != 0 {
 			nextDeadline = nextDeadline.GetNext(now, timeoutAt)
 			continue
 		}

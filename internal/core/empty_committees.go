@@ -1,0 +1,108 @@
+package core
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/quorum"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// A server whose state lacks a committee answers with status 200 and no rows, as any does if no listed validator is a
+// member. So a committee without rows counts only from a head that must have it, and only once another upstream could
+// have supplied rows. For sync committees, the schedule's vote does the latter.
+
+// minPredictiveSeatCount is the number of seats in one epoch's payload committees from which the next epoch is expected
+// to have one. For any list, both that many seats and then none occur in under 0.5% of the epochs.
+const minPredictiveSeatCount = 6
+
+// emptyCommittee is an upstream's last response without rows for the payload committees of an epoch.
+type emptyCommittee struct {
+	epoch duty.Epoch
+	root  duty.Root
+	// headEpoch is that of the upstream's head. It is asked again once that changes, or at retryAt.
+	headEpoch duty.Epoch
+	retryAt   clock.Instant
+	// isPlausible is false if that head can lack the committee.
+	isPlausible bool
+}
+
+func (m *Machine) getHeadEpoch(upstream int) duty.Epoch {
+	return m.spec.EpochOf(m.views.GetHead(upstream).Slot)
+}
+
+// mayLackCommittee reports whether set has no rows, and the head of its upstream can explain that: it precedes the
+// fork of these duties, or it precedes an epoch in which the list may be expected to have a payload committee seat.
+func (m *Machine) mayLackCommittee(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	if set.GetDutyCount() > 0 || !m.views.HasHead(attempt.Upstream) {
+		return false
+	}
+	headEpoch := m.getHeadEpoch(attempt.Upstream)
+	if !dutytable.GetDependency(m.spec, attempt.Endpoint, headEpoch).Exists {
+		return true
+	}
+	previous := m.schedule.FindSet(dutyset.PTCEndpoint, attempt.Epoch-1)
+	expectsSeat := previous == nil || previous.GetDutyCount() >= minPredictiveSeatCount
+	return attempt.Endpoint == dutyset.PTCEndpoint && headEpoch < attempt.Epoch && expectsSeat
+}
+
+// rejectEmptyCommittee reports whether set is a payload committee without rows that is no answer yet, and records it.
+// The second plausible one for its root counts. That comes from another upstream, unless none answers in time.
+func (m *Machine) rejectEmptyCommittee(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	if attempt.Endpoint != dutyset.PTCEndpoint || set.GetDutyCount() > 0 {
+		return false
+	}
+	added := emptyCommittee{
+		epoch: attempt.Epoch, root: set.DependentRoot, headEpoch: m.getHeadEpoch(attempt.Upstream),
+		retryAt: m.now.Elapsed.Add(chainview.AnswerTimeout), isPlausible: !m.mayLackCommittee(attempt, set),
+	}
+	if added.isPlausible && (!m.hasOtherSource(attempt) || m.confirmsEmptyCommittee(attempt, &added)) {
+		return false
+	}
+	if attempt.Epoch > m.getEpoch() && !added.isPlausible {
+		added.retryAt = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+	}
+	m.upstreams[attempt.Upstream].emptyCommittees[attempt.Epoch%2] = added
+	return true
+}
+
+func (m *Machine) confirmsEmptyCommittee(attempt *dispatch.Attempt, added *emptyCommittee) bool {
+	for upstream := range m.upstreams {
+		c := &m.upstreams[upstream].emptyCommittees[added.epoch%2]
+		isEqual := c.isPlausible && c.epoch == added.epoch && c.root == added.root
+		if isEqual && (upstream != attempt.Upstream || attempt.SentAt >= c.retryAt) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasOtherSource reports whether another upstream than that of attempt can be asked for its set.
+func (m *Machine) hasOtherSource(attempt *dispatch.Attempt) bool {
+	v := m.findVote(m.getRequestBoundary(&attempt.Request))
+	for upstream := 0; v != nil && upstream < len(m.upstreams); upstream++ {
+		isSource := m.canFetchFrom(upstream, v) && v.election.Reports[upstream].LeaseState != chainview.Absent
+		if upstream != attempt.Upstream && (isSource || m.isFirstRootAwaited(upstream, v)) {
+			return true
+		}
+	}
+	return false
+}
+
+// listEmptyCommitteeSources returns the upstreams that have just answered request without rows, and are not asked again yet.
+func (m *Machine) listEmptyCommitteeSources(request *exchange.Request) (upstreams quorum.UpstreamSet) {
+	if request.Kind != exchange.FetchDuties || request.Endpoint != dutyset.PTCEndpoint {
+		return 0
+	}
+	for upstream := range m.upstreams {
+		c := &m.upstreams[upstream].emptyCommittees[request.Epoch%2]
+		if c.epoch == request.Epoch && m.now.Elapsed < c.retryAt && c.headEpoch == m.getHeadEpoch(upstream) {
+			upstreams |= 1 << upstream
+			m.needs.deadline = min(m.needs.deadline, c.retryAt)
+		}
+	}
+	return upstreams
+}

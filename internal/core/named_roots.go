@@ -1,0 +1,250 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/blocktree"
+	"bifrost.internal/dutyd/internal/core/chainview"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// An upstream can name an incorrect dependent root, in a duty response or in a head event. A root that the headers
+// refute is no evidence. Where no upstream serves the headers, the root counts as it is named.
+
+// rootClaim is a duty response's statement that root is R(boundary).
+//
+// A root of one epoch earlier, the old head of a frozen backend and the root of predicted proposers all precede the
+// epoch before boundary, and so claim that this epoch is empty. Such a claim must fit the ancestry of a head that the
+// upstream shows after the response. Any other needs only a slot before the boundary.
+type rootClaim struct {
+	attempt  *dispatch.Attempt
+	boundary duty.Epoch
+	root     duty.Root
+	verdict  blocktree.Verdict
+	// receivedAt starts the wait for the header of root.
+	receivedAt clock.Instant
+	// isSuspect is true if the upstream's last head refutes the claim, as it has refuted a recent one.
+	isSuspect bool
+	// check requests laterHead.
+	check     *branchCheck
+	laterHead *exchange.HeadHeader
+}
+
+func (m *Machine) newClaim(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) *rootClaim {
+	c := &rootClaim{attempt: attempt, boundary: boundary, root: root, receivedAt: m.now.Elapsed, check: &branchCheck{}}
+	upstream, firstSlot := attempt.Upstream, m.spec.FirstSlot(boundary)
+	head := m.views.GetHead(upstream)
+	headRoot, _ := m.blocks.FindLastBefore(head.Block, firstSlot, 1<<upstream)
+	if !headRoot.IsZero() && headRoot != root {
+		m.upstreams[upstream].eventRoots.isDoubted = true
+		c.isSuspect = m.now.Elapsed < m.upstreams[upstream].claimsDoubtedUntil && m.claimsEmptyEpoch(c)
+	}
+	// Rows can be of a block that has arrived since head, unless head has passed the boundary.
+	isOfHead := m.hasHeadBeyond(c) || (headRoot == root && attempt.Kind == exchange.ProbeRoot)
+	if isOfHead || (m.isRootKnown(root) && !m.claimsEmptyEpoch(c)) {
+		c.verdict = blocktree.Confirmed
+	}
+	m.decideClaim(c)
+	return c
+}
+
+// claimsEmptyEpoch reports whether the root of c precedes the epoch before its boundary, and can be R(boundary-1). A
+// known block that the upstream's view does not have as that root is an old head, which the vote handles.
+func (m *Machine) claimsEmptyEpoch(c *rootClaim) bool {
+	if c.boundary == 0 {
+		return false
+	}
+	upstream, previousSlot := c.attempt.Upstream, m.spec.FirstSlot(c.boundary-1)
+	if root, _ := m.blocks.FindLastBefore(c.root, previousSlot, 1<<upstream); root != c.root {
+		return false
+	}
+	previous, _ := m.blocks.FindLastBefore(m.views.GetUpstreamRoot(upstream, c.boundary).Root, previousSlot, 1<<upstream)
+	previous = cmp.Or(previous, m.views.GetUpstreamRoot(upstream, c.boundary-1).Root, c.root)
+	return previous == c.root || !m.isRootKnown(c.root)
+}
+
+// decideClaim requests what the verdict on c needs, and reports whether c has one.
+func (m *Machine) decideClaim(c *rootClaim) bool {
+	if c.verdict != blocktree.Unknown {
+		return true
+	}
+	c.verdict = m.checkClaim(c)
+	if c.verdict == blocktree.Refuted {
+		m.recordRefutedClaim(c)
+	}
+	return c.verdict != blocktree.Unknown
+}
+
+func (m *Machine) recordRefutedClaim(c *rootClaim) {
+	u := &m.upstreams[c.attempt.Upstream]
+	u.claimsDoubtedUntil = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+	m.views.MarkInconsistent(c.attempt.Upstream)
+	m.views.RemoveRival(c.attempt.Upstream, c.boundary, c.root)
+	if c.attempt.Kind == exchange.ProbeRoot { // recordRootMismatch reports a set.
+		err := fmt.Errorf("duties of epoch %d name dependent root %s, which is not the last block before epoch %d "+
+			"by the node's headers", c.attempt.Epoch, c.root, c.boundary)
+		u.lastFailure = failure{err, c.attempt.Kind, c.attempt.Endpoint, m.now.Elapsed}
+		m.views.MarkProbeFailed(c.attempt.Upstream)
+	}
+}
+
+func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
+	upstream, firstSlot := c.attempt.Upstream, m.spec.FirstSlot(c.boundary)
+	header, isKnown := m.blocks.FindHeader(c.root)
+	switch {
+	case isKnown && header.Slot >= max(firstSlot, 1):
+		return blocktree.Refuted
+	case m.claimsEmptyEpoch(c):
+		return m.checkLaterHead(c)
+	}
+	tested := m.selectTestedClaim(c)
+	if _, isTested := m.blocks.FindHeader(tested.root); isKnown || isTested {
+		return blocktree.Confirmed
+	}
+	if m.now.Elapsed < c.receivedAt.Add(chainview.AnswerTimeout) && m.requestHeader(upstream, tested.root) {
+		return blocktree.Unknown
+	}
+	return blocktree.Confirmed
+}
+
+// selectTestedClaim returns the claim whose header decides c. An upstream names both roots of a probe in the same way,
+// so the first one covers the other, unless its slot is outside the epoch before its boundary.
+func (m *Machine) selectTestedClaim(c *rootClaim) *rootClaim {
+	u := &m.upstreams[c.attempt.Upstream]
+	if u.firstClaim == nil || m.now.Elapsed >= u.firstClaim.receivedAt.Add(m.views.GetLeaseDuration()) {
+		u.firstClaim = c
+	}
+	first := u.firstClaim
+	header, isKnown := m.blocks.FindHeader(first.root)
+	if first.boundary == c.boundary || (isKnown && m.spec.EpochOf(header.Slot)+1 != first.boundary) {
+		return c
+	}
+	return first
+}
+
+func (m *Machine) checkLaterHead(c *rootClaim) blocktree.Verdict {
+	upstream, head := c.attempt.Upstream, c.laterHead
+	if head == nil && m.hasHeadBeyond(c) {
+		return blocktree.Confirmed
+	}
+	if head == nil {
+		m.requestLaterHead(c)
+		return blocktree.Unknown
+	}
+	if head.Block.IsZero() && head.Slot > 0 && m.spec.EpochOf(head.Slot)+1 == c.boundary {
+		return blocktree.Refuted
+	}
+	root, isPending := m.resolveAncestor(upstream, head.Block, c.boundary, 1<<upstream)
+	isRefuted := !root.IsZero() && root != c.root
+	if isRefuted { // Any other root than R(boundary-1) can be that of another backend, which the vote handles.
+		root, isPending = m.resolveAncestor(upstream, root, c.boundary-1, 1<<upstream)
+		isRefuted = root.IsZero() || root == c.root
+	}
+	switch {
+	case isPending:
+		return blocktree.Unknown
+	case isRefuted:
+		return blocktree.Refuted
+	default:
+		return blocktree.Confirmed
+	}
+}
+
+// hasHeadBeyond reports whether the upstream's head has passed the boundary of c, on a branch that has its root.
+func (m *Machine) hasHeadBeyond(c *rootClaim) bool {
+	head, firstSlot := m.views.GetHead(c.attempt.Upstream), m.spec.FirstSlot(c.boundary)
+	root, _ := m.blocks.FindLastBefore(head.Block, firstSlot, 1<<c.attempt.Upstream)
+	return root == c.root && head.Slot >= firstSlot
+}
+
+// requestLaterHead starts the request for c.laterHead. A header that shows another head than the view's also goes to
+// the views.
+func (m *Machine) requestLaterHead(c *rootClaim) {
+	if c.check.since != 0 {
+		return
+	}
+	c.check.since = m.now.Elapsed
+	c.check.questions[0] = checkQuestion{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1}
+	c.check.questions[0].isExpected = func(response *exchange.Response) bool {
+		c.laterHead = new(response.Head)
+		if event := &m.upstreams[c.attempt.Upstream].eventRoots.last; event.Slot == response.Head.Slot {
+			c.laterHead.Block = cmp.Or(response.Head.Block, event.Block) // The sync status names no block.
+		}
+		c.check.questions[0].unanswered = 0
+		known := m.views.GetHead(c.attempt.Upstream)
+		return response.Head.Slot == known.Slot && (response.Head.Block == known.Block || response.Head.Block.IsZero())
+	}
+}
+
+// eventRoots is what is known about the dependent roots in one upstream's head events.
+type eventRoots struct {
+	last blocktree.Event
+	// isDoubted is true while the headers for last are fetched, because other evidence of the upstream contradicts it.
+	isDoubted bool
+	// isIncorrect is true from an event that the headers refute until one that they confirm.
+	isIncorrect bool
+}
+
+// acceptEventRoots reports whether event is evidence of its roots, and adds those of a head event to the block tree.
+// Any other head event only shows that a probe is needed.
+func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
+	if event.Kind != exchange.Head {
+		return true
+	}
+	upstream, e := event.Upstream, &m.upstreams[event.Upstream].eventRoots
+	e.last = blocktree.Event{
+		Slot: event.Slot, Block: event.Block, PreviousRoot: event.PreviousRoot, CurrentRoot: event.CurrentRoot,
+	}
+	verdict, _ := m.blocks.CheckEvent(m.spec, e.last)
+	isContradicted := e.isIncorrect || m.contradictsKnownRoots(upstream, &e.last)
+	if verdict == blocktree.Confirmed || (verdict == blocktree.Unknown && !isContradicted) {
+		e.isIncorrect = false
+		m.blocks.AddEvent(m.spec, upstream, e.last)
+		return true
+	}
+	e.isIncorrect = e.isIncorrect || verdict == blocktree.Refuted
+	e.isDoubted = true
+	m.views.RequestProbe(upstream)
+	return false
+}
+
+// contradictsKnownRoots reports whether the upstream's earlier events or the vote give the event's R(h) another
+// ancestor than its R(h-1). A block that is in use as R(h-1) is its own.
+func (m *Machine) contradictsKnownRoots(upstream int, event *blocktree.Event) bool {
+	boundary := dutytable.GetPreviousEpoch(m.spec.EpochOf(event.Slot))
+	ancestor, _ := m.blocks.FindLastBefore(event.CurrentRoot, m.spec.FirstSlot(boundary), 1<<upstream)
+	if event.CurrentRoot == m.getFinalRoot(boundary) {
+		ancestor = event.CurrentRoot
+	}
+	return !ancestor.IsZero() && ancestor != event.PreviousRoot
+}
+
+// reviewEventRoots fetches the headers for each doubted event, and forgets the events of an upstream that they refute.
+func (m *Machine) reviewEventRoots() {
+	for upstream := range m.upstreams {
+		u := &m.upstreams[upstream]
+		e := &u.eventRoots
+		if !e.isDoubted || e.last.Block.IsZero() {
+			e.isDoubted = false
+			continue
+		}
+		verdict, missing := m.blocks.CheckEvent(m.spec, e.last)
+		e.isDoubted = m.requestHeader(upstream, missing)
+		if verdict != blocktree.Refuted {
+			continue
+		}
+		err := fmt.Errorf("head event of slot %d names dependent roots %s and %s, which the headers refute",
+			e.last.Slot, e.last.PreviousRoot, e.last.CurrentRoot)
+		u.lastFailure = failure{err, exchange.FetchHeaderByRoot, 0, m.now.Elapsed}
+		if !e.isIncorrect {
+			e.isIncorrect = true
+			m.blocks.RemoveLinks(1 << upstream)
+			m.views.RemoveEvents(upstream)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package core
+
+import (
+	"fmt"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/blocktree"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// admitSet adds a set under the root that it names, unless its upstream's headers refute that root.
+func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Response) {
+	upstream, set := attempt.Upstream, response.Set
+	dependency := dutytable.GetDependency(m.spec, attempt.Endpoint, attempt.Epoch)
+	switch {
+	case dependency.IsRootless && m.mayLackCommittee(attempt, set):
+		return
+	case dependency.IsRootless:
+		m.admitSyncSet(attempt, set)
+		return
+	case m.findVote(dependency.Boundary) == nil, m.isPredictedProposerSet(attempt, set):
+		return
+	case response.ProposerV1 && dependency.Boundary < attempt.Epoch:
+		m.admitV1ProposerSet(attempt, set)
+		return
+	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
+		m.admitForkPTCSet(attempt, set)
+		return
+	}
+	claim := m.newClaim(attempt, dependency.Boundary, set.DependentRoot)
+	// Until the upstream has a block of the epoch, proposers without lookahead can be a prediction under an earlier root.
+	if dependency.Boundary < attempt.Epoch || m.views.GetHead(upstream).Slot >= m.spec.FirstSlot(attempt.Epoch) {
+		m.recordRootMismatch(attempt, dependency.Boundary, set.DependentRoot)
+		m.admitRoot(claim)
+	}
+	if !m.namesPreviousRoot(attempt, set) {
+		m.admitClaimedSet(claim, set)
+	}
+}
+
+// admitClaimedSet adds set once claim is confirmed.
+func (m *Machine) admitClaimedSet(claim *rootClaim, set *dutyset.Set) {
+	attempt := claim.attempt
+	addIfConfirmed := func() {
+		if claim.verdict == blocktree.Confirmed {
+			m.addSet(attempt, set)
+		}
+	}
+	if claim.verdict != blocktree.Unknown {
+		addIfConfirmed()
+		return
+	}
+	m.admitInput(heldInput{
+		upstream: attempt.Upstream, attempt: attempt, check: claim.check,
+		isReady: func() bool { return m.decideClaim(claim) }, apply: addIfConfirmed,
+	})
+}
+
+// addSet adds a set whose DependentRoot is the root that it depends on.
+func (m *Machine) addSet(attempt *dispatch.Attempt, set *dutyset.Set) {
+	if !m.rejectEmptyCommittee(attempt, set) {
+		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false)
+	}
+}
+
+// isPredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous
+// boundary's root. That is what an upstream answers before the epoch starts on its clock, whichever blocks it has.
+func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	if set == nil || attempt.Endpoint != dutyset.ProposerEndpoint {
+		return false
+	}
+	return m.getRequestBoundary(&attempt.Request) == attempt.Epoch && m.namesPreviousRoot(attempt, set)
+}
+
+// namesPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
+// root. Its rows need not be of that root, and a reorg that empties the epoch between the two would make the name match.
+func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	previous := m.findVote(m.getRequestBoundary(&attempt.Request) - 1)
+	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root
+}
+
+// recordRootMismatch reports an upstream whose duty endpoints contradict its own head.
+func (m *Machine) recordRootMismatch(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
+	held := m.views.GetUpstreamRoot(attempt.Upstream, boundary).Root
+	if held == attempt.Root && held != root && !held.IsZero() {
+		err := fmt.Errorf("%s duties of epoch %d name dependent root %s, but the node's head names %s",
+			attempt.Endpoint, attempt.Epoch, root, held)
+		m.upstreams[attempt.Upstream].lastFailure = failure{err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
+	}
+}
