@@ -39,8 +39,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", ruleNames: wrongRootRules},
 
-	"all_upstreams_misname_their_roots":                     {bugName: "misnamed-root-without-a-reference", ruleNames: `P2/wrong_definition [\w/ ]+`},
-	"misnamed_root_becomes_the_root_of_an_empty_epoch":      {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`},
 	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
 	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
 	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
@@ -49,6 +47,10 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"proxy_releases_a_reverted_reorg":                       {bugName: "late-reorg-event-ends-the-leases", ruleNames: "P3/unresolved_without_cause"},
 	"first_forks_in_empty_slots_without_a_healthy_majority": {bugName: "fork-beside-empty-slots", missClass: "unsettled_upstream_fault"},
 }
+
+// maxLimitSeedCount is the number of seeds with which a plan must pass for its bug to count as fixed. Any change of the
+// requests' order changes which seeds fail.
+const maxLimitSeedCount = 40
 
 func TestLimits(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/limits/*.yaml")
@@ -66,10 +68,13 @@ func TestLimits(t *testing.T) {
 			}
 			t.Parallel()
 			knownbug.ExpectFailure(t, failure.bugName, pattern)
-			result, err := Run(scenario, Options{})
-			require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
-			if count := result.MissedFirings[failure.missClass]; count > 0 {
-				t.Errorf("%d firings are lost as %s, expected 0", count, failure.missClass)
+			for range maxLimitSeedCount {
+				result, err := Run(scenario, Options{})
+				require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
+				if count := result.MissedFirings[failure.missClass]; count > 0 {
+					t.Fatalf("%d firings are lost as %s, expected 0", count, failure.missClass)
+				}
+				scenario.Seed++
 			}
 		})
 	}

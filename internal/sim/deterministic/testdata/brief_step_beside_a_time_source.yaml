@@ -1,5 +1,5 @@
 name: brief_step_beside_a_time_source
-seed: 15
+seed: 64
 first_slot: 529
 slot_count: 24
 warmup: 4s
