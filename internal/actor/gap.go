@@ -80,7 +80,8 @@ func (a *Actor) updateArchive() {
 	a.archive.current.Store(a.store.NewArchive(timing, miss.NewCoverage(timing.Spec, a.coverage.earlierRanges)))
 }
 
-// setCoverage completes a commit, whose CompleteSince is the end of the last slot whose outcomes the machine has dropped.
+// setCoverage completes a commit, whose CompleteSince is the end of the last slot whose outcomes the machine has
+// dropped.
 func (a *Actor) setCoverage(commit *record.Commit) {
 	c := &a.coverage
 	if c.completeSince.IsZero() {
@@ -88,7 +89,8 @@ func (a *Actor) setCoverage(commit *record.Commit) {
 	}
 	if commit.CompleteSince.After(c.completeSince) {
 		if c.committedUntil.After(c.completeSince) {
-			c.earlierRanges = record.AddTimeRange(c.earlierRanges, record.TimeRange{Start: c.completeSince, End: c.committedUntil})
+			ended := record.TimeRange{Start: c.completeSince, End: c.committedUntil}
+			c.earlierRanges = record.AddTimeRange(c.earlierRanges, ended)
 		}
 		a.beginCompleteRange(commit.CompleteSince)
 	}
@@ -104,7 +106,8 @@ func (a *Actor) resolveGap(now clock.Instant) {
 		sources, isDone := g.resolver.Resolve(a.machine.GetVerifiedSet)
 		a.addAssignments(sources)
 		// The machine verifies no root of an ended epoch.
-		if spec := a.GetSnapshot().Spec; isDone || !a.coverage.unreportedSince.Before(spec.EpochStart(spec.EpochOf(g.EndSlot)+1)) {
+		spec := a.GetSnapshot().Spec
+		if isDone || spec.EpochOf(spec.SlotAt(a.coverage.unreportedSince)) > spec.EpochOf(g.EndSlot) {
 			g.resolver = nil
 		}
 	}
@@ -128,7 +131,8 @@ func (a *Actor) addAssignments(sources []miss.Source) {
 			a.gap.taskCount--
 			a.log.DropCachedSlots()
 			a.releaseSubscribers()
-			a.tryRunTask(StateQueue, 2, func() { _ = a.store.SaveAssignments() }) // Maintain repeats it, and logs the error.
+			// The maintenance repeats a failed write, and logs its error.
+			a.tryRunTask(StateQueue, 2, func() { _ = a.store.SaveAssignments() })
 			return nil
 		}
 	})

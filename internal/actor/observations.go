@@ -47,7 +47,8 @@ func (a *Actor) observeEarlierProposals() {
 	})
 }
 
-// findMissedProposal returns a miss among the proposer records of one slot. One without rows counts only if none has rows.
+// findMissedProposal returns a miss among the proposer records of one slot. One without rows counts only if none has
+// rows.
 func findMissedProposal(proposals []record.Record) (missed record.Record, isFound bool) {
 	isNamed := slices.ContainsFunc(proposals, func(r record.Record) bool { return r.Rows != nil })
 	for _, r := range proposals {

@@ -52,7 +52,9 @@ func (x *assignmentIndex) setEntry(key miss.Key, unsaved *miss.Assignment) {
 }
 
 // findEntry returns the key for a slot of gap, and its assignment if that is in memory.
-func (x *assignmentIndex) findEntry(endpoint dutyset.Endpoint, slot duty.Slot, gap miss.Gap) (miss.Key, *miss.Assignment, bool) {
+func (x *assignmentIndex) findEntry(
+	endpoint dutyset.Endpoint, slot duty.Slot, gap miss.Gap,
+) (miss.Key, *miss.Assignment, bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	var found miss.Key
@@ -108,7 +110,9 @@ func (s *Store) maintainAssignments(pruneBefore duty.Slot) (err error) {
 	x.mutex.Lock()
 	entries := maps.Clone(x.unsaved)
 	x.mutex.Unlock()
-	maps.DeleteFunc(entries, func(key miss.Key, unsaved *miss.Assignment) bool { return unsaved == nil && key.EndSlot > pruneBefore })
+	maps.DeleteFunc(entries, func(key miss.Key, unsaved *miss.Assignment) bool {
+		return unsaved == nil && key.EndSlot > pruneBefore
+	})
 	var names []string
 	for key := range entries {
 		names = append(names, getAssignmentName(key))

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// maxInlineClusters bounds a stored record without rows at 2 KiB. A failing lookup causes one per type and slot, so a
-	// longer list is written once per clusterListSlots, to a file. The record then has that file's digest twice, which no
-	// list of clusters can be.
+	// maxInlineClusters bounds a stored record without rows at 2 KiB. A failing lookup causes one per type and slot, so
+	// a longer list is written once per clusterListSlots, to a file. The record then has that file's digest twice,
+	// which no list of clusters can be.
 	maxInlineClusters = 256
 	clusterListSlots  = 256
 

@@ -76,7 +76,8 @@ func (a *Archive) readEarlierAttestations(slot duty.Slot) (attestations []record
 	if slot == firstSlot {
 		return nil, nil
 	}
-	if attestations, err = a.catalog.readSlots(frame.SlotRange{First: firstSlot, Last: slot - 1}, withValidators); err != nil {
+	attestations, err = a.catalog.readSlots(frame.SlotRange{First: firstSlot, Last: slot - 1}, withValidators)
+	if err != nil {
 		return nil, err
 	}
 	attestations = record.SelectType(attestations, duty.Attester)
@@ -113,7 +114,8 @@ func (a *Archive) NeedsDisk(slot duty.Slot) bool {
 
 // GetLogNumber returns the number of the first log that holds records of slot, or zero. It performs no I/O.
 func (a *Archive) GetLogNumber(slot duty.Slot) uint64 {
-	if segments := a.catalog.selectSegments(func(candidate *segment) bool { return candidate.Slots.Contains(slot) }); len(segments) > 0 {
+	segments := a.catalog.selectSegments(func(candidate *segment) bool { return candidate.Slots.Contains(slot) })
+	if len(segments) > 0 {
 		return segments[0].Number
 	}
 	return 0
@@ -155,7 +157,8 @@ func (q *query) listMisses(recovered *recovery) iter.Seq2[duty.Event, error] {
 		}
 		state := &recovered.state
 		ranges := miss.JoinRanges(state.CompleteRanges, state.CompleteSince, state.UnreportedSince)
-		archive := &Archive{miss.Timing{Spec: m.Spec, MaxDrift: m.MaxDrift}, miss.NewCoverage(m.Spec, ranges), q.catalog}
+		timing := miss.Timing{Spec: m.Spec, MaxDrift: m.MaxDrift}
+		archive := &Archive{timing, miss.NewCoverage(m.Spec, ranges), q.catalog}
 		for _, gap := range archive.Gaps {
 			for slot := max(gap.FirstSlot, q.slots.First); slot < gap.EndSlot && slot <= q.slots.Last; slot++ {
 				if !q.visitSlotMisses(archive, slot, yield) {

@@ -34,8 +34,8 @@ func (f *Firer) ApplyGapMisses(misses GapMisses) {
 	f.report.hasGapMisses = true
 }
 
-// abortRecordsAtDeadline publishes the pending records of the cursor's slot as missed, under the ID of a miss. The store
-// may never get them, and that ID tells the next process which misses a resuming subscriber has received.
+// abortRecordsAtDeadline publishes the pending records of the cursor's slot as missed, under the ID of a miss. The
+// store may never get them, and that ID tells the next process which misses a resuming subscriber has received.
 func (f *Firer) abortRecordsAtDeadline(reason duty.Reason) {
 	for index := range f.pending {
 		p := &f.pending[index]
@@ -93,8 +93,8 @@ func (f *Firer) publishMisses(reason duty.Reason) {
 	}
 }
 
-// awaitsVote reports whether the root of the cursor's slot is undecided. The vote on a disputed root takes a round trip,
-// which the slots of a pause do not wait for.
+// awaitsVote reports whether the root of the cursor's slot is undecided. The vote on a disputed root takes a round
+// trip, which the slots of a pause do not wait for.
 func (f *Firer) awaitsVote(dutyType duty.Type) bool {
 	duties := f.schedule.GetDuties(dutyType, f.cursor.slot)
 	return duties.IsSuspended || f.cursor.resumeAt != 0 && duties.IsDisputed
@@ -127,7 +127,8 @@ func (f *Firer) listUnfiredDuties(dutyType duty.Type, reason duty.Reason) (unfir
 	}
 	unknown := miss.Duties{Reason: duty.ReasonUnresolved}
 	if duties.Set != nil {
-		unknown.UnresolvedClusters = duties.Set.ListUnresolvedClusters(f.schedule.GetRegistry(), f.schedule.IsLookupRecent())
+		registry := f.schedule.GetRegistry()
+		unknown.UnresolvedClusters = duties.Set.ListUnresolvedClusters(registry, f.schedule.IsLookupRecent())
 	}
 	if !f.hasUnknownDuties(dutyType, duties) {
 		if dutyType == duty.Proposer && f.hasDuties(dutyType, slot) { // A slot has one proposer.
@@ -146,14 +147,16 @@ func (f *Firer) listMovedAttestations() []miss.Duties {
 	for index := range f.fences {
 		source.Fences = append(source.Fences, f.fences[index].Fence)
 	}
-	assignment := source.BuildAssignment(miss.Timing{Spec: f.spec, MaxDrift: f.config.MaxDrift}, func(earlier duty.Slot) bool {
+	timing := miss.Timing{Spec: f.spec, MaxDrift: f.config.MaxDrift}
+	assignment := source.BuildAssignment(timing, func(earlier duty.Slot) bool {
 		root, isClosed := f.report.rootsBySlot[earlier]
 		return isClosed && root == source.Set.DependentRoot || earlier < f.report.FirstCoveredSlot
 	})
 	if !f.report.hasGapMisses {
 		assignment.HistorySlot = max(assignment.HistorySlot, f.history.firstSlot)
 	}
-	records := slices.DeleteFunc(slices.Clone(f.report.Records), func(r record.Record) bool { return r.Header.Slot < firstSlot })
+	records := slices.Clone(f.report.Records)
+	records = slices.DeleteFunc(records, func(r record.Record) bool { return r.Header.Slot < firstSlot })
 	for _, entry := range f.identities.entries[duty.Attester] {
 		if entry.slot <= slot {
 			header := duty.Event{Type: duty.Attester, Slot: entry.slot}

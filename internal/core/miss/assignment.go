@@ -97,7 +97,8 @@ func (a *Assignment) ListMoved(firstSlot, endSlot duty.Slot, records []record.Re
 	var parts []*record.Rows
 	for slot := max(firstSlot, a.FirstSlot); slot < endSlot; slot++ {
 		if rows := a.Rows[slot-a.FirstSlot]; rows != nil {
-			ofSlot := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Header.Slot != slot })
+			isOfOtherSlot := func(r record.Record) bool { return r.Header.Slot != slot }
+			ofSlot := slices.DeleteFunc(slices.Clone(records), isOfOtherSlot)
 			index := newRecordIndex(&duty.Event{Type: duty.Attester, Slot: slot}, ofSlot)
 			unrecorded, _ := index.splitUnrecorded(rows)
 			parts = append(parts, unrecorded)

@@ -26,7 +26,8 @@ func JoinRanges(earlier []record.TimeRange, completeSince, unreportedSince time.
 		return nil
 	}
 	// Release 0.2.0 has stored no completeSince. The empty range still starts a gap.
-	ranges = record.AddTimeRange(nil, record.TimeRange{Start: cmp.Or(completeSince, unreportedSince), End: unreportedSince})
+	last := record.TimeRange{Start: cmp.Or(completeSince, unreportedSince), End: unreportedSince}
+	ranges = record.AddTimeRange(nil, last)
 	for _, r := range earlier {
 		ranges = record.AddTimeRange(ranges, r.LimitEnd(unreportedSince))
 	}

@@ -96,7 +96,8 @@ func (x *recordIndex) coversUnknown(unresolvedClusters []record.ClusterKey) bool
 	return len(x.unknown) > 0 || len(x.inSlot) > 0 && isComplete
 }
 
-// splitUnrecorded returns the rows without a record in the slot, by whether they have fired in another. Both can be nil.
+// splitUnrecorded returns the rows without a record in the slot, by whether they have fired in another. Both can be
+// nil.
 func (x *recordIndex) splitUnrecorded(rows *record.Rows) (unfired, firedElsewhere *record.Rows) {
 	if len(x.inSlot)+len(x.firedElsewhere)+len(x.unknown) == 0 {
 		return rows.StripDefinitions(), nil

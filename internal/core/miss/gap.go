@@ -22,7 +22,8 @@ type GapSlot struct {
 	FirstCoveredSlot duty.Slot
 }
 
-// DeriveMisses returns the misses that the records lack, in ID order. isComplete is false if a type's duties are unknown.
+// DeriveMisses returns the misses that the records lack, in ID order. isComplete is false if a type's duties are
+// unknown.
 func (g *GapSlot) DeriveMisses() (misses []record.Record, isComplete bool) {
 	isComplete = true
 	for dutyType := range duty.TypeCount {
@@ -34,7 +35,8 @@ func (g *GapSlot) DeriveMisses() (misses []record.Record, isComplete bool) {
 		header.DueAt = header.SlotStart.Add(g.Spec.Offset(dutyType, header.Epoch))
 		header.Deadline = header.SlotEnd.Add(-g.MaxDrift)
 		assigned := []Duties{{Reason: duty.ReasonNoRecord}}
-		if assignment := g.Assignments[dutytable.GetEndpoint(dutyType)]; assignment != nil && g.Slot >= assignment.HistorySlot {
+		assignment := g.Assignments[dutytable.GetEndpoint(dutyType)]
+		if assignment != nil && g.Slot >= assignment.HistorySlot {
 			header.DependentRoot = assignment.Root
 			assigned = g.listAssigned(dutyType, assignment)
 		}
@@ -53,7 +55,8 @@ func (g *GapSlot) listAssigned(dutyType duty.Type, assignment *Assignment) (assi
 	}
 	// A slot has one proposer.
 	if len(assignment.UnresolvedClusters) > 0 && (rows == nil || dutyType != duty.Proposer) {
-		assigned = append(assigned, Duties{Reason: duty.ReasonNoRecord, UnresolvedClusters: assignment.UnresolvedClusters})
+		unknown := Duties{Reason: duty.ReasonNoRecord, UnresolvedClusters: assignment.UnresolvedClusters}
+		assigned = append(assigned, unknown)
 	}
 	if dutyType == duty.Attester && IsLastSlotOfEpoch(g.Spec, g.Slot) {
 		assigned = append(assigned, assignment.ListMoved(g.FirstCoveredSlot, g.Slot, g.Records)...)

@@ -10,8 +10,8 @@ import (
 // follow its firings, as they do in time.
 const firstIncarnation = 0xf << 60
 
-// reasonOrder is part of the stored IDs, so a new reason is appended. The reasons of a gap come first: a subscriber that
-// has received a live miss which the store then lost does not receive the derived one too.
+// reasonOrder is part of the stored IDs, so a new reason is appended. The reasons of a gap come first: a subscriber
+// that has received a live miss which the store then lost does not receive the derived one too.
 var reasonOrder = []duty.Reason{
 	duty.ReasonNoRecord, duty.ReasonDowntime, duty.ReasonHistoryUnknown, duty.ReasonEpochLocked,
 	duty.ReasonAlreadyFired, duty.ReasonDeadline, duty.ReasonStoreError, duty.ReasonUnresolved, duty.ReasonReorg,
@@ -20,8 +20,8 @@ var reasonOrder = []duty.Reason{
 // IsDerivedID reports whether id is a result of NewID.
 func IsDerivedID(id duty.EventID) bool { return id.Incarnation >= firstIncarnation }
 
-// NewID returns the ID of a miss, which isUnknown if it has no rows. IDs sort by type, then by reason. The low 40 bits of
-// the incarnation are a digest of the root.
+// NewID returns the ID of a miss, which isUnknown if it has no rows. IDs sort by type, then by reason. The low 40 bits
+// of the incarnation are a digest of the root.
 func NewID(header *duty.Event, isUnknown bool) duty.EventID {
 	const fnvOffset, fnvPrime = 14695981039346656037, 1099511628211
 	digest := uint64(fnvOffset)

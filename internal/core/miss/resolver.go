@@ -34,7 +34,9 @@ func NewResolver(start *stored.Start) *Resolver {
 		return nil
 	}
 	sets := slices.DeleteFunc(slices.Clone(start.Sets), func(set stored.Set) bool { return set.IsOrphaned })
-	return &Resolver{registry: start.List.Registry, storedSets: sets, fences: start.Fences, lookupDate: start.LookupDate}
+	return &Resolver{
+		registry: start.List.Registry, storedSets: sets, fences: start.Fences, lookupDate: start.LookupDate,
+	}
 }
 
 // SetGap precedes the other methods.
@@ -102,7 +104,9 @@ func (r *Resolver) isLookupRecent(epoch duty.Epoch) bool {
 }
 
 // findCanonicalSet prefers the stored set, because one that this process has fetched lacks the removed validators.
-func (r *Resolver) findCanonicalSet(endpoint dutyset.Endpoint, epoch duty.Epoch, getVerifiedSet VerifiedSets) *dutyset.Set {
+func (r *Resolver) findCanonicalSet(
+	endpoint dutyset.Endpoint, epoch duty.Epoch, getVerifiedSet VerifiedSets,
+) *dutyset.Set {
 	verified := getVerifiedSet(endpoint, epoch)
 	for _, set := range r.storedSets {
 		if set.Endpoint != endpoint || set.Epoch != epoch {
