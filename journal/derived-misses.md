@@ -14,7 +14,7 @@ the node did not know the duties, because the report had no way to say so.
 | Write the gap's misses as records once the root is verified | Not built. It is the old design with fewer cases, but two epochs of rows pass through the commit queue beside the firings, and a full disk delays their visibility. |
 | Store an assignment only for a gap, and derive on reading | Ships. It costs nothing while the node runs. |
 
-An assignment file has its own indices and clusters, about 5 bytes per duty with four validators per cluster, instead of 5 bits. Referring to a key table would
+An assignment file has its own indices and clusters, so it needs more than 5 bits per validator. With 120,000 validators in clusters of four, a whole epoch has 569 kB, and two slots 73 kB. Referring to a key table would
 need that table to outlive the list, and a file is written only after a restart.
 
 ## Design
@@ -32,6 +32,7 @@ need that table to outlive the list, and a file is written only after a restart.
 - A derived ID alone did not stop repeated misses after a disk fault: the live reason is `store_error` and the derived one `downtime`. The IDs therefore
   sort by type, with the reasons of a gap first.
 - That still repeated them, because on a failing disk most live misses are aborted records, under the ID of their firing. An abort at the deadline now gets the ID of a miss.
+- `dutyd quorum` detected a repeated URL by the ID of its last event, and refused four operators that had the same miss. No test had that case; a script with real processes found it. It now compares slot events.
 - Saving the assignments only with the gap's report lost the verified attesters to a second restart while the proposers were pending. Each is now saved at once.
 
 ## What is given up
@@ -42,7 +43,8 @@ validators that were unresolved at the stop; and the gap of a process that stops
 The next step for the first two is the block tree: one header walk proves a stored root canonical, in `Resolver.isCanonical`.
 
 Slots before a store's first start, as after a wipe, have the reason `no_record` and no duty event. A type with a record in a gap's first slot and no assignment
-gets no unknown event, so its fenced duties show only in the slot's reason.
+gets no unknown event, so its fenced duties show only in the slot's reason. If a standby and its primary derive the same miss, that cursor counts as known,
+and skips an expired firing that only the primary has saved. Repeating the firings after every such cursor would keep a client with `to_slot` reconnecting for ever.
 
 ## Figures
 
@@ -56,6 +58,24 @@ It has 24 plans, and passed 500. Their attester events, with a fifth of the faul
 | `store_error` | 7,155 | 4,102 |
 
 The live `store_error` misses that a stop lost are in the store's two other rows. Those plans have no reorg.
+
+With 120,000 validators, `dutyd records --slot` takes 12 ms of processor time for a stored slot, 16 ms for one of a gap, and 106 ms for an epoch's last slot in a gap.
+
+Seeds 9800001 to 9800150, of 200 slots, before and after this change alone. Plans with a restart draw other latencies, which moves the totals both ways:
+
+| Total | Before | After |
+|-|-|-|
+| Canonical firings | 720,196 | 720,093 |
+| Firings under another root | 22,946 | 23,042 |
+| Stale answers | 35,345 | 34,455 |
+| Firings before and after their slot | 461, 15 | 463, 15 |
+| Upstream requests | 970,244 | 966,505 |
+| Plans with a repeat or a lost record | 0 | 0 |
+
+Seeds 1 to 250 have no repeat and no lost record. Three break a rule on misses: 101 and 145 list the duties of a wrong set that also fires, and 69 omits a payload attestation
+while its upstreams serve an empty committee. They were not traced further.
+
+`core` and `actor` lost 1,212 lines and gained 539, besides the 578 of package `miss`. The store gained 449.
 
 ## Changed tests
 
