@@ -202,6 +202,19 @@ func (c *client) PostValidators(ctx context.Context, ids []upstream.ValidatorID,
 	return err
 }
 
+func (c *client) PostStateValidators(
+	ctx context.Context, stateRoot duty.Root, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
+	_, err := fetch(ctx, c, EndpointValidators, len(ids), func(s nodeState) (any, error) {
+		named, err := s.selectState(stateRoot)
+		if err != nil {
+			return nil, err
+		}
+		return nil, named.lookUpValidators(ids, limitRows(s, len(ids), addRow))
+	})
+	return err
+}
+
 func (c *client) GetValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
 	if err := validateQueryIDCount(len(ids)); err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 
 func (s nodeState) getHeader(block Block) upstream.Header {
 	return upstream.Header{
-		Root: block.Root, Slot: block.Slot, ParentRoot: s.chain.GetParent(block).Root,
+		Root: block.Root, Slot: block.Slot, ParentRoot: s.chain.GetParent(block).Root, StateRoot: block.Root,
 		IsOptimistic: s.hasEffect(setsOptimistic), Date: s.getDate(),
 	}
 }

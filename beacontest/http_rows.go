@@ -111,6 +111,18 @@ func (n *Node) parseLookup(r *http.Request) (rowCount int, encode encodeFunc, er
 	return len(ids), func(e *encoder, s nodeState) error { return encodeValidators(e, s, ids, lists["statuses"]) }, err
 }
 
+func (n *Node) parseStateLookup(r *http.Request) (int, encodeFunc, error) {
+	var stateRoot duty.Root
+	rowCount, encode, err := n.parseLookup(r)
+	return rowCount, func(e *encoder, s nodeState) error {
+		named, err := s.selectState(stateRoot)
+		if err != nil {
+			return err
+		}
+		return encode(e, named)
+	}, cmp.Or(err, stateRoot.UnmarshalText([]byte(r.PathValue("root"))))
+}
+
 func encodeValidators(e *encoder, s nodeState, ids []upstream.ValidatorID, statuses []string) error {
 	fmt.Fprintf(e, `"execution_optimistic":%t,"finalized":false,"data":[`, s.hasEffect(setsOptimistic))
 	defer fmt.Fprint(e, "]")

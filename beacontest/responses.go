@@ -97,6 +97,14 @@ func validateQueryIDCount(idCount int) error {
 	return nil
 }
 
+// selectState returns s with the block of stateRoot as its head. A block's root stands for that of its state.
+func (s nodeState) selectState(stateRoot duty.Root) (nodeState, error) {
+	block, err := s.findImportedBlock(stateRoot)
+	s.view = new(*s.view)
+	s.head = block
+	return s, err
+}
+
 // lookUpValidators calls addRow, in increasing index, for each of ids that the head's state has.
 func (s nodeState) lookUpValidators(ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
 	indices := make([]duty.ValidatorIndex, 0, len(ids))

@@ -68,6 +68,14 @@ type HeaderProvider interface {
 	GetHeader(ctx context.Context, root duty.Root) (Header, error)
 }
 
+// StateLookupProvider is an optional extension of Client, under the same rules. With it, the scheduler can tell a
+// validator without a deposit from one that the frozen backend of a load balancer lacks.
+type StateLookupProvider interface {
+	// PostStateValidators is PostValidators for /beacon/states/{stateRoot}/validators. A node that does not have the
+	// state answers with status 404.
+	PostStateValidators(ctx context.Context, stateRoot duty.Root, ids []ValidatorID, addRow func(*Validator) error) error
+}
+
 // SlotDurationScheduleKey is the key of GetSpec whose value is a JSON array of objects with EPOCH and SLOT_DURATION_MS.
 const SlotDurationScheduleKey = "SLOT_DURATION_SCHEDULE"
 

@@ -18,6 +18,8 @@ type Header struct {
 	Root       duty.Root
 	Slot       duty.Slot
 	ParentRoot duty.Root
+	// StateRoot can be zero for a Client that is no StateLookupProvider.
+	StateRoot duty.Root
 	// IsOptimistic is execution_optimistic: the node has not verified the block's execution payload.
 	IsOptimistic bool
 	// Date is the response's Date header, or zero if there is none.

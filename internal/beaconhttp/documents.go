@@ -52,7 +52,8 @@ func (c *Client) GetHeader(ctx context.Context, root duty.Root) (upstream.Header
 }
 
 func (c *Client) fetchHeader(ctx context.Context, blockID string) (header upstream.Header, err error) {
-	message := newObjectMember("message", newTextMember("slot", &header.Slot), newTextMember("parent_root", &header.ParentRoot))
+	message := newObjectMember("message", newTextMember("slot", &header.Slot), newTextMember("parent_root", &header.ParentRoot),
+		makeOptional(newTextMember("state_root", &header.StateRoot)))
 	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/headers/" + blockID, date: &header.Date},
 		newFlagMember("execution_optimistic", &header.IsOptimistic),
 		newObjectMember("data", newTextMember("root", &header.Root), newObjectMember("header", message)))

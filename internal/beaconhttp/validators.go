@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/upstream"
 )
 
@@ -12,6 +13,14 @@ const validatorsPath = "/eth/v1/beacon/states/head/validators"
 // PostValidators implements upstream.Client.
 func (c *Client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
 	return c.fetchValidators(ctx, httpCall{path: validatorsPath, body: newLookupList(`{"ids":["`, `","`, `"]}`, ids)}, len(ids), addRow)
+}
+
+// PostStateValidators implements upstream.StateLookupProvider.
+func (c *Client) PostStateValidators(
+	ctx context.Context, stateRoot duty.Root, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
+	path := "/eth/v1/beacon/states/" + stateRoot.String() + "/validators"
+	return c.fetchValidators(ctx, httpCall{path: path, body: newLookupList(`{"ids":["`, `","`, `"]}`, ids)}, len(ids), addRow)
 }
 
 // GetValidators implements upstream.Client. It repeats "id=", since not all servers split at commas.
