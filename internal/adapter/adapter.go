@@ -41,6 +41,7 @@ func Execute(ctx context.Context, client upstream.Client, request exchange.Reque
 		exchange.FetchHeaderByRoot: (*attempt).fetchHeaderByRoot,
 		exchange.ProbeRoot:         (*attempt).probeRoot,
 		exchange.LookUpValidators:  (*attempt).lookUpValidators,
+		exchange.LookUpInState:     (*attempt).lookUpValidators,
 		exchange.FetchDuties:       (*attempt).fetchDuties,
 	}[request.Kind](a, ctx)
 	if err == nil {

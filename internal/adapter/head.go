@@ -17,7 +17,7 @@ func (a *attempt) fetchHead(ctx context.Context) error {
 	}
 	header, err := a.client.GetHeadHeader(ctx)
 	a.response.Head = exchange.HeadHeader{
-		Slot: header.Slot, Block: header.Root, Parent: header.ParentRoot,
+		Slot: header.Slot, Block: header.Root, Parent: header.ParentRoot, State: header.StateRoot,
 		IsOptimistic: header.IsOptimistic, Date: header.Date,
 	}
 	return cmp.Or(err, validateHeader(&header))
@@ -36,7 +36,8 @@ func (a *attempt) fetchHeaderByRoot(ctx context.Context) error {
 		return wrapInvalidResponse(fmt.Errorf("header has root %s, expected %s", header.Root, a.request.BlockRoot))
 	}
 	a.response.Header = exchange.BlockHeader{
-		Slot: header.Slot, Block: header.Root, Parent: header.ParentRoot, IsOptimistic: header.IsOptimistic,
+		Slot: header.Slot, Block: header.Root, Parent: header.ParentRoot, State: header.StateRoot,
+		IsOptimistic: header.IsOptimistic,
 	}
 	return validateHeader(&header)
 }

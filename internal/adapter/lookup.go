@@ -29,6 +29,9 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	if a.request.IsFallback {
 		fetchRows, maxIDCount = a.client.GetValidators, upstream.MaxQueryIDCount
 	}
+	if a.request.Kind == exchange.LookUpInState {
+		fetchRows = a.postStateValidators
+	}
 	var rowCount int
 	addRow := func(row *upstream.Validator) error {
 		rowCount++
@@ -79,6 +82,16 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	var err error
 	a.response.Registry, err = progress.Lookup.BuildRegistry(ctx)
 	return wrapInvalidResponse(err)
+}
+
+func (a *attempt) postStateValidators(
+	ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
+	provider, isProvider := a.client.(upstream.StateLookupProvider)
+	if !isProvider {
+		return fmt.Errorf("the client has no method PostStateValidators: %w", upstream.ErrUnsupported)
+	}
+	return provider.PostStateValidators(ctx, a.request.StateRoot, ids, addRow)
 }
 
 type lookupFunc = func(context.Context, []upstream.ValidatorID, func(*upstream.Validator) error) error

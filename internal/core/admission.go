@@ -23,6 +23,8 @@ type heldInput struct {
 	attempt *dispatch.Attempt
 	// check is the branch check that the input awaits, or nil.
 	check *branchCheck
+	// omissions is the test that the omissions of a lookup await, or nil. It owns check.
+	omissions *omissionCheck
 	// isRootless is true for a lookup or a sync committee. It is dropped if its upstream loses the vote.
 	isRootless bool
 	// isEvent is true for an event of the stream.

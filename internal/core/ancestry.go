@@ -131,7 +131,7 @@ func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *excha
 	if response.Err == nil {
 		m.upstreams[attempt.Upstream].headerRoute = headerRoute{hasServed: true}
 		header := &response.Header
-		m.blocks.AddHeader(blocktree.Header{Slot: header.Slot, Block: header.Block, Parent: header.Parent})
+		m.blocks.AddHeader(blocktree.Header{Slot: header.Slot, Block: header.Block, Parent: header.Parent, State: header.State})
 		return
 	}
 	if r := m.findHeaderRequest(attempt.BlockRoot); r != nil && response.StatusCode != exchange.StatusTooManyRequests {

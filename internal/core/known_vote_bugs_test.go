@@ -10,7 +10,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
 		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
 		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
-		"lookup-from-a-frozen-backend":             `got \[not_assigned \]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,

@@ -119,6 +119,8 @@ type node struct {
 	hasEmptyCommittees bool
 	// exchangesEventRoots exchanges the two dependent roots of each head event.
 	exchangesEventRoots bool
+	// lacksStateLookup refuses lookups in a named state, and lacksHeadState only those in the state of its head.
+	lacksStateLookup, lacksHeadState bool
 	// replacedHeads holds the earlier heads, whose blocks the node still serves by root, unless lacksHeaderByRoot.
 	replacedHeads     []*block
 	lacksHeaderByRoot bool
@@ -140,6 +142,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"names-head-in-v1": &n.namesHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
 		"keeps-blocks":     &n.keepsBlocks,
 		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
+		"no-state-lookup": &n.lacksStateLookup, "no-head-state": &n.lacksHeadState,
 		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
 	}
 	switch key {
@@ -206,12 +209,22 @@ func (n *node) buildHeaderResponse(root duty.Root) exchange.Response {
 		for ; b != nil; b = b.parent {
 			if b.getRoot() == root {
 				return exchange.Response{Header: exchange.BlockHeader{
-					Slot: b.slot, Block: root, Parent: b.parent.getRoot(), IsOptimistic: n.isOptimistic,
+					Slot: b.slot, Block: root, Parent: b.parent.getRoot(), State: root, IsOptimistic: n.isOptimistic,
 				}}
 			}
 		}
 	}
 	return newFailure(exchange.StatusNotFound)
+}
+
+// hasState reports whether the node serves the state of an ancestor of its head. A block's root stands for that of its state.
+func (n *node) hasState(root duty.Root) bool {
+	for b := n.head; b != nil; b = b.parent {
+		if b.getRoot() == root {
+			return b != n.head || !n.lacksHeadState
+		}
+	}
+	return false
 }
 
 // getBoundaryRoot returns R(epoch-distance) on the chain of head.
@@ -275,7 +288,8 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		return newFailure(exchange.StatusNotFound)
 	case kind == exchange.FetchHead:
 		return exchange.Response{Head: exchange.HeadHeader{
-			Slot: n.head.slot, Block: n.head.getRoot(), Parent: n.head.parent.getRoot(), IsOptimistic: n.isOptimistic, Date: now.Truncate(time.Second),
+			Slot: n.head.slot, Block: n.head.getRoot(), Parent: n.head.parent.getRoot(), State: n.head.getRoot(),
+			IsOptimistic: n.isOptimistic, Date: now.Truncate(time.Second),
 		}}
 	case kind == exchange.FetchHeaderByRoot:
 		return n.buildHeaderResponse(request.BlockRoot)
@@ -284,7 +298,11 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		epoch -= min(n.justifiedLag, epoch)
 		checkpoint := n.head.findLastBefore(n.spec.FirstSlot(epoch) + 1)
 		return exchange.Response{Root: checkpoint.getRoot(), Finality: exchange.Finality{JustifiedEpoch: epoch, IsOptimistic: n.isOptimistic}}
-	case kind == exchange.LookUpValidators:
+	case kind == exchange.LookUpInState && n.lacksStateLookup:
+		return newFailure(exchange.StatusBadRequest)
+	case kind == exchange.LookUpInState && !n.hasState(request.StateRoot):
+		return newFailure(exchange.StatusNotFound)
+	case kind == exchange.LookUpValidators, kind == exchange.LookUpInState:
 		return n.buildLookupResponse(request)
 	case request.Epoch > clockEpoch+1:
 		return newFailure(exchange.StatusBadRequest)

@@ -47,6 +47,7 @@ type upstreamState struct {
 	claimsDoubtedUntil clock.Instant
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int
+	stateRoute       stateRoute
 	// doubtedLookupCount is the number of lookups in a row whose omissions can be those of a backend that is behind.
 	doubtedLookupCount int
 }
@@ -76,13 +77,17 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		m.applyRootCheck(attempt, response)
 		return
 	}
+	if attempt.Kind == exchange.LookUpInState {
+		m.applyStateLookup(attempt, response)
+		return
+	}
 	m.recordRequestOutcome(attempt, response, advice)
 	if response.Err != nil {
 		m.applyFailure(attempt, response, advice)
 		return
 	}
 	head := &response.Head
-	m.blocks.AddHeader(blocktree.Header{Slot: head.Slot, Block: head.Block, Parent: head.Parent})
+	m.blocks.AddHeader(blocktree.Header{Slot: head.Slot, Block: head.Block, Parent: head.Parent, State: head.State})
 	if m.applyCheckResponse(attempt, response) {
 		return
 	}
@@ -169,7 +174,7 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 		m.schedule.RecordKeyMismatch(attempt.Upstream)
 	}
 	if attempt.Kind == exchange.FetchHead && advice != exchange.Continue {
-		m.endBackendChecks(attempt.Upstream)
+		m.endHeadSamples(attempt.Upstream)
 	}
 	switch kind := attempt.Kind; {
 	case advice == exchange.Continue && kind == exchange.FetchHead && m.views != nil:

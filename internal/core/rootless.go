@@ -15,16 +15,12 @@ import (
 // A lookup and a sync committee name no root. They count as being of their upstream's branch, so they follow the vote on
 // the root of the current epoch's attestations.
 
-// minOmissionCount is the number of lookups in a row that must omit a validator if a backend of their upstream is behind. All of
-// them come from the same one of two evenly used backends once in a million times.
-const minOmissionCount = 20
-
 // admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered, and the
-// upstream wins the vote. Its omissions also wait for the backend check.
+// upstream wins the vote. Its omissions also wait for an omissionCheck.
 func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
 	isOutdated := m.isLookupOutdated(&attempt.Request)
 	if (isOutdated && !m.schedule.AcceptsOutdatedLookup()) || slices.ContainsFunc(m.heldInputs, func(h heldInput) bool {
-		return h.isBackendCheck(attempt.Upstream) && h.attempt.Registry == attempt.Registry
+		return h.omissions != nil && h.upstream == attempt.Upstream && h.attempt.Registry == attempt.Registry
 	}) {
 		return // The response to a hedge needs no check of its own.
 	}
@@ -48,8 +44,8 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 		m.admitInput(input)
 		return
 	}
-	check := m.newBackendCheck(attempt, registry, timeoutAt)
-	if !check.hasPassed() && !m.schedule.IsRenewal(attempt.Registry) {
+	check := m.newOmissionCheck(attempt, registry)
+	if !m.advanceOmissionCheck(check) && !m.schedule.IsRenewal(attempt.Registry) {
 		input.apply = func() {
 			mergeIfOutdated()
 			if m.schedule.ApplyLookupRows(&request, registry); m.schedule.GetRegistry() == registry {
@@ -59,11 +55,13 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 		}
 		m.admitInput(input)
 	}
-	input.check, input.apply = check, func() {
+	input.omissions = check
+	input.check = &check.branchCheck
+	input.isReady = func() bool { return m.advanceOmissionCheck(check) && isAdmissible() }
+	input.apply = func() {
 		mergeIfOutdated()
-		m.applyLookup(attempt, &request, registry, check.headSlots)
+		m.applyLookup(attempt, &request, check)
 	}
-	input.isReady = func() bool { return isAdmissible() && (check.hasPassed() || m.now.Elapsed >= timeoutAt) }
 	m.admitInput(input)
 }
 
@@ -71,46 +69,14 @@ func (m *Machine) isLookupOutdated(request *exchange.Request) bool {
 	return request.Registry != m.schedule.GetRegistry() && !m.schedule.IsRenewal(request.Registry)
 }
 
-// newBackendCheck returns the requests for the head that follow a lookup which has omitted a validator. Behind a load balancer,
-// the view's head need not be that of the backend that has answered.
-func (m *Machine) newBackendCheck(attempt *dispatch.Attempt, registry *dutyset.Registry, dueAt clock.Instant) *branchCheck {
-	check, u := &branchCheck{since: m.now.Elapsed, dueAt: dueAt}, &m.upstreams[attempt.Upstream]
-	hasOmission := registry.GetValidatorCount() > len(registry.GetIndices())
-	if !hasOmission || attempt.Registry.IsLookupPending() {
-		u.doubtedLookupCount = 0
-	}
-	switch {
-	case !hasOmission, attempt.HasOvertaken, u.doubtedLookupCount > 0:
-	case m.views != nil && m.views.HasHead(attempt.Upstream) && m.isOverAnEpochBehind(m.views.GetHead(attempt.Upstream).Slot, m.getSlot()):
-		check.headSlots = []duty.Slot{m.views.GetHead(attempt.Upstream).Slot} // Such a lookup is polled, and its date is old anyway.
-	default:
-		question := checkQuestion{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1<<checkWidth - 1}
-		question.isExpected = func(*exchange.Response) bool { return true }
-		check.questions = [2]checkQuestion{question, question}
-	}
-	return check
-}
-
-func (h *heldInput) isBackendCheck(upstream int) bool {
-	return h.upstream == upstream && h.isRootless && h.check != nil && h.attempt.Kind == exchange.LookUpValidators
-}
-
-// endBackendChecks follows a failed request for the head, so that no retries add to the load of an upstream.
-func (m *Machine) endBackendChecks(upstream int) {
-	for _, h := range m.heldInputs {
-		if h.isBackendCheck(upstream) {
-			h.check.questions = [2]checkQuestion{}
-		}
-	}
-}
-
 func (m *Machine) isOverAnEpochBehind(slot, reference duty.Slot) bool {
 	return m.spec.EpochOf(slot)+1 < m.spec.EpochOf(reference)
 }
 
-// applyLookup applies the result of request, whose upstream has shown headSlots since. Any of those heads can have answered it.
-func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Request, registry *dutyset.Registry, headSlots []duty.Slot) {
-	headSlots = append(headSlots, m.views.GetHead(attempt.Upstream).Slot)
+// applyLookup applies the result of request. Any head that its upstream has shown since can have answered it.
+func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Request, check *omissionCheck) {
+	registry := check.registry
+	headSlots := append(check.headSlots, m.views.GetHead(attempt.Upstream).Slot)
 	epoch, sourceEpoch := m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(slices.Min(headSlots))
 	u := &m.upstreams[attempt.Upstream]
 	if u.doubtedLookupCount > 0 || m.isOverAnEpochBehind(slices.Min(headSlots), slices.Max(headSlots)) {
@@ -121,7 +87,7 @@ func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Reque
 		// The firer knows a validator's attestations by its index, so under another index its key could attest twice.
 		m.firer.FenceReassignedKeys(registry.ListReassignedKeys(m.schedule.GetRegistry()))
 		m.schedule.ApplyRenewal(registry, attempt.Upstream, epoch, sourceEpoch)
-	case attempt.HasOvertaken, u.doubtedLookupCount > 0:
+	case attempt.HasOvertaken, u.doubtedLookupCount > 0, check.isRefuted:
 		m.schedule.ApplyOvertakingLookup(request, registry, epoch, sourceEpoch, m.now.Elapsed)
 	default:
 		m.schedule.ApplyLookup(request, registry, epoch, sourceEpoch)

@@ -150,7 +150,7 @@ func parseValidators(arguments []string) (validators []duty.Validator) {
 // selector holds terms of the form [!][NODES:]KIND[/EPOCH]. The last term that matches a request decides.
 type selector []string
 
-var termPattern = regexp.MustCompile(`^(!?)(?:([\d,]+):)?(all|genesis|spec|head|header_by_root|probe|validators|finality|duties|proposer|attester|sync|ptc)(?:/(\d+))?$`)
+var termPattern = regexp.MustCompile(`^(!?)(?:([\d,]+):)?(all|genesis|spec|head|header_by_root|state_lookup|probe|validators|finality|duties|proposer|attester|sync|ptc)(?:/(\d+))?$`)
 
 func (s selector) matches(request *exchange.Request) (isSelected bool) {
 	for _, term := range s {

@@ -34,13 +34,15 @@ const (
 	FetchFinality
 	// FetchHeaderByRoot fetches the header of the block BlockRoot into Response.Header.
 	FetchHeaderByRoot
+	// LookUpInState is LookUpValidators in the state StateRoot, and has no fallback.
+	LookUpInState
 
 	// RequestKindCount is the number of kinds.
 	RequestKindCount
 )
 
 func (k RequestKind) String() string {
-	return [...]string{"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root"}[k]
+	return [...]string{"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root", "state_lookup"}[k]
 }
 
 // Request is one attempt at one upstream. The state machine decides on retries and hedges. An attempt is one call of
@@ -63,6 +65,8 @@ type Request struct {
 	Base *dutyset.Set
 	// BlockRoot is the argument of FetchHeaderByRoot.
 	BlockRoot duty.Root
+	// StateRoot is the state of LookUpInState.
+	StateRoot duty.Root
 
 	// Negotiation.PrepareRequest sets the remaining fields.
 

@@ -87,7 +87,9 @@ type HeadHeader struct {
 	Slot duty.Slot
 	// Block and Parent are zero if the request had IsFallback. Otherwise only the genesis block's Parent is zero.
 	Block, Parent duty.Root
-	IsOptimistic  bool
+	// State is the root of the block's state, or zero.
+	State        duty.Root
+	IsOptimistic bool
 	// Date is the response's Date header, or zero if that is missing or malformed.
 	Date time.Time
 }
@@ -98,6 +100,8 @@ type BlockHeader struct {
 	Slot duty.Slot
 	// Block equals Request.BlockRoot. Only the genesis block's Parent is zero.
 	Block, Parent duty.Root
+	// State is the root of the block's state, or zero.
+	State duty.Root
 	// IsOptimistic is also set by Prysm for every block that has left its fork choice.
 	IsOptimistic bool
 }

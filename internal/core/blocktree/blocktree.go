@@ -32,6 +32,8 @@ const (
 type Header struct {
 	Slot          duty.Slot
 	Block, Parent duty.Root
+	// State is the root of the block's state, or zero.
+	State duty.Root
 }
 
 // Tree is ready for use as its zero value. Its searches have no side effect.
