@@ -75,11 +75,10 @@ func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set
 		// A head before the boundary is its own R(boundary), so it is not of the branch of link.ancestor.
 		question = newHeadQuestion(named, m.spec.FirstSlot(boundary))
 	}
-	if isOwnAncestor := named == link.ancestor || m.findAncestor(boundary, named) == named; isOwnAncestor && isAhead {
-		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, true)
-		return
-	} else if isOwnAncestor { // The response names R(e), so it claims that the previous epoch is empty.
-		m.admitClaimedSet(m.newClaim(attempt, attempt.Epoch, named), set)
+	if named == link.ancestor || m.findAncestor(boundary, named) == named {
+		// For the current epoch, the response names R(e), and so claims that the previous epoch is empty.
+		claim := m.newClaim(attempt, min(attempt.Epoch, m.getEpoch()), named)
+		m.admitClaimedSet(claim, set, m.spec.FirstSlot(boundary))
 		return
 	}
 	getQuestion := func() (_ checkQuestion, canCheck bool) {

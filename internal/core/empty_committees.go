@@ -34,13 +34,40 @@ func (m *Machine) getHeadEpoch(upstream int) duty.Epoch {
 	return m.spec.EpochOf(m.views.GetHead(upstream).Slot)
 }
 
+// headEpoch is the epoch of an upstream's head. since is when the head moved there, or zero for its first head.
+type headEpoch struct {
+	epoch   duty.Epoch
+	since   clock.Instant
+	isKnown bool
+}
+
+func (m *Machine) updateHeadEpochs() {
+	for upstream := 0; m.views != nil && upstream < len(m.upstreams); upstream++ {
+		h := &m.upstreams[upstream].headEpoch
+		if epoch := m.getHeadEpoch(upstream); !h.isKnown {
+			*h = headEpoch{epoch: epoch, isKnown: m.views.HasHead(upstream)}
+		} else if epoch != h.epoch {
+			*h = headEpoch{epoch: epoch, since: m.now.Elapsed, isKnown: true}
+		}
+	}
+}
+
+// getAnsweringEpoch returns the lowest epoch of a head that can have answered attempt.
+func (m *Machine) getAnsweringEpoch(attempt *dispatch.Attempt) duty.Epoch {
+	epoch := m.getHeadEpoch(attempt.Upstream)
+	if attempt.SentAt < m.upstreams[attempt.Upstream].headEpoch.since {
+		return dutytable.GetPreviousEpoch(epoch)
+	}
+	return epoch
+}
+
 // mayLackCommittee reports whether set has no rows, and the head of its upstream can explain that: it precedes the
 // fork of these duties, or it precedes an epoch in which the list may be expected to have a payload committee seat.
 func (m *Machine) mayLackCommittee(attempt *dispatch.Attempt, set *dutyset.Set) bool {
 	if set.GetDutyCount() > 0 || !m.views.HasHead(attempt.Upstream) {
 		return false
 	}
-	headEpoch := m.getHeadEpoch(attempt.Upstream)
+	headEpoch := m.getAnsweringEpoch(attempt)
 	if !dutytable.GetDependency(m.spec, attempt.Endpoint, headEpoch).Exists {
 		return true
 	}
@@ -56,7 +83,7 @@ func (m *Machine) rejectEmptyCommittee(attempt *dispatch.Attempt, set *dutyset.S
 		return false
 	}
 	added := emptyCommittee{
-		epoch: attempt.Epoch, root: set.DependentRoot, headEpoch: m.getHeadEpoch(attempt.Upstream),
+		epoch: attempt.Epoch, root: set.DependentRoot, headEpoch: m.getAnsweringEpoch(attempt),
 		retryAt: m.now.Elapsed.Add(chainview.AnswerTimeout), isPlausible: !m.mayLackCommittee(attempt, set),
 	}
 	if added.isPlausible && (!m.hasOtherSource(attempt) || m.confirmsEmptyCommittee(attempt, &added)) {

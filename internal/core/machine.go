@@ -212,6 +212,7 @@ func (m *Machine) applyInput(input Input) {
 func (m *Machine) reconcileState() {
 	m.updateChain()
 	m.reviewEventRoots()
+	m.updateHeadEpochs()
 	m.tallyVotes()
 	if m.releaseHeldInputs() {
 		m.updateChain()

@@ -186,7 +186,7 @@ type eventRoots struct {
 	last blocktree.Event
 	// isDoubted is true while the headers for last are fetched, because other evidence of the upstream contradicts it.
 	isDoubted bool
-	// isIncorrect is true from an event that the headers refute until one that they confirm.
+	// isIncorrect is true from an event that the headers refute until one that they or the probes confirm.
 	isIncorrect bool
 }
 
@@ -201,6 +201,12 @@ func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
 		Slot: event.Slot, Block: event.Block, PreviousRoot: event.PreviousRoot, CurrentRoot: event.CurrentRoot,
 	}
 	verdict, _ := m.blocks.CheckEvent(m.spec, e.last)
+	epoch := m.spec.EpochOf(event.Slot)
+	previous := m.views.GetUpstreamRoot(upstream, dutytable.GetPreviousEpoch(epoch)).Root
+	current := m.views.GetUpstreamRoot(upstream, epoch).Root
+	if event.PreviousRoot == previous && event.CurrentRoot == current && previous != current {
+		e.isIncorrect = false // Probes have named the same roots.
+	}
 	isContradicted := e.isIncorrect || m.contradictsKnownRoots(upstream, &e.last)
 	if verdict == blocktree.Confirmed || (verdict == blocktree.Unknown && !isContradicted) {
 		e.isIncorrect = false
@@ -210,6 +216,12 @@ func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
 	e.isIncorrect = e.isIncorrect || verdict == blocktree.Refuted
 	e.isDoubted = true
 	m.views.RequestProbe(upstream)
+	isNamed := func(root duty.Root) bool {
+		return root.IsZero() || root == event.PreviousRoot || root == event.CurrentRoot
+	}
+	if !isNamed(previous) || !isNamed(current) {
+		m.views.EndLeases(upstream, m.now.Elapsed) // The head is on another branch, whichever root is which.
+	}
 	return false
 }
 

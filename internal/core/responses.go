@@ -37,6 +37,7 @@ type upstreamState struct {
 	isReturning bool
 	headerRoute headerRoute
 	eventRoots  eventRoots
+	headEpoch   headEpoch
 	// emptyCommittees is indexed by the epoch's parity.
 	emptyCommittees [2]emptyCommittee
 	// overloadedUntil is one lease duration after the last response with status 429.

@@ -37,26 +37,31 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 		m.admitRoot(claim)
 	}
 	if !m.namesPreviousRoot(attempt, set) {
-		m.admitClaimedSet(claim, set)
+		m.admitClaimedSet(claim, set, m.spec.FirstSlot(dependency.Boundary))
 	}
 }
 
-// admitClaimedSet adds set once claim is confirmed.
-func (m *Machine) admitClaimedSet(claim *rootClaim, set *dutyset.Set) {
+// admitClaimedSet adds set once claim is confirmed, if its root precedes endSlot. Where that is before the boundary of
+// claim, the root's header must show it.
+func (m *Machine) admitClaimedSet(claim *rootClaim, set *dutyset.Set, endSlot duty.Slot) {
 	attempt := claim.attempt
-	addIfConfirmed := func() {
-		if claim.verdict == blocktree.Confirmed {
+	isReady := func() bool {
+		_, isKnown := m.blocks.FindHeader(claim.root)
+		needsHeader := !isKnown && endSlot < m.spec.FirstSlot(claim.boundary)
+		isPending := needsHeader && m.requestHeader(attempt.Upstream, claim.root)
+		return m.decideClaim(claim) && !isPending
+	}
+	apply := func() {
+		header, _ := m.blocks.FindHeader(claim.root)
+		if claim.verdict == blocktree.Confirmed && header.Slot < max(endSlot, 1) {
 			m.addSet(attempt, set)
 		}
 	}
-	if claim.verdict != blocktree.Unknown {
-		addIfConfirmed()
+	if isReady() {
+		apply()
 		return
 	}
-	m.admitInput(heldInput{
-		upstream: attempt.Upstream, attempt: attempt, check: claim.check,
-		isReady: func() bool { return m.decideClaim(claim) }, apply: addIfConfirmed,
-	})
+	m.admitInput(heldInput{upstream: attempt.Upstream, attempt: attempt, check: claim.check, isReady: isReady, apply: apply})
 }
 
 // addSet adds a set whose DependentRoot is the root that it depends on.
