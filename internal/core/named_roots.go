@@ -59,6 +59,9 @@ func (m *Machine) claimsEmptyEpoch(c *rootClaim) bool {
 	if c.boundary == 0 {
 		return false
 	}
+	if v := m.findVote(c.boundary - 1); v != nil && v.choice.Root == c.root {
+		return true
+	}
 	upstream, previousSlot := c.attempt.Upstream, m.spec.FirstSlot(c.boundary-1)
 	if root, _ := m.blocks.FindLastBefore(c.root, previousSlot, 1<<upstream); root != c.root {
 		return false
