@@ -64,7 +64,7 @@ func (m *Machine) requestHeader(upstream int, block duty.Root) (isPending bool) 
 // answer and have done neither.
 func (m *Machine) listHeaderSources(r *headerRequest, holder int) (sources quorum.UpstreamSet) {
 	for upstream := range m.upstreams {
-		isAnswering := m.views.HasHead(upstream) && m.getAttesterRoot(upstream).LeaseState != chainview.Absent
+		isAnswering := m.views.HasHead(upstream) && !m.upstreams[upstream].isDisconnected
 		if (upstream == holder || isAnswering) && !r.failed.Contains(upstream) && !m.refusesHeaders(upstream) {
 			sources |= 1 << upstream
 		}

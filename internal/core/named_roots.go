@@ -38,6 +38,7 @@ type rootClaim struct {
 func (m *Machine) newClaim(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) *rootClaim {
 	c := &rootClaim{attempt: attempt, boundary: boundary, root: root, receivedAt: m.now.Elapsed, check: &branchCheck{}}
 	upstream, firstSlot := attempt.Upstream, m.spec.FirstSlot(boundary)
+	m.upstreams[upstream].eventRoots.served[boundary%2] = root
 	head := m.views.GetHead(upstream)
 	headRoot, _ := m.blocks.FindLastBefore(head.Block, firstSlot, 1<<upstream)
 	if !headRoot.IsZero() && headRoot != root {
@@ -187,9 +188,11 @@ func (m *Machine) requestLaterHead(c *rootClaim) {
 // eventRoots is what is known about the dependent roots in one upstream's head events.
 type eventRoots struct {
 	last blocktree.Event
+	// served holds the root of the upstream's last duty response for an even and for an odd boundary.
+	served [2]duty.Root
 	// isDoubted is true while the headers for last are fetched, because other evidence of the upstream contradicts it.
 	isDoubted bool
-	// isIncorrect is true from an event that the headers refute until one that they or the probes confirm.
+	// isIncorrect is true from an event that is refuted until one that is confirmed.
 	isIncorrect bool
 }
 
@@ -203,13 +206,7 @@ func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
 	e.last = blocktree.Event{
 		Slot: event.Slot, Block: event.Block, PreviousRoot: event.PreviousRoot, CurrentRoot: event.CurrentRoot,
 	}
-	verdict, _ := m.blocks.CheckEvent(m.spec, e.last)
-	epoch := m.spec.EpochOf(event.Slot)
-	previous := m.views.GetUpstreamRoot(upstream, dutytable.GetPreviousEpoch(epoch)).Root
-	current := m.views.GetUpstreamRoot(upstream, epoch).Root
-	if event.PreviousRoot == previous && event.CurrentRoot == current && previous != current {
-		e.isIncorrect = false // Probes have named the same roots.
-	}
+	verdict, _ := m.checkLastEvent(e)
 	isContradicted := e.isIncorrect || m.contradictsKnownRoots(upstream, &e.last)
 	if verdict == blocktree.Confirmed || (verdict == blocktree.Unknown && !isContradicted) {
 		e.isIncorrect = false
@@ -219,6 +216,9 @@ func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
 	e.isIncorrect = e.isIncorrect || verdict == blocktree.Refuted
 	e.isDoubted = true
 	m.views.RequestProbe(upstream)
+	epoch := m.spec.EpochOf(event.Slot)
+	previous := m.views.GetUpstreamRoot(upstream, dutytable.GetPreviousEpoch(epoch)).Root
+	current := m.views.GetUpstreamRoot(upstream, epoch).Root
 	isNamed := func(root duty.Root) bool {
 		return root.IsZero() || root == event.PreviousRoot || root == event.CurrentRoot
 	}
@@ -226,6 +226,23 @@ func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
 		m.views.EndLeases(upstream, m.now.Elapsed) // The head is on another branch, whichever root is which.
 	}
 	return false
+}
+
+// checkLastEvent tests the roots of e.last against the headers, or without them against the upstream's duty responses.
+func (m *Machine) checkLastEvent(e *eventRoots) (_ blocktree.Verdict, missing duty.Root) {
+	verdict, missing := m.blocks.CheckEvent(m.spec, e.last)
+	parity := m.spec.EpochOf(e.last.Slot) % 2
+	served := [2]duty.Root{e.served[1-parity], e.served[parity]}
+	switch {
+	case verdict != blocktree.Unknown:
+		return verdict, missing
+	case served == [2]duty.Root{e.last.PreviousRoot, e.last.CurrentRoot}:
+		return blocktree.Confirmed, duty.Root{}
+	case served == [2]duty.Root{e.last.CurrentRoot, e.last.PreviousRoot}:
+		return blocktree.Refuted, duty.Root{}
+	default:
+		return verdict, missing
+	}
 }
 
 // contradictsKnownRoots reports whether the upstream's earlier events or the vote give the event's R(h) another
@@ -248,12 +265,12 @@ func (m *Machine) reviewEventRoots() {
 			e.isDoubted = false
 			continue
 		}
-		verdict, missing := m.blocks.CheckEvent(m.spec, e.last)
+		verdict, missing := m.checkLastEvent(e)
 		e.isDoubted = m.requestHeader(upstream, missing)
 		if verdict != blocktree.Refuted {
 			continue
 		}
-		err := fmt.Errorf("head event of slot %d names dependent roots %s and %s, which the headers refute",
+		err := fmt.Errorf("head event of slot %d names dependent roots %s and %s, which its other responses refute",
 			e.last.Slot, e.last.PreviousRoot, e.last.CurrentRoot)
 		u.lastFailure = failure{err, exchange.FetchHeaderByRoot, 0, m.now.Elapsed}
 		if !e.isIncorrect {
