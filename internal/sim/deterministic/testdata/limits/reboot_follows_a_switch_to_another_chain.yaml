@@ -1,5 +1,5 @@
 name: reboot_follows_a_switch_to_another_chain
-seed: 8
+seed: 7
 first_slot: 126
 slot_count: 141
 warmup: 4s
