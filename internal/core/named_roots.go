@@ -176,13 +176,29 @@ func (m *Machine) requestLaterHead(c *rootClaim) {
 	c.check.questions[0] = checkQuestion{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1}
 	c.check.questions[0].isExpected = func(response *exchange.Response) bool {
 		c.laterHead = new(response.Head)
-		if event := &m.upstreams[c.attempt.Upstream].eventRoots.last; event.Slot == response.Head.Slot {
-			c.laterHead.Block = cmp.Or(response.Head.Block, event.Block) // The sync status names no block.
+		if c.laterHead.Block.IsZero() {
+			c.laterHead.Block = m.findSimilarHead(c.attempt.Upstream, response.Head.Slot)
 		}
 		c.check.questions[0].unanswered = 0
 		known := m.views.GetHead(c.attempt.Upstream)
 		return response.Head.Slot == known.Slot && (response.Head.Block == known.Block || response.Head.Block.IsZero())
 	}
+}
+
+// findSimilarHead returns a stand-in for a head in slot that only the sync status of upstream has shown: its last event's
+// block if that has the slot, or else the head of another upstream that keeps up in the same epoch, or zero.
+func (m *Machine) findSimilarHead(upstream int, slot duty.Slot) duty.Root {
+	if event := &m.upstreams[upstream].eventRoots.last; event.Slot == slot {
+		return event.Block
+	}
+	for other := range m.upstreams {
+		head := m.views.GetHead(other)
+		keepsUp := m.spec.EpochOf(head.Slot) == m.spec.EpochOf(slot) && head.Slot+chainview.LagLimit > slot
+		if other != upstream && keepsUp && !head.Block.IsZero() {
+			return head.Block
+		}
+	}
+	return duty.Root{}
 }
 
 // eventRoots is what is known about the dependent roots in one upstream's head events.

@@ -76,7 +76,7 @@ func (m *Machine) isOverAnEpochBehind(slot, reference duty.Slot) bool {
 // applyLookup applies the result of request. Any head that its upstream has shown since can have answered it.
 func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Request, check *omissionCheck) {
 	registry := check.registry
-	headSlots := append(check.headSlots, m.views.GetHead(attempt.Upstream).Slot)
+	headSlots := append([]duty.Slot{m.views.GetHead(attempt.Upstream).Slot}, check.headSlots...)
 	epoch, sourceEpoch := m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(slices.Min(headSlots))
 	u := &m.upstreams[attempt.Upstream]
 	if u.doubtedLookupCount > 0 || m.isOverAnEpochBehind(slices.Min(headSlots), slices.Max(headSlots)) {
