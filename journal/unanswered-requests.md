@@ -55,3 +55,20 @@ at 40 KiB/s the test still saw two attempts after 20 s. Next: never repeat an up
 | Test | Kind | Change |
 |-|-|-|
 | `TestRequestIsNotHedgedWhenThatIsUselessOrHarmful/its_rows_are_arriving` | 2 | Its input, one row and then 2.9 s of silence, is a stall. `TestStalledResponseGetsOneHedgeAtItsUpstream` keeps that input, and `TestResponseIsHedgedOnceItsRowsStop` checks that arriving rows get no hedge. |
+
+## On random seeds
+
+These changes together with [chain discovery](chain-discovery.md), on 200 slots.
+
+| Seeds | Canonical firings | Under another root | Stale answers | Early, late | Requests | Failing seeds |
+|-|-|-|-|-|-|-|
+| 1 to 400, before | 1,970,567 | 58,850 | 90,558 | 1,692, 228 | 2,768,099 | 59 |
+| After | 1,971,159 | 58,991 | 90,441 | 1,762, 228 | 2,829,787 | 61 |
+| 60,000,001 to 60,000,300, before | 1,472,562 | 42,030 | 67,129 | 492, 308 | 1,770,139 | 48 |
+| After | 1,471,594 | 41,975 | 66,626 | 489, 304 | 1,815,368 | 45 |
+
+The totals move both ways, because other request times draw other random numbers. The largest loss of the first range, in seed 100, is `outage-before-prefetch`
+with another phase. Seed 348 has 62 of the 70 further early firings, beside a time server that is 400 ms wrong. Seed 60,000,089 loses 728 firings; it is reserved, so it was not traced.
+Requests rise by 2 to 3% under faults. The likely cause is the genesis request after each reconnect, which was not measured alone. Without faults they stay within the noise of the hedges.
+
+Seed 186 stored a proposal during a stalled disk and never delivered it (`P1/stored_not_delivered`, operator 3, slot 118) at commit 31268dd. Later commits draw other numbers, and it is not traced.
