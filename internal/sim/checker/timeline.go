@@ -140,12 +140,15 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 }
 
 // getReloadStart returns when a reload that is requested at instant is applied at the latest. Reloads are applied in order, and
-// one that removes a validator waits up to removalTimeout for a disk that does not sync.
+// one that removes a validator waits for a disk that does not sync: up to removalTimeout, or until the
+// slot of a commit in flight has ended.
 func (m *model) getReloadStart(t *timeline, instant time.Duration) time.Duration {
 	const removalTimeout = time.Second
 	start := instant
 	for _, fault := range t.faults {
-		wait := interval{fault.Start, fault.startedBy + m.delays.start + removalTimeout + minActionTime}
+		requestedAt := fault.startedBy + m.delays.start
+		slotEnd := m.getSlotInterval(m.scenario.GetSlotAt(requestedAt)).end
+		wait := interval{fault.Start, max(requestedAt+removalTimeout, slotEnd) + minActionTime}
 		if fault.Kind == plan.FaultRemoveValidators && fault.startedBy < instant && t.diskBlocked.overlaps(wait) {
 			start = max(start, wait.end)
 		}
