@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -179,7 +180,8 @@ func (m *model) addClockRecoveries(t *timeline, evidence intervalSet) {
 // by any amount, and must not move the cursor by over maxCursorLead epochs.
 func (m *model) addBoots(t *timeline, reachable intervalSet) {
 	c, maxLead := &t.clock, m.getEpochStart(maxCursorLead)
-	var recentHeads, wrongUpstreamClocks intervalSet
+	// unseen runs from a boot until the process has seen a recent head.
+	var recentHeads, wrongUpstreamClocks, unseen intervalSet
 	for _, u := range t.upstreams.members {
 		for _, state := range u.states {
 			limit := m.truth.GetSlotStart(state.lowestSlot+1) + maxLead
@@ -189,13 +191,14 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 	for _, period := range t.upstreams.wrongClock {
 		wrongUpstreamClocks.extend(interval{period.start, period.end + m.longRecoveryTime})
 	}
-	// Each boot has the time until which the disk can lack commits.
+	// The disk of each boot has no commit after keptUntil.
 	boots := append([]loss{{at: -infinity, keptUntil: -infinity}}, t.historyLosses...)
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultStandby {
 			boots = append(boots, loss{at: fault.End, keptUntil: fault.Start})
 		}
 	}
+	slices.SortFunc(boots, func(a, b loss) int { return cmp.Compare(a.at, b.at) })
 	for _, boot := range boots {
 		run, _ := t.responsive.findFirstFit(boot.at, 0)
 		unconfirmed := interval{run.start, m.findRecoveryEnd(t, t.upstreams.punctual.intersect(reachable), run.start)}
@@ -210,7 +213,7 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 				break
 			}
 		}
-		committing := reachable.subtract(mergeIntervals(t.diskBlocked, c.wrong, c.unbounded, c.contradicted))
+		committing := reachable.subtract(mergeIntervals(t.diskBlocked, c.wrong, unseen, c.contradicted))
 		committedAt := committing.findLastEnd(min(boot.at, boot.keptUntil) - 1)
 		// The lead is counted in whole epochs, from a commit in the last slot.
 		bounded := m.getEpochStart(m.getEpochAt(committedAt-m.scenario.Chain.SlotDuration)+maxCursorLead) - 2*m.scenario.Daemon.MaxDrift
@@ -218,6 +221,7 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 			bounded = -infinity
 		}
 		c.unbounded.addIf(max(bounded, run.start) < seenAt, interval{max(bounded, run.start), seenAt})
+		unseen.addIf(true, interval{run.start, seenAt})
 		c.contradicted = c.unconfirmed.intersect(wrongUpstreamClocks)
 	}
 }

@@ -16,16 +16,18 @@ const (
 	maxMarkerAge = 250 * time.Millisecond
 )
 
-// fence is a period in which another process or host may have fired. P2 then bars duties.
+// fence is a period in which another process or host may have fired. P2 then blocks duties.
 type fence struct {
 	// The period ends when the operator takes over again.
 	interval
-	// barsEpoch says that the fence also bars the attestations of its last epoch, unless they were locked by keptUntil.
-	barsEpoch bool
-	keptUntil time.Duration
-	// downSince is, without barsEpoch, the earliest time at which the marker can place the stop. The attestations of an
-	// epoch that starts later are barred too.
+	// isDowntime says that the store and the marker are valid. Any other fence blocks the attestations of its last
+	// epoch, unless they were locked by keptUntil.
+	isDowntime bool
+	keptUntil  time.Duration
+	// downSince is the earliest time at which the marker can place the start of a downtime.
 	downSince time.Duration
+	// followsInit says that the downtime began with an init that is under one epoch old.
+	followsInit bool
 }
 
 // markerState is what a start learns from the marker.
@@ -55,7 +57,9 @@ func (m *model) addDowntimeFences(t *timeline) {
 		isFenced := slices.ContainsFunc(t.fences, func(f fence) bool { return f.start == run.start })
 		if state.isTakingOver || started.end-state.refreshedAt >= takeoverDelay {
 			isFenced = true
-			m.addFence(t, fence{interval: started, downSince: state.refreshedAt - 2*m.scenario.Daemon.MaxDrift})
+			downSince := state.refreshedAt - 2*m.scenario.Daemon.MaxDrift
+			followsInit := index == 0 && started.end-downSince < m.getEpochStart(1)
+			m.addFence(t, fence{interval: started, isDowntime: true, downSince: downSince, followsInit: followsInit})
 		}
 		stored, _ := t.getStoringPeriods().findFirstFit(run.start, takeoverDelay+maxMarkerAge+storeSyncCount*t.getSyncLatency(run))
 		if state.isTakingOver = isFenced && stored.start+takeoverDelay+maxMarkerAge >= run.end; !state.isTakingOver {
@@ -78,16 +82,16 @@ func (m *model) buildFences(t *timeline) {
 		}
 		stored, _ := t.getStoringPeriods().findFirstFit(t.runs[first].start, maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
 		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
-			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, true, min(event.keptUntil, run.start), -infinity})
+			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}, keptUntil: min(event.keptUntil, run.start)})
 		}
 	}
 	m.addDowntimeFences(t)
 	// No lock binds the node that served a validator while it was not listed here.
 	for _, period := range t.unlisted {
-		m.addFence(t, fence{interval{period.end, period.end}, true, -infinity, -infinity})
+		m.addFence(t, fence{interval: interval{period.end, period.end}, keptUntil: -infinity})
 	}
 	for _, period := range t.otherChain {
-		m.addFence(t, fence{period, true, -infinity, -infinity})
+		m.addFence(t, fence{interval: period, keptUntil: -infinity})
 	}
 }
 
@@ -99,7 +103,7 @@ func (m *model) isMovedFromDowntime(t *timeline, slot duty.Slot, root duty.Root,
 	roots := t.listOtherRoots(boundary, root, interval{m.getEpochStart(boundary) - maxDrift, end}, func(*upstreamState, duty.Root, interval) bool { return true })
 	for other := m.truth.GetFirstSlot(key.epoch); other < slot; other++ {
 		isDown := slices.ContainsFunc(t.fences, func(f fence) bool {
-			return !f.barsEpoch && f.start < end && m.getSlotInterval(other).end > f.downSince && m.getSlotInterval(other).start <= f.end+2*maxDrift+m.getFenceMargin()
+			return f.isDowntime && f.start < end && m.getSlotInterval(other).overlaps(interval{f.downSince, m.getFenceLimit(f)})
 		})
 		if isDown && slices.ContainsFunc(roots, func(served duty.Root) bool {
 			return m.truth.GetDuties(duty.Attester, key.epoch, served).IsAssigned(other, validator)
@@ -150,27 +154,51 @@ func (m *model) getDateLead(t *timeline, period interval) (lead time.Duration) {
 	return min(lead, 2*m.lease)
 }
 
-// getFenceMargin returns how far a fence reaches past the latest time of its request.
-func (m *model) getFenceMargin() time.Duration {
-	return max(m.scenario.Daemon.MaxDrift, takeoverDelay-m.scenario.Daemon.MaxDrift)
+// getFenceLimit returns the true time up to which a fence can block duties, on a clock that is fast by max-drift.
+func (m *model) getFenceLimit(f fence) time.Duration {
+	return f.end + m.scenario.Daemon.MaxDrift + max(2*m.scenario.Daemon.MaxDrift, takeoverDelay)
 }
 
-// getFencedPeriod returns the time from which P2 bars a duty, because its slot starts too soon after a fence.
-func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot) intervalSet {
-	epoch, maxDrift, start := m.truth.GetEpoch(slot), m.scenario.Daemon.MaxDrift, infinity
+// getFencedPeriod returns when P2 blocks a duty. A downtime blocks it by its due time, unless it is an attestation.
+// Any other fence blocks it by its slot's start.
+func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot) (fenced intervalSet) {
+	period, maxDrift := m.getSlotInterval(slot), m.scenario.Daemon.MaxDrift
 	for _, f := range t.fences {
-		if f.start >= m.getSlotInterval(slot).end {
+		if f.start >= period.end {
 			continue
 		}
+		firstInstant, following := period.start, intervalSet{{f.start, infinity}}
+		if f.isDowntime && dutyType != duty.Attester {
+			firstInstant = m.truth.GetDueTime(dutyType, slot)
+		}
 		latest := f.end + min(max(m.plan.GetClockError(t.operator, f.end), -maxDrift), maxDrift) + maxDrift
-		isEpochReached := dutyType == duty.Attester && m.getEpochAt(latest) >= epoch
-		isEpochBarred := isEpochReached && !f.barsEpoch && f.downSince < m.getEpochStart(epoch) ||
-			isEpochReached && f.barsEpoch && m.getSettlement(t, dutyType, slot).lockedAt > f.keptUntil
-		if m.getSlotInterval(slot).start <= f.end+2*maxDrift+m.getFenceMargin() || isEpochBarred {
-			start = min(start, f.start)
+		if firstInstant <= m.getFenceLimit(f) {
+			fenced = mergeIntervals(fenced, following)
+		} else if dutyType == duty.Attester && m.getEpochAt(latest) >= m.truth.GetEpoch(slot) {
+			fenced = mergeIntervals(fenced, following.subtract(m.getAttestingPeriods(t, f, slot)))
 		}
 	}
-	return mergeIntervals([]interval{{start, infinity}})
+	return fenced
+}
+
+// getAttestingPeriods returns when a fence that reaches the epoch of slot permits that epoch's later attestations.
+func (m *model) getAttestingPeriods(t *timeline, f fence, slot duty.Slot) intervalSet {
+	always, attesters := intervalSet{{-infinity, infinity}}, m.getSettlement(t, duty.Attester, slot)
+	key, end := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end
+	epochStart, boundary := m.getEpochStart(key.epoch), m.truth.getBoundary(key)
+	switch {
+	case !f.isDowntime && attesters.lockedAt <= f.keptUntil, f.isDowntime && f.downSince >= epochStart:
+		return always
+	case f.isDowntime && t.upstreams.hasOtherRoot(boundary, m.truth.getRootPeriod(key, end).root, interval{f.start, end}):
+		return nil // A standby can have attested under that root.
+	case f.followsInit:
+		return attesters.confirmed
+	case f.isDowntime:
+		// The root must be the one under which the set was stored before the downtime.
+		stored := attesters.stored.selectOverlapping(interval{f.downSince, f.downSince})
+		return attesters.confirmed.intersect(stored)
+	}
+	return nil
 }
 
 // listLockableRoots returns the roots other than root under which the operator can have locked the attestations of key's
@@ -197,7 +225,7 @@ func (m *model) isPermittedByLock(t *timeline, root duty.Root, slot duty.Slot, v
 	for lockedSlot := m.truth.GetFirstSlot(epoch); lockedSlot <= slot; lockedSlot++ {
 		if m.truth.GetDuties(duty.Attester, epoch, root).IsAssigned(lockedSlot, validator) {
 			return lockedSlot == slot || !slices.ContainsFunc(t.fences, func(f fence) bool {
-				return f.start < m.getSlotInterval(slot).end && m.getSlotInterval(lockedSlot).start <= f.end+2*m.scenario.Daemon.MaxDrift+m.getFenceMargin()
+				return f.start < m.getSlotInterval(slot).end && m.getSlotInterval(lockedSlot).start <= m.getFenceLimit(f)
 			})
 		}
 	}

@@ -71,6 +71,10 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 			key := getIdentity(event, validator)
 			if earlier := index[key]; earlier != nil && c.isRedelivery(earlier, event) {
 				continue
+			} else if earlier != nil && c.isUnannouncedStandbyRepeat(earlier, event) {
+				if event.subscriber == operator {
+					c.report.UnannouncedStandbyRepeatCount++
+				}
 			} else if earlier != nil && !isReported {
 				isReported = true
 				c.addViolation("P2 fired_twice", operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
@@ -105,6 +109,30 @@ func (c *checker) isRedelivery(earlier, later *observation) bool {
 		c.plan.Subscribers[later.subscriber].Delay > 0 && c.timelines[later.operator].getRunStart(later.at) > c.getSlotInterval(later.Slot).start
 	isSameRecord := later.NodeFiredAt == earlier.NodeFiredAt && later.DependentRoot == earlier.DependentRoot
 	return later.Status == duty.Unconfirmed || hasRestarted && isSameRecord
+}
+
+// isUnannouncedStandbyRepeat reports whether a standby attested in a downtime across the epoch's start, under a root
+// that no upstream has served since the primary returned with its marker. That gives the input of a downtime without
+// a standby.
+func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
+	if b.Slot < a.Slot {
+		a, b = b, a
+	}
+	t, key := c.timelines[a.operator], c.truth.getSetKey(a.Type, a.Slot)
+	return a.Type == duty.Attester && slices.ContainsFunc(t.faults, func(standby appliedFault) bool {
+		if standby.Kind != plan.FaultStandby || !standby.IsActive(c.getFiringTime(a).start) {
+			return false
+		}
+		stoppedAt := t.responsive.findLastEnd(standby.Start - 1)
+		returned := interval{standby.End, c.getFiringTime(b).end}
+		isAnnounced := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+			return fault.Kind.GetTraits().LosesMarker && returned.start <= fault.Start && fault.Start < returned.end
+		})
+		use := rootUse{timeline: t, key: key, root: a.DependentRoot, period: returned}
+		isUnseen := c.findLastServed(use, returned.start) < returned.start+c.getRecoveryTime(t, returned.start)
+		crossesEpochStart := stoppedAt < c.getEpochStart(key.epoch)+c.scenario.Daemon.MaxDrift
+		return crossesEpochStart && !isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot && returned.getLength() > 0
+	})
 }
 
 // mayHideAbort reports whether a stored firing can have been aborted by a frame that was not durable when its process

@@ -123,7 +123,12 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 
 		{"restart inside a slot", operator + "kill, duration: 749ms}", "", duty.Attester, ""},
 		{"restart in which a standby can fire", operator + "kill, duration: 750ms}", "", duty.Attester, "140-141 history_unknown"},
-		{"downtime across an epoch's start", "{targets: [0], slot: 159, kind: kill, duration: 2s}", "", duty.Attester, "159-159 operator_down, 160-163 history_unknown"},
+		{"downtime across an epoch's start", "{targets: [0], slot: 159, kind: kill, duration: 2s}", "", duty.Attester, "159-159 operator_down, 160-160 history_unknown"},
+		{"downtime across an epoch's start, in an outage", "{targets: [0], slot: 159, kind: kill, duration: 2s}," + firstNode + "hang, slot: 158}",
+			"", duty.Attester, "159-159 operator_down, 160-163 history_unknown"},
+		{"downtime across an epoch's start and a reorg", "{targets: [0], slot: 159, kind: kill, duration: 2s}, {kind: reorg, slot: 159, offset: 1s, depth: 40}",
+			"", duty.Attester, "159-159 operator_down, 160-163 history_unknown"},
+		{"downtime and a duty that is due later", operator + "kill, duration: 1500ms}", "", duty.Aggregator, "140-140 operator_down"},
 		{"restart 50 ms before the deadline", operator + "kill, offset: 750ms, duration: 700ms}", "", duty.Attester, "140-140 operator_down"},
 		{"restart in an outage", operator + "kill, offset: 300ms, duration: 700ms}," + firstNode + "hang, slot: 139, duration: 10s}", "", duty.Attester, ""},
 		{"restart that a full disk precedes", "{kind: full_disk, targets: [0], slot: 100, duration: 80s}," + operator + "kill, offset: 300ms, duration: 700ms}", "", duty.Attester,

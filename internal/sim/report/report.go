@@ -19,6 +19,9 @@ type Report struct {
 	// KnownBugs counts, by the name of an open bug, the lost firings or the exits that it has caused. They are avoidable,
 	// but are expected failures and so no violations.
 	KnownBugs map[string]int `json:"known_bugs"`
+	// UnannouncedStandbyRepeatCount counts the attestations that a primary repeated after a standby that it could not
+	// detect. They are no violations, because the manual's step for a standby was not taken.
+	UnannouncedStandbyRepeatCount int `json:"unannounced_standby_repeat_count"`
 	// MissedFirings counts every firing that did not happen, by class.
 	MissedFirings map[string]int `json:"missed_firings"`
 	// UnsettledWrongFiringCount counts the firings under a root that was not canonical while their set was not settled.

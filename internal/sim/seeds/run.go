@@ -101,6 +101,7 @@ func addCounts(totals map[string]int, outcome *deterministic.Outcome) {
 		add("", map[string]int{"slots": int(outcome.Scenario.SlotCount), "firings": result.FiringCount, "firings required": result.RequiredFiringCount, "avoidable loss": result.AvoidableLossCount})
 		add("avoidable loss: ", result.AvoidableLoss)
 		add("", map[string]int{"plans with a known bug": min(len(result.KnownBugs), 1), "firings under another root while unsettled": result.UnsettledWrongFiringCount})
+		add("", map[string]int{"repeats after an unannounced standby": result.UnannouncedStandbyRepeatCount})
 		add("known bug: ", result.KnownBugs)
 		add("missed: ", result.MissedFirings)
 		for promise, counts := range result.ViolationCounts {
