@@ -96,12 +96,12 @@ func (m *model) buildFences(t *timeline) {
 }
 
 // isMovedFromDowntime reports whether an upstream has served, before the end of slot, another root than root under which
-// the validator attests during a downtime. The operator cannot tell whether a standby fired that attestation.
-func (m *model) isMovedFromDowntime(t *timeline, slot duty.Slot, root duty.Root, validator duty.ValidatorIndex) bool {
+// the validator attests before endSlot, during a downtime. The operator cannot tell whether a standby fired that attestation.
+func (m *model) isMovedFromDowntime(t *timeline, slot, endSlot duty.Slot, root duty.Root, validator duty.ValidatorIndex) bool {
 	key, end, maxDrift := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end, m.scenario.Daemon.MaxDrift
 	boundary := m.truth.getBoundary(key)
 	roots := t.listOtherRoots(boundary, root, interval{m.getEpochStart(boundary) - maxDrift, end}, func(*upstreamState, duty.Root, interval) bool { return true })
-	for other := m.truth.GetFirstSlot(key.epoch); other < slot; other++ {
+	for other := m.truth.GetFirstSlot(key.epoch); other < endSlot; other++ {
 		isDown := slices.ContainsFunc(t.fences, func(f fence) bool {
 			return f.isDowntime && f.start < end && m.getSlotInterval(other).overlaps(interval{f.downSince, m.getFenceLimit(f)})
 		})
@@ -112,6 +112,16 @@ func (m *model) isMovedFromDowntime(t *timeline, slot duty.Slot, root duty.Root,
 		}
 	}
 	return false
+}
+
+// isBesideMovedAttestation reports whether slot has begun at the end of a downtime's fence, and another root has put the
+// validator's attestation of that epoch into the downtime.
+func (m *model) isBesideMovedAttestation(t *timeline, slot duty.Slot, validator duty.ValidatorIndex) bool {
+	period := m.getSlotInterval(slot)
+	root := m.truth.getRootPeriod(m.truth.getSetKey(duty.Attester, slot), period.start).root
+	return slices.ContainsFunc(t.fences, func(f fence) bool {
+		return f.isDowntime && period.overlaps(interval{f.start, m.getFenceLimit(f)})
+	}) && m.isMovedFromDowntime(t, slot, slot+1, root, validator)
 }
 
 // addFence extends a fence that a wrong clock dates. It is dated again by the corrected clock, and never earlier.

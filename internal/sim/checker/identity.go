@@ -129,7 +129,7 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 			return fault.Kind.GetTraits().LosesMarker && returned.start <= fault.Start && fault.Start < returned.end
 		})
 		use := rootUse{timeline: t, key: key, root: a.DependentRoot, period: returned}
-		isUnseen := c.findLastServed(use, returned.start) < returned.start+c.getRecoveryTime(t, returned.start)
+		isUnseen := c.findLastServed(use, returned.start) < min(returned.start+c.getRecoveryTime(t, returned.start), returned.end)
 		crossesEpochStart := stoppedAt < c.getEpochStart(key.epoch)+c.scenario.Daemon.MaxDrift
 		return crossesEpochStart && !isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot && returned.getLength() > 0
 	})

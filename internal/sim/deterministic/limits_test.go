@@ -24,6 +24,11 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
+	"standby_attests_under_a_fork_that_the_primary_sees": {bugName: "standby-under-a-visible-fork", ruleNames: "P2/fired_twice"},
+	"reorg_in_a_downtime_across_an_epoch_start": {
+		bugName: "moved-attestation-blocks-other-duties", missClass: "beside_moved_attestation",
+	},
+
 	"reorg_to_a_lower_head_precedes_a_brief_outage": {
 		bugName: "overlapping-faults-lose-firings", ruleNames: lostFiringRules,
 	},
