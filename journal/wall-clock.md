@@ -37,8 +37,26 @@ request rate rose. Only a `Date` that disagrees is probed that often.
 
 ## Results
 
-On 359 of the seeds 1 to 400, of 100 slots with `--wrong-clocks`, firings before their slot fell from 6,652 to 4,568, and those after it from 3,407 to 3,136.
-Canonical firings fell by 2.6%, because a wrong clock no longer fires.
+Each pair differs only in this change. The seeds have 100 slots, and nobody traced them. `seeds run --wrong-clocks` adds the steps.
+
+| | 800 seeds from 50000001, with steps | 800 seeds from 50000801, plain | 1,200 handovers |
+|-|-|-|-|
+| Firings before their slot | 14,418 → 12,565 | 902 → 893 | 1,065 → 996 |
+| Firings after their slot | 7,238 → 6,796 | 174 → 334 | 521 → 512 |
+| Plans with a repeat | 2 → 1 | 0 → 0 | 18 → 14 |
+| Canonical firings | 1,834,991 → 1,785,650 | 1,868,242 → 1,867,046 | 997,465 → 994,075 |
+| Firings under another root | 42,352 → 41,247 | 46,366 → 46,513 | 0 → 0 |
+| Stale answers | 73,934 → 74,158 | 71,810 → 72,078 | 80 → 81 |
+| Plans with a wrong firing or answer | 56 → 62 | 61 → 63 | 0 → 0 |
+
+No plan in the table gained a repeat. One plain seed, 50000896, has 182 of the added late firings. In the debugging seeds, the largest such gains were steps of
+-1.2 s that half of the upstreams or the sole one confirmed. The last three rows were not traced. A change of the probes changes each later latency, and two wrong
+answers in 300 debugging seeds shrank to plans without a clock fault. For the same reason debugging seed 403 gained a repeat beside an unannounced standby; its
+shrunk plan has no clock fault, and repeats without this change too.
+
+The handovers are plans of 30 slots with one to three upstreams: a standby, a restore, a wipe or a reboot, on a clock that is 1.5 to 20 s off. In 40% of them one
+upstream hangs, freezes or shares the error. The package went from 1,692 lines to 1,600 of at most 120 columns, and by 14% in bytes. A second pass found no rule
+that could go without a counterexample of the table above.
 
 ## What stays open
 
@@ -47,6 +65,11 @@ Canonical firings fell by 2.6%, because a wrong clock no longer fires.
   fit, add one slot to the bound. Every halt would then end, and a shared error of E would have to last for E without a block. It gives up the fixed bound.
 - **The bound is now two full epochs**, where it was the end of the next epoch. A boot with a clock that is 1.5 epochs fast, beside a sole upstream without `Date`
   headers, therefore always fires early (`power_loss_follows_a_firing_on_a_fast_clock`: 54 more firings). A right clock beside a lagging upstream looks the same.
+- **A standby whose clock is 2 to 2.7 s off** can be accepted by its first `Date`, before the timed probes. Five of the handovers repeat a duty that 0.3.0 did not,
+  because its fence after a downtime covered whole slots, and the present one only what is due within 1 s. They repeat with the former clock too. Deferring the acceptance
+  would delay proposals beside any upstream that is 1.2 s slow. A margin of 3 s in that fence is the untried alternative.
+- **A backward step that half of the upstreams confirm** is accepted beside a timely one, although a head cannot show that a clock is not slow. Refusing that tie
+  would lower the late firings, and keep a right correction in a holdover beside one upstream that has the former error.
 - **Long seed 2000833** still repeats: a standby that is 8 s fast beside an upstream without `Date` headers sees what a right one sees in empty slots.
 - **A sole slow upstream still delays proposals** after a reboot, until its own head refutes its `Date`.
 - **A restart while a `Date` leads** applies that lead to every fence of the boot, where 0.3.0 stored which of them had waited. It costs duties only if the lead

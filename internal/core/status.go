@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -201,7 +202,8 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 		return []string{"chain: " + describeSlotDurationChange(m.spec)}
 	}
 	if !m.now.Confirmed {
-		reasons = append(reasons, "clock: the beacon nodes' heads do not agree with this host's clock")
+		const waiting = "waiting for a beacon node's head, or a time source, to confirm this host's clock"
+		reasons = append(reasons, "clock: "+cmp.Or(m.clock.GetStatus().Suspect, waiting))
 	}
 	if !m.identity.IsBound() || !m.identity.IsSlotDurationProven() {
 		reasons = append(reasons, fmt.Sprintf("starting: no beacon node has shown a recent head that fits its slot duration of %s", m.spec.SlotDuration))

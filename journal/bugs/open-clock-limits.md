@@ -1,5 +1,7 @@
 # Open: wrong clocks that fire early, late or twice
 
+This describes release 0.3.0. [The wall clock](../wall-clock.md) has what changed since.
+
 A model reviewed each known issue of the clock. In each row the node has the same inputs in both situations, so what prevents the first
 one's firing also applies to the second.
 
