@@ -131,6 +131,9 @@ func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *excha
 	if response.Err == nil {
 		m.upstreams[attempt.Upstream].headerRoute = headerRoute{hasServed: true}
 		header := &response.Header
+		if !header.IsOptimistic {
+			m.upstreams[attempt.Upstream].validatedBlock = header.Block
+		}
 		m.blocks.AddHeader(blocktree.Header{Slot: header.Slot, Block: header.Block, Parent: header.Parent, State: header.State})
 		return
 	}

@@ -56,6 +56,7 @@ func (m *Machine) admitRoot(c *rootClaim) {
 			return
 		}
 		if !isVoidable || (!m.precedesSwitchProof(attempt) && m.upstreams[upstream].streamClosedAt < sentAt) {
+			m.advanceHeadToClaim(c)
 			m.views.ApplyServedRoot(upstream, boundary, root, m.getFinalRoot(boundary), sentAt, isProbe)
 		}
 	}}

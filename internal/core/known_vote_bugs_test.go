@@ -11,7 +11,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
 		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
-		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
 		"stall-inside-a-gap":                       `at 352\+5s: got \[\]`,
 		"late-import-of-a-last-block":              `got \[343=b287,verified 344=b287,verified\]`,

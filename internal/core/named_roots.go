@@ -185,6 +185,18 @@ func (m *Machine) requestLaterHead(c *rootClaim) {
 	}
 }
 
+// advanceHeadToClaim moves the view's head to the root of a probe if that is its child in the last slot before the
+// boundary. The block has arrived between the probe's two requests, and another probe would outlast the first proposal.
+func (m *Machine) advanceHeadToClaim(c *rootClaim) {
+	upstream := c.attempt.Upstream
+	header, _ := m.blocks.FindHeader(c.root)
+	isLastChild := header.Parent == m.views.GetHead(upstream).Block && header.Slot+1 == m.spec.FirstSlot(c.boundary)
+	if isLastChild && c.attempt.Kind == exchange.ProbeRoot && m.upstreams[upstream].validatedBlock == c.root {
+		head := exchange.HeadHeader{Slot: header.Slot, Block: header.Block, Parent: header.Parent}
+		m.views.ApplyHeader(upstream, &head, c.attempt.SentAt)
+	}
+}
+
 // findSimilarHead returns a stand-in for a head in slot that only the sync status of upstream has shown: its last event's
 // block if that has the slot, or else the head of another upstream that keeps up in the same epoch, or zero.
 func (m *Machine) findSimilarHead(upstream int, slot duty.Slot) duty.Root {

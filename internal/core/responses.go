@@ -38,6 +38,8 @@ type upstreamState struct {
 	headerRoute headerRoute
 	eventRoots  eventRoots
 	headEpoch   headEpoch
+	// validatedBlock is the last one whose header it has served by root without the optimistic flag.
+	validatedBlock duty.Root
 	// emptyCommittees is indexed by the epoch's parity.
 	emptyCommittees [2]emptyCommittee
 	// overloadedUntil is one lease duration after the last response with status 429.
