@@ -20,7 +20,8 @@ func (c *Client) PostStateValidators(
 	ctx context.Context, stateRoot duty.Root, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
 ) error {
 	path := "/eth/v1/beacon/states/" + stateRoot.String() + "/validators"
-	return c.fetchValidators(ctx, httpCall{path: path, body: newLookupList(`{"ids":["`, `","`, `"]}`, ids)}, len(ids), addRow)
+	call := httpCall{path: path, body: newLookupList(`{"ids":["`, `","`, `"]}`, ids)}
+	return c.fetchValidators(ctx, call, len(ids), addRow)
 }
 
 // GetValidators implements upstream.Client. It repeats "id=", since not all servers split at commas.

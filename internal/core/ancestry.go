@@ -39,8 +39,8 @@ func (m *Machine) refusesHeaders(upstream int) bool {
 }
 
 // requestHeader has the header of block fetched into m.blocks, from upstream or, if that fails, from any other. The
-// caller repeats the call in each step for as long as it needs the header. isPending is false once the request to
-// each upstream that answers has failed or is refused, after chainview.AnswerTimeout, and for a zero block.
+// caller repeats the call in each step for as long as it needs the header. isPending is false once each upstream
+// that answers has failed or refuses the route, after chainview.AnswerTimeout, and for a zero block.
 func (m *Machine) requestHeader(upstream int, block duty.Root) (isPending bool) {
 	if block.IsZero() {
 		return false
@@ -85,7 +85,7 @@ func (m *Machine) findHeaderRequest(block duty.Root) *headerRequest {
 }
 
 // resolveAncestor returns R(boundary) on the branch of descendant, which upstream has named, by the headers and by the
-// skip links of linkSources. While that root is zero it requests the next header, and isPending is that of requestHeader.
+// skip links of linkSources. While that root is zero it requests the next header, as requestHeader does.
 func (m *Machine) resolveAncestor(
 	upstream int, descendant duty.Root, boundary duty.Epoch, linkSources quorum.UpstreamSet,
 ) (root duty.Root, isPending bool) {
@@ -134,7 +134,9 @@ func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *excha
 		if !header.IsOptimistic {
 			m.upstreams[attempt.Upstream].validatedBlock = header.Block
 		}
-		m.blocks.AddHeader(blocktree.Header{Slot: header.Slot, Block: header.Block, Parent: header.Parent, State: header.State})
+		m.blocks.AddHeader(blocktree.Header{
+			Slot: header.Slot, Block: header.Block, Parent: header.Parent, State: header.State,
+		})
 		return
 	}
 	if r := m.findHeaderRequest(attempt.BlockRoot); r != nil && response.StatusCode != exchange.StatusTooManyRequests {

@@ -119,7 +119,7 @@ func (m *Machine) hasOtherSource(attempt *dispatch.Attempt) bool {
 	return false
 }
 
-// listEmptyCommitteeSources returns the upstreams that have just answered request without rows, and are not asked again yet.
+// listEmptyCommitteeSources returns the upstreams that have answered request without rows, and are not due again.
 func (m *Machine) listEmptyCommitteeSources(request *exchange.Request) (upstreams quorum.UpstreamSet) {
 	if request.Kind != exchange.FetchDuties || request.Endpoint != dutyset.PTCEndpoint {
 		return 0

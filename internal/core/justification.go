@@ -86,7 +86,8 @@ func (m *Machine) addFinalityNeed() {
 		}
 		isDue := m.views.GetHead(upstream).Slot >= retry.headSlot
 		// No duty waits for the lock, so its requests yield to those of other processes at an overloaded upstream.
-		if retryAt := max(retry.backoff.GetRetryTime(), m.upstreams[upstream].overloadedUntil); retryAt > m.now.Elapsed {
+		retryAt := max(retry.backoff.GetRetryTime(), m.upstreams[upstream].overloadedUntil)
+		if retryAt > m.now.Elapsed {
 			m.needs.deadline = min(m.needs.deadline, retryAt)
 		} else if m.votes[0].choice.Supporters.Contains(upstream) && m.canShowJustification(upstream) && isDue {
 			need.Sources = append(need.Sources, upstream)

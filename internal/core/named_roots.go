@@ -67,7 +67,8 @@ func (m *Machine) claimsEmptyEpoch(c *rootClaim) bool {
 	if root, _ := m.blocks.FindLastBefore(c.root, previousSlot, 1<<upstream); root != c.root {
 		return false
 	}
-	previous, _ := m.blocks.FindLastBefore(m.views.GetUpstreamRoot(upstream, c.boundary).Root, previousSlot, 1<<upstream)
+	held := m.views.GetUpstreamRoot(upstream, c.boundary).Root
+	previous, _ := m.blocks.FindLastBefore(held, previousSlot, 1<<upstream)
 	previous = cmp.Or(previous, m.views.GetUpstreamRoot(upstream, c.boundary-1).Root, c.root)
 	return previous == c.root || !m.isRootKnown(c.root)
 }
@@ -197,8 +198,8 @@ func (m *Machine) advanceHeadToClaim(c *rootClaim) {
 	}
 }
 
-// findSimilarHead returns a stand-in for a head in slot that only the sync status of upstream has shown: its last event's
-// block if that has the slot, or else the head of another upstream that keeps up in the same epoch, or zero.
+// findSimilarHead returns a stand-in for a head in slot that only the sync status of upstream has shown: the block of
+// its last event if that has the slot, or else the head of another upstream that keeps up in the same epoch, or zero.
 func (m *Machine) findSimilarHead(upstream int, slot duty.Slot) duty.Root {
 	if event := &m.upstreams[upstream].eventRoots.last; event.Slot == slot {
 		return event.Block

@@ -10,11 +10,11 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// minOmissionCount is the number of lookups in a row that must omit a validator if a backend of their upstream is behind.
+// minOmissionCount is the number of lookups in a row that must omit a validator beside a backend that is behind.
 // All of them come from the same one of two evenly used backends once in a million times.
 const minOmissionCount = 20
 
-// omissionCheck tests a lookup that has omitted a validator. The lookup names no state, so behind a load balancer it can
+// omissionCheck tests a lookup that has omitted a validator. The lookup names no state, so behind a balancer it can
 // be that of a backend which froze before the deposit. The omitted validators are looked up again in the state of the
 // view's head, which such a backend lacks. If that fails, a sample of the upstream's heads stands in.
 type omissionCheck struct {
@@ -61,7 +61,7 @@ func (m *Machine) newOmissionCheck(attempt *dispatch.Attempt, registry *dutyset.
 	switch {
 	case !hasOmission, attempt.HasOvertaken, u.doubtedLookupCount > 0:
 	case hasHead && m.isOverAnEpochBehind(m.views.GetHead(upstream).Slot, m.getSlot()):
-		c.headSlots = []duty.Slot{m.views.GetHead(upstream).Slot} // Such a lookup is polled, and its date is old anyway.
+		c.headSlots = []duty.Slot{m.views.GetHead(upstream).Slot} // Such a lookup is polled anyway.
 	default:
 		c.stage = omissionInState
 	}

@@ -31,7 +31,7 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 		return
 	}
 	claim := m.newClaim(attempt, dependency.Boundary, set.DependentRoot)
-	// Until the upstream has a block of the epoch, proposers without lookahead can be a prediction under an earlier root.
+	// Before the upstream has a block of the epoch, proposers without lookahead can be a prediction.
 	if dependency.Boundary < attempt.Epoch || m.views.GetHead(upstream).Slot >= m.spec.FirstSlot(attempt.Epoch) {
 		m.recordRootMismatch(attempt, dependency.Boundary, set.DependentRoot)
 		m.admitRoot(claim)
@@ -61,7 +61,9 @@ func (m *Machine) admitClaimedSet(claim *rootClaim, set *dutyset.Set, endSlot du
 		apply()
 		return
 	}
-	m.admitInput(heldInput{upstream: attempt.Upstream, attempt: attempt, check: claim.check, isReady: isReady, apply: apply})
+	m.admitInput(heldInput{
+		upstream: attempt.Upstream, attempt: attempt, check: claim.check, isReady: isReady, apply: apply,
+	})
 }
 
 // addSet adds a set whose DependentRoot is the root that it depends on.
@@ -81,7 +83,7 @@ func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset
 }
 
 // namesPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
-// root. Its rows need not be of that root, and a reorg that empties the epoch between the two would make the name match.
+// root. Its rows need not be of that root, and a reorg that empties the epoch in between would make the name match.
 func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
 	previous := m.findVote(m.getRequestBoundary(&attempt.Request) - 1)
 	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root

@@ -8,3 +8,5 @@
 - **Tried:** Three ways to check such an answer with eight more requests. Repeated one-index requests counted as two probes in a row, so an upstream's stale root won the vote 3 s early. Repeated finality requests raised a fleet's start to 63 requests per process, against a limit of 49. With starts left out, a model tester showed that they starved a slow upstream without a stream, which was worse than the bug. A header request by root would be exact, but adds a method to `upstream.Client`.
 - **Cost:** None.
 - **Test:** `justification_test.go` in `internal/core`, with an expected failure for the open part.
+
+Release 0.4.0 addresses the open part: see [the block tree](../block-tree.md).

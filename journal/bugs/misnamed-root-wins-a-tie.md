@@ -9,3 +9,5 @@
 - **Second fix:** A view has no vote if another holds its later root as final for the earlier boundary (`upstream_whose_roots_another_shows_as_misnamed_has_no_vote`). At a start, the wrong root is now used only until another upstream answers. Waiting for that would let a hung second upstream cost the first duties of every new store.
 - **Its regression:** A model tester showed that one upstream's wrong event removed a healthy majority's votes. The others must now serve that root in a duty response, and be no fewer (`event_with_a_wrong_previous_root_removes_no_other_upstreams_vote`).
 - **Test:** `TestPlans/first_of_two_misnames_its_roots_*`. `misnamed-root-without-a-reference` is expected to fail.
+
+Release 0.4.0 addresses the open part: see [the block tree](../block-tree.md).

@@ -19,3 +19,5 @@ A healthy v1 node whose chain has both roots gives the same responses, byte for 
 | Ask the v1 proposer endpoint of epoch e−1 for R(e−1) | A balancer that hashes the URL separates these requests too. |
 | Publish the set under the R(e) that it names | Operators of one cluster would report different roots for one duty, against the documented meaning of `dependent_root`. |
 | Follow the parents from R(e) to R(e−1) by their hashes | It would work, at up to 32 requests in a row. It needs a new request in `upstream.Client` and in each of its implementations, and delays the first proposal after a start by those round trips. Not built. |
+
+Release 0.4.0 addresses the open part: see [the block tree](../block-tree.md).

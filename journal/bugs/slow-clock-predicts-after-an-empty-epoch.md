@@ -6,3 +6,5 @@
 - **Failed attempt:** A branch check of each such response, which a slow clock refuses. It passed this bug's script, but delays the first proposal after every empty epoch by the slowest of eight requests. `prediction_in_flight_is_not_installed_after_a_reorg_empties_the_previous_epoch` excludes that, so it was undone. The rows are those of the upstream's real head, so only the root is wrong.
 - **Cost:** None; nothing has changed.
 - **Test:** `TestKnownBugsOfTheVote/slow-clock-predicts-after-an-empty-epoch` is expected to fail.
+
+Release 0.4.0 addresses the open part: see [the block tree](../block-tree.md).
