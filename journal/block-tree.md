@@ -23,7 +23,18 @@ would get no proposers, and the fork epoch's payload committee can name an ances
 
 ## Figures
 
-FIGURES
+The commit that tests named roots, keys v1 proposers by ancestry and rejects empty committees, against its parent, under one checker.
+The seeds have 200 slots, start at 50000001, and were not used for debugging. Its three parts were not measured apart, nor were the later fixes.
+
+| 280 seeds | Before | After |
+|-|-|-|
+| With a wrong firing or answer | 28 | 2 |
+| Failing | 40 | 7 |
+| Canonical firings | 1,331,564 | 1,335,030 |
+| Firings under another root | 37,354 | 36,987 |
+| Stale answers | 54,850 | 53,638 |
+| Firings before and after their slot | 1,371 and 44 | 1,388 and 44 |
+| Requests | 1,724,307 | 1,663,817 |
 
 | Fleet start at full capacity, three seeds | p99 until resolved | Requests per process |
 |-|-|-|
@@ -50,6 +61,7 @@ test of roots, and 0.6 once a known old head was left to the vote (14, 14 and 10
 - **Refuting every root that a later head lacks.** A frozen backend can answer that head, so the current backend's root was refuted, and a rival of a real
   reorg was removed (seed 7600185). Only R(b−1) of that head is refuted now.
 - **Walking for every claim after a refuted one.** It had the same effect, and was removed.
+- **Accepting every root that is neither root of the later head.** The upstream can leave a fork in between (seed 9801064). Only a known root of a probe passes now.
 - **A fast path for known roots.** The stored R(b−1) is known, so it passed as R(b) after a restart (seed 9800287).
 - **Dating an empty committee by the head at its arrival.** The epoch's first block overtook it (seed 9800233).
 - **Fetching only the added validators' payload committee.** An empty part looks right, so the whole list is fetched (seed 93).
@@ -61,6 +73,8 @@ test of roots, and 0.6 once a known old head was left to the vote (14, 14 and 10
   (seed 297 of 200 slots). Seed 9800467 of 1,000 slots has two such upstreams, and is not traced to its end.
 - The same while the only upstream with headers has not answered yet (seed 9800349, slot 553). An accepted root is not tested again. Next step: keep it marked as untested,
   and fetch its header once an upstream can serve it.
+- An empty payload committee for the next epoch, from every upstream that is asked, after an epoch with under six seats. It equals the answer for a list without a seat.
+  Seed 9801052 is probably of this kind.
 - `lagging-backend-names-a-first-root`: an old head inside the epoch before the boundary passes the test of its slot. A walk from the head would refute it, and is
   short just after the boundary.
 

@@ -107,8 +107,11 @@ func (m *Machine) confirmsEmptyCommittee(attempt *dispatch.Attempt, added *empty
 	return false
 }
 
-// hasOtherSource reports whether another upstream than that of attempt can be asked for its set.
+// hasOtherSource reports whether another upstream can be asked for the set of attempt, now or before its epoch.
 func (m *Machine) hasOtherSource(attempt *dispatch.Attempt) bool {
+	if attempt.Epoch > m.getEpoch() {
+		return len(m.upstreams) > 1
+	}
 	v := m.findVote(m.getRequestBoundary(&attempt.Request))
 	for upstream := 0; v != nil && upstream < len(m.upstreams); upstream++ {
 		isSource := m.canFetchFrom(upstream, v) && v.election.Reports[upstream].LeaseState != chainview.Absent

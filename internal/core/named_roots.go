@@ -30,6 +30,9 @@ type rootClaim struct {
 	receivedAt clock.Instant
 	// isSuspect is true if the upstream's last head refutes the claim, as it has refuted a recent one.
 	isSuspect bool
+	// isOfOtherHead is true if root is neither root of laterHead. A reorg or another backend explains that, so the claim
+	// is dropped without counting against the upstream.
+	isOfOtherHead bool
 	// check requests laterHead.
 	check     *branchCheck
 	laterHead *exchange.HeadHeader
@@ -79,7 +82,7 @@ func (m *Machine) decideClaim(c *rootClaim) bool {
 		return true
 	}
 	c.verdict = m.checkClaim(c)
-	if c.verdict == blocktree.Refuted {
+	if c.verdict == blocktree.Refuted && !c.isOfOtherHead {
 		m.recordRefutedClaim(c)
 	}
 	return c.verdict != blocktree.Unknown
@@ -145,19 +148,21 @@ func (m *Machine) checkLaterHead(c *rootClaim) blocktree.Verdict {
 		return blocktree.Refuted
 	}
 	root, isPending := m.resolveAncestor(upstream, head.Block, c.boundary, 1<<upstream)
-	isRefuted := !root.IsZero() && root != c.root
-	if isRefuted { // Any other root than R(boundary-1) can be that of another backend, which the vote handles.
-		root, isPending = m.resolveAncestor(upstream, root, c.boundary-1, 1<<upstream)
-		isRefuted = root.IsZero() || root == c.root
-	}
-	switch {
-	case isPending:
+	if isPending {
 		return blocktree.Unknown
-	case isRefuted:
-		return blocktree.Refuted
-	default:
+	}
+	if root.IsZero() || root == c.root {
 		return blocktree.Confirmed
 	}
+	previous, isPending := m.resolveAncestor(upstream, root, c.boundary-1, 1<<upstream)
+	if isPending {
+		return blocktree.Unknown
+	}
+	c.isOfOtherHead = !previous.IsZero() && previous != c.root
+	if c.isOfOtherHead && c.attempt.Kind == exchange.ProbeRoot && m.isRootKnown(c.root) {
+		return blocktree.Confirmed // The vote handles the known root of another backend.
+	}
+	return blocktree.Refuted
 }
 
 // hasHeadBeyond reports whether the upstream's head has passed the boundary of c, on a branch that has its root.
