@@ -69,12 +69,12 @@ test of roots, and 0.6 once a known old head was left to the vote (14, 14 and 10
 
 ## Open
 
-- Incorrect roots from upstreams that all lack headers by root, at a start or without events. One upstream's responses then equal those of a chain that has those roots
+- `incorrect-root-without-headers`: incorrect roots from upstreams that all lack headers by root, at a start or without events. One upstream's responses then equal those of a chain that has those roots
   (seed 297 of 200 slots). The two situations are: the upstream names R(b−2) and R(b−1) for the boundaries b−1 and b; or those blocks are the true R(b−1) and R(b).
   Seeds 9800467 and 9801169 of 1,000 slots, and 9800888 and 9800925 of 500, fail beside upstreams without that route, and are not traced to their ends.
 - The same while the only upstream with headers has not answered yet (seed 9800349, slot 553). An accepted root is not tested again. Next step: keep it marked as untested,
   and fetch its header once an upstream can serve it.
-- An empty payload committee for the next epoch, from every upstream that is asked, after an epoch with under six seats. It equals the answer for a list without a seat.
+- `empty-committee-after-few-seats`: an empty payload committee for the next epoch, from every upstream that is asked, after an epoch with under six seats. It equals the answer for a list without a seat.
   Seed 9801052 is probably of this kind.
 - `lagging-backend-names-a-first-root`: an old head inside the epoch before the boundary passes the test of its slot. A walk from the head would refute it, and is
   short just after the boundary.

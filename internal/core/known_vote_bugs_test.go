@@ -9,6 +9,8 @@ import (
 func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
 		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
+		"incorrect-root-without-headers":           `got \[assigned  a255\]`,
+		"empty-committee-after-few-seats":          `got \[not_assigned `,
 		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
