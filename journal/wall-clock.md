@@ -70,6 +70,8 @@ that could go without a counterexample of the table above.
   would delay proposals beside any upstream that is 1.2 s slow. A margin of 3 s in that fence is the untried alternative.
 - **A backward step that half of the upstreams confirm** is accepted beside a timely one, although a head cannot show that a clock is not slow. Refusing that tie
   would lower the late firings, and keep a right correction in a holdover beside one upstream that has the former error.
+- **Far-ahead `Date` headers stop a right clock that no current head has accepted** (seeds 9800061 of 1,000 slots and 9800610 of 500). A slow boot beside frozen upstreams
+  looks the same. Where the same upstreams' headers fitted earlier, as in the second seed, remembering that would suffice. Ignoring them on any used clock could add repeats.
 - **Long seed 2000833** still repeats: a standby that is 8 s fast beside an upstream without `Date` headers sees what a right one sees in empty slots.
 - **A sole slow upstream still delays proposals** after a reboot, until its own head refutes its `Date`.
 - **A restart while a `Date` leads** applies that lead to every fence of the boot, where 0.3.0 stored which of them had waited. It costs duties only if the lead
