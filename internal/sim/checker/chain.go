@@ -54,7 +54,8 @@ func (m *model) findChainPeriods(t *timeline) {
 	// A primary that returns has not learned what its standby has.
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultStandby && t.chainUnknown.overlaps(interval{fault.Start - 1, fault.Start - 1}) {
-			t.chainUnknown.addIf(true, interval{fault.End, m.findRecoveryEnd(t, t.upstreams.available.intersect(reachable), fault.End)})
+			t.chainUnknown.addIf(true, interval{fault.End,
+				m.findRecoveryEnd(t, t.upstreams.available.intersect(reachable), fault.End)})
 		}
 	}
 }

@@ -141,7 +141,8 @@ func (m *model) buildClockTimeline(t *timeline) {
 	edges = slices.Compact(edges)
 	for index, end := range edges[1:] {
 		start := edges[index]
-		segment := clockSegment{interval{start, end}, m.plan.GetClockError(t.operator, start), m.plan.GetClockError(t.operator, end-1)}
+		segment := clockSegment{interval{start, end}, m.plan.GetClockError(t.operator, start),
+			m.plan.GetClockError(t.operator, end-1)}
 		c.segments = append(c.segments, segment)
 		// The margin covers the rounding of the rate.
 		within := intervalSet{segment.findPeriodWithin(maxDrift + baseTolerance/2)}
@@ -164,9 +165,11 @@ func (m *model) addClockRecoveries(t *timeline, evidence intervalSet) {
 		for _, segment := range c.selectSegments(period) {
 			maxError = max(maxError, segment.startError.Abs(), segment.endError.Abs())
 		}
-		hasLargeStep := maxError > 2*m.scenario.Daemon.MaxDrift || slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
-			return fault.Kind == plan.FaultClockStep && fault.Step.Abs() > 2*m.scenario.Daemon.MaxDrift && period.overlaps(interval{fault.Start, fault.End})
-		})
+		hasLargeStep := maxError > 2*m.scenario.Daemon.MaxDrift ||
+			slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+				return fault.Kind == plan.FaultClockStep && fault.Step.Abs() > 2*m.scenario.Daemon.MaxDrift &&
+					period.overlaps(interval{fault.Start, fault.End})
+			})
 		c.wrong.addIf(hasLargeStep, interval{period.end, m.findRecoveryEnd(t, evidence, period.end)})
 		// A primary meets a step during its standby when it returns.
 		for _, fault := range t.faults {

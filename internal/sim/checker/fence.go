@@ -82,7 +82,8 @@ func (m *model) buildFences(t *timeline) {
 		}
 		stored, _ := t.getStoringPeriods().findFirstFit(t.runs[first].start, maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
 		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
-			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}, keptUntil: min(event.keptUntil, run.start)})
+			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start},
+				keptUntil: min(event.keptUntil, run.start)})
 		}
 	}
 	m.addDowntimeFences(t)
@@ -96,7 +97,8 @@ func (m *model) buildFences(t *timeline) {
 }
 
 // isMovedFromDowntime reports whether an upstream has served, before the end of slot, another root than root under which
-// the validator attests before endSlot, during a downtime. The operator cannot tell whether a standby fired that attestation.
+// the validator attests before endSlot, during a downtime. The operator cannot tell whether a standby fired that
+// attestation.
 func (m *model) isMovedFromDowntime(t *timeline, slot, endSlot duty.Slot, root duty.Root, validator duty.ValidatorIndex) bool {
 	key, end, maxDrift := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end, m.scenario.Daemon.MaxDrift
 	boundary := m.truth.getBoundary(key)
@@ -114,8 +116,8 @@ func (m *model) isMovedFromDowntime(t *timeline, slot, endSlot duty.Slot, root d
 	return false
 }
 
-// isBesideMovedAttestation reports whether slot has begun at the end of a downtime's fence, and another root has put the
-// validator's attestation of that epoch into the downtime.
+// isBesideMovedAttestation reports whether slot has begun at the end of a downtime's fence, and another root has put
+// the validator's attestation of that epoch into the downtime.
 func (m *model) isBesideMovedAttestation(t *timeline, slot duty.Slot, validator duty.ValidatorIndex) bool {
 	period := m.getSlotInterval(slot)
 	root := m.truth.getRootPeriod(m.truth.getSetKey(duty.Attester, slot), period.start).root

@@ -75,7 +75,8 @@ func (m *model) savesFinalRecords() bool { return m.scenario.Daemon.CommitLead =
 // checkRecord applies the rules that hold on any clock.
 func (c *checker) checkRecord(event *observation) {
 	if event.Status == duty.Unconfirmed && c.savesFinalRecords() {
-		c.addViolation("P2 unconfirmed_record", event.operator, event.Slot, "%s: no record is saved ahead", c.describeEvent(event))
+		c.addViolation("P2 unconfirmed_record", event.operator, event.Slot, "%s: no record is saved ahead",
+			c.describeEvent(event))
 	}
 	// Time sources can advance a due time by twice max-drift.
 	window := c.widenPeriod(c.getSlotInterval(event.Slot))

@@ -55,7 +55,8 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 			c.checkSingleOutcome(event, subscriber, delivered)
 		}
 		for _, event := range bySubscriber[fromStore] {
-			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && event.isFired() && c.mustBeDelivered(subscriber, event) && !c.mayHideAbort(event, missed) {
+			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && event.isFired() &&
+				c.mustBeDelivered(subscriber, event) && !c.mayHideAbort(event, missed) {
 				c.addViolation("P1 stored_not_delivered", operator, event.Slot, "%s: %s never received validator %d",
 					c.describeEvent(event), c.plan.Subscribers[subscriber].Name, validator)
 			}
@@ -92,10 +93,13 @@ func (c *checker) checkContent(event *observation, stored identityIndex, records
 	}
 	record := stored[getIdentity(event, event.Validators[0])]
 	isComparable := record != nil && record.isFired() && record.Slot == event.Slot
-	hasMatch := slices.ContainsFunc(records, func(other *observation) bool { return other.NodeFiredAt == event.NodeFiredAt })
+	hasMatch := slices.ContainsFunc(records, func(other *observation) bool {
+		return other.NodeFiredAt == event.NodeFiredAt
+	})
 	if isComparable && !hasMatch && c.savesFinalRecords() {
 		c.addViolation("P2 content_differs", event.operator, event.Slot, "%s: fired_at is %s, but %s in the store",
-			c.describeEvent(event), c.formatOffset(event.Slot, event.NodeFiredAt), c.formatOffset(event.Slot, record.NodeFiredAt))
+			c.describeEvent(event), c.formatOffset(event.Slot, event.NodeFiredAt), c.formatOffset(event.Slot,
+				record.NodeFiredAt))
 	}
 }
 
@@ -106,7 +110,8 @@ func (c *checker) isRedelivery(earlier, later *observation) bool {
 		return false
 	}
 	hasRestarted := c.timelines[later.operator].getRunStart(later.at) > earlier.at-c.delays.delivery ||
-		c.plan.Subscribers[later.subscriber].Delay > 0 && c.timelines[later.operator].getRunStart(later.at) > c.getSlotInterval(later.Slot).start
+		c.plan.Subscribers[later.subscriber].Delay > 0 &&
+			c.timelines[later.operator].getRunStart(later.at) > c.getSlotInterval(later.Slot).start
 	isSameRecord := later.NodeFiredAt == earlier.NodeFiredAt && later.DependentRoot == earlier.DependentRoot
 	return later.Status == duty.Unconfirmed || hasRestarted && isSameRecord
 }
@@ -129,7 +134,8 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 			return fault.Kind.GetTraits().LosesMarker && returned.start <= fault.Start && fault.Start < returned.end
 		})
 		use := rootUse{timeline: t, key: key, root: a.DependentRoot, period: returned}
-		isUnseen := c.findLastServed(use, returned.start) < min(returned.start+c.getRecoveryTime(t, returned.start), returned.end)
+		isUnseen := c.findLastServed(use, returned.start) < min(returned.start+c.getRecoveryTime(t, returned.start),
+			returned.end)
 		crossesEpochStart := stoppedAt < c.getEpochStart(key.epoch)+c.scenario.Daemon.MaxDrift
 		return crossesEpochStart && !isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot && returned.getLength() > 0
 	})
@@ -139,14 +145,18 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 // ended, or when the store was copied or listed. missed holds the operator's misses of the same type and epoch.
 func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 	t, slot := c.timelines[event.operator], c.getSlotInterval(event.Slot)
-	isReported := slices.ContainsFunc(missed, func(miss *observation) bool { return miss.Voided && miss.Slot == event.Slot })
+	isReported := slices.ContainsFunc(missed, func(miss *observation) bool {
+		return miss.Voided && miss.Slot == event.Slot
+	})
 	blocked := mergeIntervals(t.diskBlocked, t.paused, t.clock.wrong)
 	isDelayed := blocked.overlaps(slot) || t.getSyncLatency(slot) > 0
 	commitTime := minActionTime + storeSyncCount*t.getSyncLatency(slot)
 	commit, _ := t.running.subtract(blocked).findFirstFit(slot.end, commitTime)
 	pending := interval{slot.start, commit.start + commitTime}
 	isPending := func(at time.Duration) bool { return pending.overlaps(interval{at, at}) }
-	isInterrupted := slices.ContainsFunc(t.losses, func(end loss) bool { return isPending(end.at) || isPending(end.keptUntil) })
+	isInterrupted := slices.ContainsFunc(t.losses, func(end loss) bool {
+		return isPending(end.at) || isPending(end.keptUntil)
+	})
 	return (isReported || isDelayed) && (isInterrupted || isPending(event.at))
 }
 

@@ -29,12 +29,15 @@ func (c *checker) checkMiss(event *observation) {
 func (q *quorumCheck) checkReport(counts *tally) {
 	period, stream := q.getSlotInterval(q.slot), &q.streams[counts.operator]
 	isPassed := q.slot >= stream.firstSlot && q.slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, q.slot)
-	hasEvent := slices.ContainsFunc(q.observations, func(event *observation) bool { return event.subscriber == counts.operator })
+	hasEvent := slices.ContainsFunc(q.observations, func(event *observation) bool {
+		return event.subscriber == counts.operator
+	})
 	if counts.missCount == 0 || !isPassed || hasEvent {
 		return
 	}
 	_, mayLoseRecords := stream.passedAt[q.slot]
-	isUnknown := mayLoseRecords || slices.Contains(stream.unknownSlots, q.slot) || counts.clock.cursorAhead.overlaps(period)
+	isUnknown := mayLoseRecords || slices.Contains(stream.unknownSlots, q.slot) ||
+		counts.clock.cursorAhead.overlaps(period)
 	isSettled := q.getSettledPeriods(counts.timeline, q.key, q.slot, period).covers(period)
 	if isSettled && !isUnknown && !counts.unlisted.overlaps(period) {
 		q.addViolation("P1 miss_not_reported", counts.operator, q.slot, "no event reports %d %s duties of class %q",

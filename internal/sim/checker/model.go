@@ -60,7 +60,8 @@ type model struct {
 }
 
 func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node) (*model, error) {
-	m := &model{plan: p, scenario: p.Scenario, isUpgrade: observed.IsUpgrade, lease: p.Scenario.Chain.SlotDuration + responseTimeout, timeSources: newTimeSourceModel(p)}
+	m := &model{plan: p, scenario: p.Scenario, isUpgrade: observed.IsUpgrade,
+		lease: p.Scenario.Chain.SlotDuration + responseTimeout, timeSources: newTimeSourceModel(p)}
 	m.shortRecoveryTime, m.longRecoveryTime = 3*p.RequestBound, m.lease+responseTimeout+4*p.RequestBound
 	if !observed.IsVirtualTime {
 		m.delays = hostDelays{start: 500 * time.Millisecond, signal: 20 * time.Millisecond, delivery: 50 * time.Millisecond}
@@ -85,7 +86,8 @@ func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node)
 			return nil, err
 		}
 	}
-	m.truth = newGroundTruth(p, nodes, interval{max(m.scenario.GetLaunchTime()-m.longRecoveryTime, 0), m.scenario.GetEndTime() + m.longRecoveryTime})
+	m.truth = newGroundTruth(p, nodes, interval{max(m.scenario.GetLaunchTime()-m.longRecoveryTime, 0),
+		m.scenario.GetEndTime() + m.longRecoveryTime})
 	return m, nil
 }
 

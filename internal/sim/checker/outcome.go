@@ -63,7 +63,8 @@ func (s *sweep) judgeUpstreams() (result verdict) {
 	for index, u := range s.upstreams.members {
 		current := &s.members[index]
 		hasConflict, isValidated := s.findConflict(current, u)
-		isDisregarded := !isValidated && healthyCount+servingCount > 0 || healthyCount > 0 && s.isLagging(current, healthySlot)
+		isDisregarded := !isValidated && healthyCount+servingCount > 0 ||
+			healthyCount > 0 && s.isLagging(current, healthySlot)
 		current.conflict.update(s.now, hasConflict && !isDisregarded)
 		result.hasConflict = result.hasConflict || hasConflict
 		s.isContested = s.isContested || hasConflict && current.state.highestSlot >= s.firstSlot
@@ -100,7 +101,8 @@ func (s *sweep) updateMember(current *member, u *upstreamTimeline) {
 	s.scheduleStep(state.end)
 	current.roots = state.listRoots(s.key.boundary)
 	// A node serves the duties of an epoch only from the boundary on its own clock.
-	hasReachedBoundary := state.ClockError >= -responseTimeout || s.hasElapsed(s.getEpochStart(s.key.boundary), -state.ClockError)
+	hasReachedBoundary := state.ClockError >= -responseTimeout ||
+		s.hasElapsed(s.getEpochStart(s.key.boundary), -state.ClockError)
 	answers := state.isAvailable && hasReachedBoundary && !state.hasFaultAt(s.key.endpoint)
 	hasRoot := current.roots.servesOnly(s.root.root) && current.roots.imported == s.root.root
 	keepsUp := !s.hasElapsed(state.healthyUntil, 0)
@@ -109,7 +111,8 @@ func (s *sweep) updateMember(current *member, u *upstreamTimeline) {
 	s.updateSince(&current.servingSince, isServing)
 	s.updateSince(&current.healthySince, isServing && keepsUp)
 	servesFinality := u.servesFinality && !state.hasFaultAt(beacontest.EndpointFinality)
-	isJustified := s.truth.GetEpoch(state.lowestSlot) > s.key.boundary && s.truth.GetJustifiedEpoch(state.ImportedHead) >= s.key.boundary
+	isJustified := s.truth.GetEpoch(state.lowestSlot) > s.key.boundary &&
+		s.truth.GetJustifiedEpoch(state.ImportedHead) >= s.key.boundary
 	s.updateSince(&current.justifiedSince, isServing && servesFinality && isJustified)
 }
 

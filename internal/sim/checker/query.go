@@ -86,7 +86,8 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 // of one upstream is a cause only if no fault-free one has had a block within a lease, or if an upstream has shown another root.
 func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period interval) bool {
 	recent := interval{period.start - c.longRecoveryTime, period.end}
-	if !use.active.covers(recent) || query.Reason == duty.ReasonPruned && use.clock.cursorAhead.overlaps(period) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
+	if !use.active.covers(recent) || query.Reason == duty.ReasonPruned && use.clock.cursorAhead.overlaps(period) ||
+		use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
 		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool {
 			return query.IsSlotQuery || c.getCluster(v) == c.getCluster(query.Validator)
 		})

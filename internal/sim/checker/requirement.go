@@ -67,7 +67,8 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		return result
 	}
 	if fails("clock_fault", usable) || fails("operator_down", usable.intersect(t.running)) || fails("operator_paused", usable.subtract(t.paused)) ||
-		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.contradicted)) ||
+		fails("validator_unlisted", usable.subtract(t.unlisted)) ||
+		fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.contradicted)) ||
 		fails("chain_unknown", usable.subtract(t.otherChain)) {
 		return result
 	}
@@ -91,13 +92,15 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	recent := interval{first.start - m.longRecoveryTime, first.end}
 	// While an upstream shows another root, the operator may wait for evidence until its deadline.
 	delay := maxFiringDelay
-	if key.hasRoot() && t.upstreamFaults.overlaps(recent) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, recent) {
+	if key.hasRoot() && t.upstreamFaults.overlaps(recent) &&
+		t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, recent) {
 		delay = period.getLength()
 	}
 	long, _ := usable.findFirstFit(-infinity, delay+syncTime)
 	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+delay+syncTime, first.start > result.dueTime || syncTime > 0
 	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
-	isContested := key.hasRoot() && !settled.covers(before) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longRecoveryTime, before.end})
+	isContested := key.hasRoot() && !settled.covers(before) &&
+		t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longRecoveryTime, before.end})
 	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) || slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
 	// A firing may wait for up to delay while the upstreams cannot confirm its root. Until a fault interrupts
 	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait is no loss.

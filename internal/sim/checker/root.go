@@ -33,7 +33,8 @@ func (c *checker) isOverruled(use rootUse) bool {
 		c.getPromptSettlement(use.timeline, use.key.dutyType, use.slot).exclusive.covers(c.widenPeriod(use.period))
 }
 
-// findLastServed returns the last time at which an upstream can have named the root, or -infinity if that precedes since.
+// findLastServed returns the last time at which an upstream can have named the root, or -infinity if that precedes
+// since.
 func (c *checker) findLastServed(use rootUse, since time.Duration) time.Duration {
 	// An event can be delivered until the end of its slot.
 	period := interval{since - c.scenario.Chain.SlotDuration - 2*c.scenario.Daemon.MaxDrift, use.period.end + c.tolerance}
@@ -56,7 +57,8 @@ func (c *checker) describeStaleAnswer(use rootUse) string {
 	}
 	switch servedAt := c.findLastServed(use, leaseStart); {
 	case servedAt < leaseStart:
-		return fmt.Sprintf("no upstream has served root %.10s for a lease of %s; %s", use.root, c.lease, c.describeUpstreams(use))
+		return fmt.Sprintf("no upstream has served root %.10s for a lease of %s; %s", use.root, c.lease,
+			c.describeUpstreams(use))
 	case c.isCanonical(use):
 		return ""
 	case c.isOverruled(use):
@@ -79,8 +81,8 @@ func (c *checker) describeOrphanedFiring(use rootUse) string {
 	return c.describeNotice(use, servedAt, true)
 }
 
-// describeNotice says when the process was told that the root is orphaned, or returns "" if that was not before its use.
-// No upstream has served the root after servedAt.
+// describeNotice says when the process was told that the root is orphaned, or returns "" if that was not before its
+// use. No upstream has served the root after servedAt.
 //
 // An upstream that has served the root and is silent gives the input of a healthy one beside a fork, until its response
 // is overdue. Only a firing may wait for that, if the upstream that served the root last has reported the reorg.
@@ -90,7 +92,8 @@ func (c *checker) describeNotice(use rootUse, servedAt time.Duration, isFiring b
 	for index, u := range use.upstreams.members {
 		toldAt := c.findNoticeTime(use, index, servedAt, isFiring)
 		firstToldAt = min(firstToldAt, toldAt)
-		ownServedAt := u.findLastServed(c.truth.getBoundary(use.key), use.root, interval{min(recent.start, servedAt-1), recent.end})
+		ownServedAt := u.findLastServed(c.truth.getBoundary(use.key), use.root,
+			interval{min(recent.start, servedAt-1), recent.end})
 		if ownServedAt == servedAt {
 			lastServerToldAt = min(lastServerToldAt, toldAt)
 		}
@@ -121,7 +124,8 @@ func (c *checker) findNoticeTime(use rootUse, index int, servedAt time.Duration,
 	hasStream := !u.omittingReorgs.overlaps(before) && !use.partitioned.overlaps(before)
 	leavesRoot := u.findLastServed(boundary, use.root, interval{servedAt - 1, servedAt}) == servedAt
 	if hasStream && leavesRoot && use.active.covers(interval{servedAt - c.shortRecoveryTime, use.period.start}) {
-		toldAt = servedAt + eventLatency + c.tolerance + use.source.stalls.measureOverlap(interval{servedAt, use.period.start})
+		toldAt = servedAt + eventLatency + c.tolerance + use.source.stalls.measureOverlap(interval{servedAt,
+			use.period.start})
 		if isFiring && u.faulty.overlaps(before) {
 			toldAt += checkTime
 		}

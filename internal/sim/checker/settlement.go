@@ -204,7 +204,8 @@ func (s *sweep) updateKnowledge(current verdict) bool {
 		firstJustified = min(firstJustified, upstream.justifiedSince)
 	}
 	since, recoveryTime := max(s.getStart(s.active), s.root.start), s.longRecoveryTime
-	isFaultFree := s.getStart(s.upstreamFaults) == infinity && s.hasElapsed(s.upstreamFaults.findLastEnd(s.now), s.longRecoveryTime)
+	isFaultFree := s.getStart(s.upstreamFaults) == infinity &&
+		s.hasElapsed(s.upstreamFaults.findLastEnd(s.now), s.longRecoveryTime)
 	if isFaultFree {
 		recoveryTime = s.shortRecoveryTime
 	}

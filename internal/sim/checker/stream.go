@@ -69,14 +69,17 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	}
 	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
 	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
-	isPassedBeforeRestart := t.clock.cursorAhead.overlaps(c.getSlotInterval(event.Slot)) && t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
+	isPassedBeforeRestart := t.clock.cursorAhead.overlaps(c.getSlotInterval(event.Slot)) &&
+		t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
 	if isPassedBeforeRestart || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
 	c.checkSlotStatus(source, subscriber, event)
 	valid := c.getSlotInterval(event.Slot)
-	if c.isDeliveredAfter(source, subscriber, valid, event.ReceivedAt) && c.owesSlot(t, event.Slot) && !stream.retries.overlaps(valid) {
-		c.addViolation("P1 slot_withheld", subscriber.Operator, event.Slot, "%s received the slot event at %s, after the slot's end",
+	if c.isDeliveredAfter(source, subscriber, valid, event.ReceivedAt) && c.owesSlot(t, event.Slot) &&
+		!stream.retries.overlaps(valid) {
+		c.addViolation("P1 slot_withheld", subscriber.Operator, event.Slot,
+			"%s received the slot event at %s, after the slot's end",
 			subscriber.Name, c.formatOffset(event.Slot, event.ReceivedAt))
 	}
 }
@@ -143,7 +146,8 @@ func (t *timeline) losesRecords(period interval) bool {
 func (m *model) owesSlot(t *timeline, slot duty.Slot) bool {
 	period := m.getSlotInterval(slot)
 	recent := interval{period.start - m.getRecoveryTime(t, period.start), period.end}
-	for _, excluded := range []intervalSet{t.diskBlocked, t.external, t.chainUnknown, t.clock.wrong, t.clock.cursorAhead, t.clock.unbounded} {
+	for _, excluded := range []intervalSet{t.diskBlocked, t.external, t.chainUnknown, t.clock.wrong, t.clock.cursorAhead,
+		t.clock.unbounded} {
 		if excluded.overlaps(interval{period.start - m.delays.start, period.end}) {
 			return false
 		}

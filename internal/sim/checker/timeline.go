@@ -174,7 +174,8 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 		t.losses = append(t.losses, loss{at: period.start, keptUntil: period.start})
 	}
 	replaceDisk := func(at, keptUntil time.Duration) {
-		replaced := loss{at, keptUntil, keptUntil == -infinity || !t.running.overlaps(interval{-infinity, keptUntil - m.longRecoveryTime})}
+		replaced := loss{at, keptUntil, keptUntil == -infinity ||
+			!t.running.overlaps(interval{-infinity, keptUntil - m.longRecoveryTime})}
 		t.losses, t.historyLosses = append(t.losses, replaced), append(t.historyLosses, replaced)
 	}
 	// In real time the process outlives fault.Start by some milliseconds, in which it still holds and stores its sets.

@@ -126,8 +126,8 @@ func newUpstreamState(observed beacontest.State, at time.Duration, truth *ground
 	return state
 }
 
-// getPunctualEnd returns until when a healthy upstream confirms a right clock. One whose own clock is wrong does so by a
-// head of the last lease, if that head would be over a lease from the time of its clock.
+// getPunctualEnd returns until when a healthy upstream confirms a right clock. One whose own clock is wrong does so
+// by a head of the last lease, if that head would be over a lease from the time of its clock.
 func (s *upstreamState) getPunctualEnd() time.Duration {
 	end, lease := s.healthyUntil, s.chain.GetSlotStart(1)+responseTimeout
 	for _, fault := range s.Faults {
@@ -283,7 +283,8 @@ func (l *upstreamList) describeStates(boundary duty.Epoch, instant time.Duration
 	var descriptions []string
 	for _, u := range l.members {
 		state := getSpan(u.states, instant)
-		text := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot, state.listRoots(boundary).imported)
+		text := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot,
+			state.listRoots(boundary).imported)
 		for _, fault := range state.Faults {
 			name := strings.TrimSpace(fmt.Sprint(fault.Kind, " ", fault.Endpoint))
 			if fault.Backend != 0 {
