@@ -11,37 +11,51 @@ func isImpaired(r *chainview.UpstreamRoot) bool {
 	return r.Optimism == chainview.Optimistic || r.IsInconsistent || r.MayBeReplayed
 }
 
-// lacksMandate reports whether a healthy view holds another root than next, and the unimpaired voters for next are
-// neither a majority of all upstreams nor include the first one. Either root can then be that of a fork.
+// lacksMandate reports whether next has won against a healthy view without the unimpaired votes of the first upstream
+// or of a majority, or against any unimpaired view by impaired votes alone. Either root can then be that of a fork.
 func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
-	var voters, opponents UpstreamSet
+	var voters UpstreamSet
+	isOpposed, hasHealthyOpponent := false, false
 	for index, b := range ballots {
-		r := &e.Reports[index]
-		switch {
-		case b.rank == rankAbsent || isImpaired(r):
-		case e.isHealthyOpponent(index, next):
-			opponents |= 1 << index
+		switch r := &e.Reports[index]; {
+		case isImpaired(r):
+		case b.rank != rankAbsent && e.isOpponent(index, next):
+			isOpposed = true
+			hasHealthyOpponent = hasHealthyOpponent || !e.hasStoppedImporting(r)
 		case b.isCounted && b.root == next.Root:
 			voters |= 1 << index
+		case r.IsRivalRecent && !r.IsFailing && !r.Rival.IsProvisional:
+			isOpposed = isOpposed || r.Rival.Root != next.Root
 		}
 	}
-	if opponents == 0 || next.Supporters == 0 {
+	switch {
+	case next.Supporters == 0:
 		return false
+	case voters == 0:
+		return isOpposed
+	default:
+		return hasHealthyOpponent && !voters.Contains(0) && 2*voters.countUpstreams() <= len(e.Reports)
 	}
-	isMajority := 2*voters.countUpstreams() > len(e.Reports)
-	return !isMajority && !voters.Contains(0)
 }
 
-// isHealthyOpponent reports whether the upstream keeps up on another branch than that of next.
-func (e *Election) isHealthyOpponent(upstream int, next *Choice) bool {
+// isOpponent reports whether the upstream is on another branch than that of next, and is not LagLimit slots behind.
+func (e *Election) isOpponent(upstream int, next *Choice) bool {
 	r := &e.Reports[upstream]
-	if r.IsStalled || r.IsWithdrawn || r.Rival.Root == next.Root {
+	switch isOnRootInUse := r.Root == e.Previous.Root; {
+	case r.Root == next.Root:
 		return false
-	}
-	if r.Optimism == chainview.Flagged && r.Root != e.Previous.Root && !r.WasValidated {
+	case isOnRootInUse && (r.IsWithdrawn || r.Rival.Root == next.Root):
+		return false // It is following the same reorg.
+	case !isOnRootInUse && r.Optimism == chainview.Flagged && !r.WasValidated:
 		return false // Probes will show whether the flag lasts.
+	default:
+		return isDissenting(r, next, next.supportedSlot) && e.getRank(upstream) == rankCurrent
 	}
-	return isDissenting(r, next, next.supportedSlot) && e.getRank(upstream) == rankCurrent
+}
+
+// hasStoppedImporting excludes a view that may still import its missed block in time.
+func (e *Election) hasStoppedImporting(r *chainview.UpstreamRoot) bool {
+	return r.IsStallConfirmed || (r.IsStalled && r.HeadSlot+1 < e.Slot)
 }
 
 // replacesAbsentHealthyView reports whether next would replace a final root only because a view that held it has
