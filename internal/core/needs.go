@@ -44,7 +44,7 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	}
 	m.addBranchCheckNeeds()
 	m.addFinalityNeed()
-	m.addRootCheckNeeds()
+	m.addDepartureNeeds()
 	m.addHeaderNeeds()
 	return list.needs
 }

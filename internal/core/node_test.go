@@ -124,7 +124,7 @@ type node struct {
 	// replacedHeads holds the earlier heads, whose blocks the node still serves by root, unless lacksHeaderByRoot.
 	replacedHeads     []*block
 	lacksHeaderByRoot bool
-	// keepsBlocks makes a move to an ancestor a reorg instead of a restart behind.
+	// keepsBlocks makes a move to a lower slot a reorg instead of a restart behind.
 	keepsBlocks bool
 }
 
@@ -191,10 +191,10 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 	}
 }
 
-// setHead treats a move to an ancestor as a restart behind, which loses the later blocks.
+// setHead treats a move to a lower slot as a restart behind, which loses the later blocks.
 func (n *node) setHead(head *block) {
 	n.replacedHeads = append(slices.Clip(n.replacedHeads), n.head)
-	if !n.keepsBlocks && head != n.head && n.head.findLastBefore(head.slot+1) == head {
+	if !n.keepsBlocks && head.slot < n.head.slot {
 		n.replacedHeads = nil
 	}
 	n.head, n.dutyHead = head, nil

@@ -77,7 +77,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	}
 	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.
 		m.applyHeaderResponse(attempt, response)
-		m.applyRootCheck(attempt, response)
+		m.applyDepartureResponse(attempt, response)
 		return
 	}
 	if attempt.Kind == exchange.LookUpInState {

@@ -108,11 +108,14 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		if isCurrent || head.getRoot(s.spec, e.boundary) == e.root {
 			continue
 		}
+		s.endLease(v, e, s.now)
+		if !e.root.IsZero() && s.getNamedRoot(head.Block, e.boundary) == e.root {
+			continue // Another upstream's event shows that the new head has the same root.
+		}
 		if isWithinDepth {
 			s.leaveRoot(v, e, fromEvent)
 			e.adoptedSlot = s.slot
 		}
-		s.endLease(v, e, s.now)
 		e.isWithdrawn = true
 	}
 	if isOld {
@@ -126,6 +129,9 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	}
 	if index := s.findIndex(allUpstreams, event.OldHead); (index >= 0 || event.OldHead == v.head.Block || event.OldHead == v.formerHead.Block) && formerSlot >= v.interruptedSlot {
 		v.interruptedSlot = 0
+	}
+	if v.interruptedSlot == 0 {
+		v.highestHead = duty.Block{Slot: head.Slot, Root: head.Block}
 	}
 	for index := range v.imports {
 		v.imports[index].precedesReorg = true
@@ -174,6 +180,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	v := &s.views[upstream]
 	v.isFailing, v.flagCheckedAt = false, s.now
 	v.noteHeaderLatency(sentAt, s.now)
+	s.sampleHead(v, header, sentAt)
 	if sentAt < v.headObservedAt {
 		if !header.IsOptimistic {
 			v.optimism, v.optimisticSince = min(v.optimism, Flagged), 0 // The flag of the later event has not lasted yet.
@@ -320,6 +327,7 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 		if isChild && !v.head.Block.IsZero() {
 			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{parent: v.head.Block, child: importedBlock{block: head.Block, slot: head.Slot, at: s.now}})
 		}
+		v.noteHeadForDepartures(&head)
 		v.formerHead, v.formerObservedAt = v.head, v.headObservedAt
 		v.headMovedAt, v.missedBlock = s.now, s.findMissedBlock(v, &head)
 	}
@@ -327,7 +335,6 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	parity := s.spec.EpochOf(head.Slot) % 2
 	v.highestSlots[parity] = max(v.highestSlots[parity], head.Slot)
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
-	s.endRootChecks(v)
 }
 
 // hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same slots.
@@ -424,8 +431,8 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	if from == fromProbe && !e.rival.Root.IsZero() && root != e.rival.Root {
 		v.refutedAt = s.now
 	}
-	if root == e.check.root {
-		e.check = rootCheck{}
+	if root == e.departure.block {
+		e.departure = departureCheck{}
 	}
 	if e.rival.MayBeOldHead && root != e.rival.Root {
 		v.refutedHead = e.rival.Root

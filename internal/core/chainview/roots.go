@@ -129,7 +129,7 @@ type evidence struct {
 	hasMovedBack bool
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
-	check         rootCheck
+	departure     departureCheck
 	namedRoots    rootSequence
 	// inconsistentUntil is when the upstream's last contradiction of itself stops counting against it.
 	inconsistentUntil clock.Instant

@@ -65,6 +65,8 @@ type view struct {
 	unannouncedSince clock.Instant
 	// flushEnd is when the events end that a proxy may have buffered since then.
 	flushEnd clock.Instant
+	// highestHead is the highest head since the last reorg that was no replay.
+	highestHead duty.Block
 	// highestSlots holds the highest slot of a head in an even and in an odd epoch.
 	highestSlots [2]duty.Slot
 	// probedSlot is the highest slot of a header since the last reorg. A lower head is behind, so it is no provisional root.

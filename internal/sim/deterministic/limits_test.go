@@ -33,8 +33,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 		bugName: "overlapping-faults-lose-firings", ruleNames: lostFiringRules,
 	},
 
-	"root_of_an_empty_epoch_without_events": {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
-
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
@@ -42,11 +40,8 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", missClass: "unsettled_after_start"},
 	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
-	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", ruleNames: wrongRootRules},
 
 	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
-	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
-	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
 	"optimistic_fork_beside_a_frozen_upstream":              {bugName: "optimistic-fork-beside-a-frozen-upstream", missClass: "unsettled_upstream_fault"},
 	"first_balancer_has_a_frozen_backend":                   {bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules},
 	"proxy_releases_a_reverted_reorg":                       {bugName: "late-reorg-event-ends-the-leases", ruleNames: "P3/unresolved_without_cause"},

@@ -1,0 +1,185 @@
+package chainview
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/blocktree"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// A head that moves back without a chain_reorg has three explanations:
+//
+//  1. The node has restarted behind. It lacks the block that it has left, or its head is an ancestor of that block.
+//  2. A load balancer has a backend that is behind. Repeated headers then show another head too.
+//  3. The event of a reorg is lost.
+//
+// A departure check requests the header of the block that was left, its ancestors down to the head's slot, and then
+// minAgreeingCount headers of the head. If the node has the block and its head is an ancestor, either of 1 and 3 fits,
+// so neither root is used.
+
+type departureState uint8
+
+const (
+	departureUnchecked departureState = iota
+	// departureRefused means that the node lacks the block or refuses the route. The header of its head decides that.
+	departureRefused
+	// departureInconclusive means that the node refuses the route, or has shown different heads.
+	departureInconclusive
+	departureByRestart
+	// departureSuspected means that the node has the block.
+	departureSuspected
+	// departureSampled means that the head is also no ancestor of the block.
+	departureSampled
+	departureByReorg
+)
+
+type departureCheck struct {
+	state departureState
+	// block is the block that the node has left.
+	block duty.Root
+	// headerCount is the number of headers since sampledSince. All have shown the view's head.
+	headerCount  int
+	sampledSince clock.Instant
+}
+
+// DepartureRequests holds the next requests of a departure check.
+type DepartureRequests struct {
+	// Block is the block whose header is needed, or zero.
+	Block duty.Root
+	// Ancestor is the next header that is needed to compare the two branches, or zero. Any upstream can serve it.
+	Ancestor duty.Root
+	// HeadCount is the number of requests for the head that are needed at once, from Since on.
+	HeadCount int
+	Since     clock.Instant
+}
+
+// findDepartedBlock returns the view's highest head if its head is below that. After a start it returns finalRoot,
+// the root in use of boundary, if the head precedes that boundary. Otherwise it returns zero.
+func (s *Views) findDepartedBlock(v *view, boundary duty.Epoch, finalRoot duty.Root) duty.Root {
+	switch {
+	case v.head.Block.IsZero():
+		return duty.Root{}
+	case v.head.Slot < s.spec.FirstSlot(boundary) && v.head.Block != finalRoot && !finalRoot.IsZero():
+		return finalRoot
+	case v.head.Slot < v.highestHead.Slot:
+		return v.highestHead.Root
+	default:
+		return duty.Root{}
+	}
+}
+
+// UpdateDepartureCheck starts or continues the upstream's check for a boundary whose root in use has no supporter.
+// finalRoot is that root if it is final, or else zero.
+func (s *Views) UpdateDepartureCheck(
+	tree *blocktree.Tree, upstream int, boundary duty.Epoch, finalRoot duty.Root,
+) DepartureRequests {
+	v := &s.views[upstream]
+	check := &v.findEvidence(boundary).departure
+	if block := s.findDepartedBlock(v, boundary, finalRoot); block != check.block {
+		*check = departureCheck{block: block}
+	}
+	if check.state == departureSuspected {
+		verdict, missing := tree.CheckAncestor(v.head.Block, check.block, blocktree.HeadersOnly)
+		if verdict != blocktree.Refuted {
+			return DepartureRequests{Ancestor: missing}
+		}
+		check.state = departureSampled
+		check.sampledSince = s.now
+	}
+	switch {
+	case check.state == departureUnchecked:
+		return DepartureRequests{Block: check.block}
+	case check.state == departureRefused:
+		return DepartureRequests{Block: v.head.Block}
+	case check.state != departureSampled:
+		return DepartureRequests{}
+	case check.headerCount < minRepeatedCount:
+		return DepartureRequests{HeadCount: minRepeatedCount, Since: check.sampledSince}
+	default:
+		return DepartureRequests{HeadCount: minAgreeingCount - minRepeatedCount, Since: check.sampledSince + minRepeatedCount}
+	}
+}
+
+// ApplyHeaderByRoot records whether the upstream has served or refused the header of block.
+func (s *Views) ApplyHeaderByRoot(upstream int, block duty.Root, isServed bool) {
+	v := &s.views[upstream]
+	for index := range v.evidence {
+		check := &v.evidence[index].departure
+		isOfLeftBlock := check.state == departureUnchecked && block == check.block
+		isOfHead := check.state == departureRefused && block == v.head.Block
+		switch {
+		case isOfLeftBlock && isServed:
+			check.state = departureSuspected
+			v.probeRequestedAt = s.now // The node can have caught up since its last header.
+		case isOfLeftBlock:
+			check.state = departureRefused
+		case isOfHead && isServed:
+			check.state = departureByRestart
+		case isOfHead:
+			check.state = departureInconclusive
+		}
+	}
+}
+
+// sampleHead counts a header of any date whose request was sent at sentAt.
+func (s *Views) sampleHead(v *view, header *exchange.HeadHeader, sentAt clock.Instant) {
+	for index := range v.evidence {
+		check := &v.evidence[index].departure
+		if check.state != departureSampled || sentAt < check.sampledSince {
+			continue
+		}
+		check.headerCount++
+		if header.Block != v.head.Block {
+			check.state = departureInconclusive
+		} else if check.headerCount >= minAgreeingCount {
+			check.state = departureByReorg
+			s.acceptSilentReorg(v)
+		}
+	}
+}
+
+// acceptSilentReorg forgets the view's higher heads, as a chain_reorg to its head would.
+func (s *Views) acceptSilentReorg(v *view) {
+	v.highestHead = duty.Block{Slot: v.head.Slot, Root: v.head.Block}
+	v.probedSlot = v.head.Slot
+	v.interruptedSlot = 0
+	v.regressedHead = duty.Root{}
+	v.regression.at = 0
+	v.missedBlock = importedBlock{}
+	v.probeRequestedAt = s.now
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		e.inconsistentUntil = 0
+		if v.head.Slot < s.spec.FirstSlot(e.boundary) {
+			e.isFinal = false
+			e.isReorged = true
+		}
+	}
+}
+
+// noteHeadForDepartures precedes a move of v to another head. A check that has found no reorg is not repeated
+// until the head has returned to its highest slot.
+func (v *view) noteHeadForDepartures(head *Head) {
+	if head.Slot >= v.highestHead.Slot {
+		v.highestHead = duty.Block{Slot: head.Slot, Root: head.Block}
+	}
+	for index := range v.evidence {
+		check := &v.evidence[index].departure
+		if check.state >= departureSuspected || head.Slot == v.highestHead.Slot {
+			*check = departureCheck{}
+		}
+	}
+}
+
+// getAbandonedRoot returns the root that the upstream may have left by a reorg to before the boundary, or zero. An
+// inconsistent upstream can serve the block and the head from different backends.
+func (s *Views) getAbandonedRoot(v *view, e *evidence) duty.Root {
+	switch check := &e.departure; {
+	case check.state > departureSuspected, check.state == departureSuspected && s.now >= e.inconsistentUntil:
+		return check.block
+	case check.state != departureByRestart && e.leaseEnd <= s.now && v.hasRegressed(e):
+		return e.root
+	default:
+		return duty.Root{}
+	}
+}
