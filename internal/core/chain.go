@@ -52,7 +52,7 @@ func (m *Machine) updateChain() {
 		return
 	}
 	if m.views == nil {
-		m.views = chainview.New(m.spec, len(m.upstreams), m.random)
+		m.views = chainview.New(m.spec, &m.blocks, len(m.upstreams), m.random)
 		m.views.RestoreStalledBranches(m.savedState.StalledBranches)
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())

@@ -11,7 +11,7 @@ func (m *Machine) addDepartureNeeds() {
 	for index := range m.votes {
 		v := &m.votes[index]
 		for upstream := 0; upstream < len(m.upstreams) && v.choice.Supporters == 0; upstream++ {
-			requests := m.views.UpdateDepartureCheck(&m.blocks, upstream, v.boundary, m.getFinalRoot(v.boundary))
+			requests := m.views.UpdateDepartureCheck(upstream, v.boundary, m.getFinalRoot(v.boundary))
 			m.requestHeader(upstream, requests.Ancestor)
 			if !requests.Block.IsZero() {
 				request := exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: requests.Block}

@@ -31,6 +31,9 @@ func (m *Machine) findVote(boundary duty.Epoch) *rootVote {
 
 // tallyVotes chooses each boundary's root. An upstream on another fork schedule follows another chain, and has no vote.
 func (m *Machine) tallyVotes() {
+	for upstream := 0; upstream < len(m.upstreams) && len(m.votes) > 0; upstream++ {
+		m.requestHeader(upstream, m.views.ReviewAncestry(upstream))
+	}
 	for index := range m.votes {
 		v := &m.votes[index]
 		e := &v.election

@@ -70,16 +70,14 @@ func (s *Views) findDepartedBlock(v *view, boundary duty.Epoch, finalRoot duty.R
 
 // UpdateDepartureCheck starts or continues the upstream's check for a boundary whose root in use has no supporter.
 // finalRoot is that root if it is final, or else zero.
-func (s *Views) UpdateDepartureCheck(
-	tree *blocktree.Tree, upstream int, boundary duty.Epoch, finalRoot duty.Root,
-) DepartureRequests {
+func (s *Views) UpdateDepartureCheck(upstream int, boundary duty.Epoch, finalRoot duty.Root) DepartureRequests {
 	v := &s.views[upstream]
 	check := &v.findEvidence(boundary).departure
 	if block := s.findDepartedBlock(v, boundary, finalRoot); block != check.block {
 		*check = departureCheck{block: block}
 	}
 	if check.state == departureSuspected {
-		verdict, missing := tree.CheckAncestor(v.head.Block, check.block, blocktree.HeadersOnly)
+		verdict, missing := s.tree.CheckAncestor(v.head.Block, check.block, blocktree.HeadersOnly)
 		if verdict != blocktree.Refuted {
 			return DepartureRequests{Ancestor: missing}
 		}
@@ -143,6 +141,7 @@ func (s *Views) acceptSilentReorg(v *view) {
 	v.highestHead = duty.Block{Slot: v.head.Slot, Root: v.head.Block}
 	v.probedSlot = v.head.Slot
 	v.interruptedSlot = 0
+	v.reorg = observedBlock{v.head.Block, s.now}
 	v.regressedHead = duty.Root{}
 	v.regression.at = 0
 	v.missedBlock = importedBlock{}

@@ -138,6 +138,8 @@ type evidence struct {
 	servedAt   clock.Instant
 	// servedSince is the date of the first response in a row that has named servedRoot.
 	servedSince clock.Instant
+	// reviewedAt is when the headers last decided on servedRoot.
+	reviewedAt clock.Instant
 	// agreeingCount is the number of responses in a row that have named servedRoot. isDoubted is true if the last probe's
 	// was not believed, because it can come from one of several backends.
 	agreeingCount int

@@ -48,7 +48,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isFinal := v.head.Slot >= s.spec.FirstSlot(boundary)
 	isRival := isFinal && !finalRoot.IsZero() && root != finalRoot && !e.isWithdrawn
 	isHeldAsFinal := root == finalRoot || (root == e.root && e.isFinal)
-	namedRoot := s.getNamedRoot(v.head.Block, boundary)
+	namedRoot := s.getHeaderRoot(v, e)
 	isOldHead := isFinal && !isHeldAsFinal && root != namedRoot && s.isOldHeadSuspected(v, e, root)
 	isUnpaired := isRival && namedRoot == finalRoot
 	// A provisional root is the head.

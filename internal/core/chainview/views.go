@@ -15,6 +15,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/blocktree"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -38,6 +39,7 @@ const (
 // Views holds the views of all upstreams, for the boundaries of the current and the previous epoch.
 type Views struct {
 	Blocks
+	tree  *blocktree.Tree
 	views []view
 	now   clock.Instant
 	slot  duty.Slot
@@ -159,8 +161,8 @@ type withdrawnRoot struct {
 }
 
 // New returns views without a head or a boundary. Only the slot duration and the slots per epoch of spec are used.
-func New(spec *duty.ChainSpec, upstreamCount int, random *rand.Rand) *Views {
-	s := &Views{Blocks: Blocks{spec: spec}, views: make([]view, upstreamCount)}
+func New(spec *duty.ChainSpec, tree *blocktree.Tree, upstreamCount int, random *rand.Rand) *Views {
+	s := &Views{Blocks: Blocks{spec: spec}, tree: tree, views: make([]view, upstreamCount)}
 	for index := range s.views {
 		// The lead is random, so that processes that share an upstream do not probe it together.
 		s.views[index].probeLead = AnswerTimeout - time.Duration(random.Int64N(int64(time.Second)))
@@ -171,7 +173,7 @@ func New(spec *duty.ChainSpec, upstreamCount int, random *rand.Rand) *Views {
 // ResetViews replaces the views by upstreamCount new ones, and keeps the known blocks. SetEpoch must follow.
 func (s *Views) ResetViews(upstreamCount int, random *rand.Rand) {
 	s.stalledBranches = s.GetStalledBranches()
-	s.views = New(s.spec, upstreamCount, random).views
+	s.views = New(s.spec, s.tree, upstreamCount, random).views
 	for index := range s.heads {
 		s.heads[index].upstreams = formerUpstreams
 	}

@@ -11,6 +11,11 @@ func isImpaired(r *chainview.UpstreamRoot) bool {
 	return r.Optimism == chainview.Optimistic || r.IsInconsistent || r.MayBeReplayed
 }
 
+// isTrusted reports whether the upstream has no optimistic flag, and has not contradicted itself.
+func isTrusted(r *chainview.UpstreamRoot) bool {
+	return r.Optimism == chainview.Validated && !r.IsInconsistent
+}
+
 // lacksMandate reports whether next has won against a healthy view without the unimpaired votes of the first upstream
 // or of a majority, or against any unimpaired view by impaired votes alone. Either root can then be that of a fork.
 func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {

@@ -31,15 +31,15 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 }
 
 // isSuspended reports whether another root than winner would win if each view voted for its rival and each stall were
-// confirmed, or whether next descends from a suspended root. A flagged view would be pending beside a healthy supporter, so its rival only contests the root.
+// confirmed, or whether next descends from a suspended root. Beside a healthy supporter, the rival of a flagged or inconsistent view only contests the root.
 // A view that has lost its vote while it keeps naming a rival counts if no other is left. So does one that catches up, against a provisional root that it has passed.
 func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice) bool {
 	var buffer [32]ballot
 	assumed, isOpposed, isAwaiting := append(buffer[:0], ballots...), false, false
-	hasHealthySupporter := !e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool { return r.Optimism != chainview.Validated || r.IsStalled })
+	hasHealthySupporter := !e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool { return !isTrusted(r) || r.IsStalled })
 	for index := range assumed {
 		assumed[index].isStalled = e.Reports[index].IsStalled
-		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() && (e.Reports[index].Optimism == chainview.Validated || !hasHealthySupporter) {
+		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() && (isTrusted(&e.Reports[index]) || !hasHealthySupporter) {
 			assumed[index].root = root
 			r := &e.Reports[index]
 			isNamed := (r.IsRivalRecent && root == r.Rival.Root) || (r.IsUnconfirmed && root == r.Root)
