@@ -28,6 +28,7 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	clear(list.fetches)
 	list.needs = list.needs[:0]
 	list.fetches, list.deadline = m.schedule.AppendFetches(list.fetches[:0], &m.now, m.config.MaxDrift)
+	m.addDepartureNeeds() // A check that ends requests a probe.
 	for upstream := range m.upstreams {
 		m.addIdentityNeeds(upstream)
 		if m.identity.GetState(upstream) != identity.Foreign {
@@ -44,7 +45,6 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	}
 	m.addBranchCheckNeeds()
 	m.addFinalityNeed()
-	m.addDepartureNeeds()
 	m.addHeaderNeeds()
 	return list.needs
 }

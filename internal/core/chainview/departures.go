@@ -13,7 +13,7 @@ import (
 //  2. A load balancer has a backend that is behind. Repeated headers then show another head too.
 //  3. The event of a reorg is lost.
 //
-// A departure check requests the header of the block that was left, its ancestors down to the head's slot, and then
+// A departure check requests the header of the block that was left, and then its ancestors down to the head's slot and
 // minAgreeingCount headers of the head. If the node has the block and its head is an ancestor, either of 1 and 3 fits,
 // so neither root is used.
 
@@ -28,8 +28,6 @@ const (
 	departureByRestart
 	// departureSuspected means that the node has the block.
 	departureSuspected
-	// departureSampled means that the head is also no ancestor of the block.
-	departureSampled
 	departureByReorg
 )
 
@@ -76,26 +74,34 @@ func (s *Views) UpdateDepartureCheck(upstream int, boundary duty.Epoch, finalRoo
 	if block := s.findDepartedBlock(v, boundary, finalRoot); block != check.block {
 		*check = departureCheck{block: block}
 	}
-	if check.state == departureSuspected {
-		verdict, missing := s.tree.CheckAncestor(v.head.Block, check.block, blocktree.HeadersOnly)
-		if verdict != blocktree.Refuted {
-			return DepartureRequests{Ancestor: missing}
-		}
-		check.state = departureSampled
-		check.sampledSince = s.now
-	}
-	switch {
-	case check.state == departureUnchecked:
+	switch check.state {
+	case departureUnchecked:
 		return DepartureRequests{Block: check.block}
-	case check.state == departureRefused:
+	case departureRefused:
 		return DepartureRequests{Block: v.head.Block}
-	case check.state != departureSampled:
-		return DepartureRequests{}
-	case check.headerCount < minRepeatedCount:
-		return DepartureRequests{HeadCount: minRepeatedCount, Since: check.sampledSince}
+	case departureSuspected:
+		return s.reviewSuspicion(v, check)
 	default:
-		return DepartureRequests{HeadCount: minAgreeingCount - minRepeatedCount, Since: check.sampledSince + minRepeatedCount}
+		return DepartureRequests{}
 	}
+}
+
+// reviewSuspicion accepts the reorg once the samples agree and the head is no ancestor of the block that was left.
+func (s *Views) reviewSuspicion(v *view, check *departureCheck) (requests DepartureRequests) {
+	verdict, missing := s.tree.CheckAncestor(v.head.Block, check.block, blocktree.HeadersOnly)
+	requests.Ancestor = missing
+	switch {
+	case check.headerCount < minRepeatedCount:
+		requests.HeadCount = minRepeatedCount
+		requests.Since = check.sampledSince
+	case check.headerCount < minAgreeingCount:
+		requests.HeadCount = minAgreeingCount - minRepeatedCount
+		requests.Since = check.sampledSince + minRepeatedCount
+	case verdict == blocktree.Refuted:
+		check.state = departureByReorg
+		s.acceptSilentReorg(v)
+	}
+	return requests
 }
 
 // ApplyHeaderByRoot records whether the upstream has served or refused the header of block.
@@ -108,7 +114,7 @@ func (s *Views) ApplyHeaderByRoot(upstream int, block duty.Root, isServed bool) 
 		switch {
 		case isOfLeftBlock && isServed:
 			check.state = departureSuspected
-			v.probeRequestedAt = s.now // The node can have caught up since its last header.
+			check.sampledSince = s.now
 		case isOfLeftBlock:
 			check.state = departureRefused
 		case isOfHead && isServed:
@@ -123,15 +129,12 @@ func (s *Views) ApplyHeaderByRoot(upstream int, block duty.Root, isServed bool) 
 func (s *Views) sampleHead(v *view, header *exchange.HeadHeader, sentAt clock.Instant) {
 	for index := range v.evidence {
 		check := &v.evidence[index].departure
-		if check.state != departureSampled || sentAt < check.sampledSince {
+		if check.state != departureSuspected || sentAt < check.sampledSince {
 			continue
 		}
 		check.headerCount++
 		if header.Block != v.head.Block {
 			check.state = departureInconclusive
-		} else if check.headerCount >= minAgreeingCount {
-			check.state = departureByReorg
-			s.acceptSilentReorg(v)
 		}
 	}
 }
@@ -174,7 +177,7 @@ func (v *view) noteHeadForDepartures(head *Head) {
 // inconsistent upstream can serve the block and the head from different backends.
 func (s *Views) getAbandonedRoot(v *view, e *evidence) duty.Root {
 	switch check := &e.departure; {
-	case check.state > departureSuspected, check.state == departureSuspected && s.now >= e.inconsistentUntil:
+	case check.state >= departureSuspected && (s.now >= e.inconsistentUntil || check.headerCount >= minAgreeingCount):
 		return check.block
 	case check.state != departureByRestart && e.leaseEnd <= s.now && v.hasRegressed(e):
 		return e.root
