@@ -33,7 +33,11 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 	claim := m.newClaim(attempt, dependency.Boundary, set.DependentRoot)
 	// Before the upstream has a block of the epoch, proposers without lookahead can be a prediction.
 	if dependency.Boundary < attempt.Epoch || m.views.GetHead(upstream).Slot >= m.spec.FirstSlot(attempt.Epoch) {
-		m.recordRootMismatch(attempt, dependency.Boundary, set.DependentRoot)
+		// A known root that the upstream's head contradicts can be incorrect, and a reorg could return to it.
+		if m.recordRootMismatch(attempt, dependency.Boundary, set.DependentRoot) && m.isRootKnown(set.DependentRoot) {
+			m.admitRoot(claim)
+			return
+		}
 		m.admitRoot(claim)
 	}
 	if !m.namesPreviousRoot(attempt, set) {
@@ -89,12 +93,14 @@ func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set)
 	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root
 }
 
-// recordRootMismatch reports an upstream whose duty endpoints contradict its own head.
-func (m *Machine) recordRootMismatch(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
+// recordRootMismatch records and reports whether an upstream's duty endpoints contradict its own head.
+func (m *Machine) recordRootMismatch(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) bool {
 	held := m.views.GetUpstreamRoot(attempt.Upstream, boundary).Root
-	if held == attempt.Root && held != root && !held.IsZero() {
+	isMismatch := held == attempt.Root && held != root && !held.IsZero()
+	if isMismatch {
 		err := fmt.Errorf("%s duties of epoch %d name dependent root %s, but the node's head names %s",
 			attempt.Endpoint, attempt.Epoch, root, held)
 		m.upstreams[attempt.Upstream].lastFailure = failure{err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
 	}
+	return isMismatch
 }

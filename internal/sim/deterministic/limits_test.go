@@ -29,10 +29,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 		bugName: "moved-attestation-blocks-other-duties", missClass: "beside_moved_attestation",
 	},
 
-	"reorg_to_a_lower_head_precedes_a_brief_outage": {
-		bugName: "overlapping-faults-lose-firings", ruleNames: lostFiringRules,
-	},
-
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},

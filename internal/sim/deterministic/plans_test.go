@@ -70,10 +70,7 @@ func TestSeeds(t *testing.T) {
 		return true
 	})
 	for _, outcome := range outcomes {
-		// TestLimits covers the late proposal of seed 41, as reorg_to_a_lower_head_precedes_a_brief_outage.
-		if outcome.Scenario.Seed != 41 || strings.Join(outcome.ListFailures(), " ") != "P5/fired_late" {
-			require.NoError(t, checkOutcome(outcome))
-		}
+		require.NoError(t, checkOutcome(outcome))
 		firingCount, requiredCount = firingCount+outcome.Report.FiringCount, requiredCount+outcome.Report.RequiredFiringCount
 		for class, count := range outcome.Report.MissedFirings {
 			missCounts[class] += count
