@@ -16,17 +16,20 @@ func isTrusted(r *chainview.UpstreamRoot) bool {
 	return r.Optimism == chainview.Validated && !r.IsInconsistent
 }
 
-// lacksMandate reports whether next has won against a healthy view without the unimpaired votes of the first upstream
-// or of a majority, or against any unimpaired view by impaired votes alone. Either root can then be that of a fork.
+// lacksMandate reports whether the root of next can be that of a fork. Against healthy views it needs the unimpaired
+// votes of a majority of all upstreams, or as many as those views including the first upstream's. Against any other
+// unimpaired view it needs one unimpaired vote.
 func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
-	var voters UpstreamSet
-	isOpposed, hasHealthyOpponent := false, false
+	var voters, healthyOpponents UpstreamSet
+	isOpposed := false
 	for index, b := range ballots {
 		switch r := &e.Reports[index]; {
 		case isImpaired(r):
 		case b.rank != rankAbsent && e.isOpponent(index, next):
 			isOpposed = true
-			hasHealthyOpponent = hasHealthyOpponent || !e.hasStoppedImporting(r)
+			if !e.hasStoppedImporting(r) {
+				healthyOpponents |= 1 << index
+			}
 		case b.isCounted && b.root == next.Root:
 			voters |= 1 << index
 		case r.IsRivalRecent && !r.IsFailing && !r.Rival.IsProvisional:
@@ -38,8 +41,10 @@ func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 		return false
 	case voters == 0:
 		return isOpposed
+	case voters.Contains(0):
+		return voters.countUpstreams() < healthyOpponents.countUpstreams()
 	default:
-		return hasHealthyOpponent && !voters.Contains(0) && 2*voters.countUpstreams() <= len(e.Reports)
+		return healthyOpponents != 0 && 2*voters.countUpstreams() <= len(e.Reports)
 	}
 }
 
