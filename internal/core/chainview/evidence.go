@@ -99,20 +99,19 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		}
 		isWithinDepth := s.isWithinDepth(e.boundary, event, formerSlot)
 		e.isReorged = e.isReorged || (isWithinDepth && formerSlot >= firstSlot)
-		if isOld {
-			s.endLease(v, e, s.now)
-			continue
-		}
 		// A probe can have shown the new head and its root before this event arrives.
 		isCurrent := v.head.Block == head.Block && !v.isHeadAnnounced && e.observedAt >= v.headObservedAt
-		if isCurrent || head.getRoot(s.spec, e.boundary) == e.root {
+		if !isOld && (isCurrent || head.getRoot(s.spec, e.boundary) == e.root) {
 			continue
 		}
 		s.endLease(v, e, s.now)
 		if !e.root.IsZero() && s.getNamedRoot(head.Block, e.boundary) == e.root {
-			continue // Another upstream's event shows that the new head has the same root.
+			continue // An event shows that the new head has the same root.
 		}
-		if isWithinDepth {
+		if isOld && event.Slot < firstSlot {
+			continue // A stream that has not reached the boundary says nothing about its root.
+		}
+		if isWithinDepth && !isOld {
 			s.leaveRoot(v, e, fromEvent)
 			e.adoptedSlot = s.slot
 		}

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"cmp"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/chainview"
 )
@@ -81,6 +83,9 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		case e.holdsReplacedAncestor(index), r.IsMisnamed, isSuspect && r.IsFlagUnchecked:
 		case isPending(r) || isSuspect:
 			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStallConfirmed || (r.IsStalled && e.Previous.Root.IsZero())}
+			if !isSuspect && !e.Previous.Root.IsZero() && cmp.Or(r.Root, e.Previous.Root) != e.Previous.Root {
+				b.rank = e.getRank(index) // It was last seen on another root, so its answer can only matter at that rank.
+			}
 		case r.LeaseState == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
 			b.isStalled = r.IsStallConfirmed || (r.IsStalled && r.Root != e.Previous.Root)

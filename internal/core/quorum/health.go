@@ -17,7 +17,7 @@ func isTrusted(r *chainview.UpstreamRoot) bool {
 }
 
 // lacksMandate reports whether the root of next can be that of a fork. Against healthy views it needs the unimpaired
-// votes of a majority of all upstreams, or as many as those views including the first upstream's. Against any other
+// votes of a majority of all upstreams, or as many as any other root including the first upstream's. Against any other
 // unimpaired view it needs one unimpaired vote.
 func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 	var voters, healthyOpponents UpstreamSet
@@ -42,10 +42,24 @@ func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 	case voters == 0:
 		return isOpposed
 	case voters.Contains(0):
-		return voters.countUpstreams() < healthyOpponents.countUpstreams()
+		return voters.countUpstreams() < e.countLargestGroup(healthyOpponents)
 	default:
 		return healthyOpponents != 0 && 2*voters.countUpstreams() <= len(e.Reports)
 	}
+}
+
+// countLargestGroup returns the greatest number of upstreams that hold one root.
+func (e *Election) countLargestGroup(upstreams UpstreamSet) (largestCount int) {
+	for index := range e.Reports {
+		count := 0
+		for other := range e.Reports {
+			if upstreams.Contains(other) && e.Reports[other].Root == e.Reports[index].Root {
+				count++
+			}
+		}
+		largestCount = max(largestCount, count)
+	}
+	return largestCount
 }
 
 // isOpponent reports whether the upstream is on another branch than that of next, and is not LagLimit slots behind.
