@@ -33,6 +33,7 @@ func (m *Machine) findVote(boundary duty.Epoch) *rootVote {
 func (m *Machine) tallyVotes() {
 	for upstream := 0; upstream < len(m.upstreams) && len(m.votes) > 0; upstream++ {
 		m.requestHeader(upstream, m.views.ReviewAncestry(upstream))
+		m.requestHeader(m.views.ReviewStall(upstream))
 	}
 	for index := range m.votes {
 		v := &m.votes[index]

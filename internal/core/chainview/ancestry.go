@@ -2,9 +2,11 @@ package chainview
 
 import (
 	"cmp"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/blocktree"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // findProvenRoot returns the final root of e by the headers of the branch of v's head. If that is zero, missing is
@@ -45,4 +47,40 @@ func (s *Views) ReviewAncestry(upstream int) (missing duty.Root) {
 		}
 	}
 	return missing
+}
+
+// ReviewStall tests against the headers a stall that the upstream is only presumed to have, while another view holds
+// another root. It returns the next header that the test needs, or zero, and the upstream that has named that block.
+func (s *Views) ReviewStall(upstream int) (holder int, missing duty.Root) {
+	v := &s.views[upstream]
+	missed := v.missedBlock
+	holder = slices.IndexFunc(s.views, func(other view) bool {
+		return slices.ContainsFunc(other.gaps, func(gap headGap) bool { return gap.to.block == missed.block })
+	})
+	if !missed.isPresumed || holder < 0 || v.hasSameRoots(&s.views[holder]) {
+		return upstream, duty.Root{}
+	}
+	verdict, missing := s.checkAncestor(v.head.Block, missed.block)
+	switch verdict {
+	case blocktree.Confirmed:
+		v.missedBlock.isPresumed = false
+	case blocktree.Refuted:
+		v.missedBlock = importedBlock{}
+		s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
+			e := v.findEvidence(b.Boundary)
+			return e != nil && e.root == b.Root && b.Slot == missed.slot
+		})
+	}
+	if missing == v.head.Block {
+		return upstream, missing
+	}
+	return holder, missing
+}
+
+// checkAncestor uses only headers. The sync status names no block, so either root can be zero.
+func (s *Views) checkAncestor(ancestor, descendant duty.Root) (_ blocktree.Verdict, missing duty.Root) {
+	if ancestor.IsZero() || descendant.IsZero() {
+		return blocktree.Unknown, duty.Root{}
+	}
+	return s.tree.CheckAncestor(ancestor, descendant, blocktree.HeadersOnly)
 }

@@ -88,7 +88,7 @@ func (s *Views) UpdateDepartureCheck(upstream int, boundary duty.Epoch, finalRoo
 
 // reviewSuspicion accepts the reorg once the samples agree and the head is no ancestor of the block that was left.
 func (s *Views) reviewSuspicion(v *view, check *departureCheck) (requests DepartureRequests) {
-	verdict, missing := s.tree.CheckAncestor(v.head.Block, check.block, blocktree.HeadersOnly)
+	verdict, missing := s.checkAncestor(v.head.Block, check.block)
 	requests.Ancestor = missing
 	switch {
 	case check.headerCount < minRepeatedCount:

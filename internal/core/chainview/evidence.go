@@ -341,7 +341,11 @@ func (v *view) hasSameHead(other *view) bool {
 	if !v.head.Block.IsZero() && !other.head.Block.IsZero() {
 		return v.head.Block == other.head.Block
 	}
-	return v.head.Slot == other.head.Slot && slices.EqualFunc(v.evidence, other.evidence, func(a, b evidence) bool { return a.root == b.root })
+	return v.head.Slot == other.head.Slot && v.hasSameRoots(other)
+}
+
+func (v *view) hasSameRoots(other *view) bool {
+	return slices.EqualFunc(v.evidence, other.evidence, func(a, b evidence) bool { return a.root == b.root })
 }
 
 // setOptimistic applies the flag of a probe or of an event that has arrived at now.

@@ -5,6 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/blocktree"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
@@ -112,7 +113,11 @@ func (s *Views) findGapEnd(v *view, head *Head) importedBlock {
 			precedesEnd := head.Slot+1 < gap.to.slot || (head.Slot < gap.to.slot && canBeSameBlock(gap.parent, head.Block))
 			isBypassed := !canBeSameBlock(gap.parent, head.Block) && s.isKnownBefore(gap.parent, head.Slot+1)
 			if &s.views[index] != v && gap.boundary == e.boundary && gap.root == e.root && followsStart && precedesEnd && !isBypassed && v.reorg.at < gap.to.at {
-				gap.to.isPresumed = gap.parent != head.Block || gap.parent.IsZero()
+				verdict, _ := s.checkAncestor(head.Block, gap.to.block)
+				if verdict == blocktree.Refuted {
+					continue
+				}
+				gap.to.isPresumed = verdict == blocktree.Unknown && (gap.parent != head.Block || gap.parent.IsZero())
 				return gap.to
 			}
 		}
