@@ -22,6 +22,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"fork-wins-beside-impaired-upstreams":      `got \[assigned  b287\]`,
 		"final-root-outlives-an-unseen-reorg":      `got \[342=a287,unverified\]`,
 		"lower-head-in-a-reconnect":                `at 341\+2s: got \[unresolved unverified\]`,
+		"stored-suspension-outlives-another-chain": `at 343\+0s: got \[\]`,
 		"absent-majority-suspends-a-split":         `got \[343=a287,verified\]`,
 		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,

@@ -33,7 +33,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`},
-	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", missClass: "unsettled_after_start"},
 	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 
