@@ -36,6 +36,9 @@ The seeds have 200 slots, start at 50000001, and were not used for debugging. It
 | Firings before and after their slot | 1,371 and 44 | 1,388 and 44 |
 | Requests | 1,724,307 | 1,663,817 |
 
+With all fixes, 192 seeds of 1,000 slots from 9801150 had 21 failures of any part of the node. Seven had a wrong firing or answer: three by
+incorrect roots (see Open), and four stale answers that are not traced.
+
 | Fleet start at full capacity, three seeds | p99 until resolved | Requests per process |
 |-|-|-|
 | With the checkpoint's header only | 12.55 to 12.85 s | 47.1 to 48.0 |
@@ -76,6 +79,8 @@ test of roots, and 0.6 once a known old head was left to the vote (14, 14 and 10
   and fetch its header once an upstream can serve it.
 - `empty-committee-after-few-seats`: an empty payload committee for the next epoch, from every upstream that is asked, after an epoch with under six seats. It equals the answer for a list without a seat.
   Seed 9801052 is probably of this kind.
+- `two-incorrect-roots-agree` (seeds 9801189 and 9801216 of 1,000 slots): after a reorg, exchanged event roots and responses of one epoch earlier confirm each other.
+  Next step: fetch one header whenever an event replaces a final root by a block of unknown slot, and hold that root's sets for it. It costs a request per such reorg.
 - `lagging-backend-names-a-first-root`: an old head inside the epoch before the boundary passes the test of its slot. A walk from the head would refute it, and is
   short just after the boundary.
 

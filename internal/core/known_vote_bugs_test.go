@@ -11,6 +11,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
 		"incorrect-root-without-headers":           `got \[assigned  a255\]`,
 		"empty-committee-after-few-seats":          `got \[not_assigned `,
+		"two-incorrect-roots-agree":                `got \[assigned  b287\]`,
 		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
