@@ -413,7 +413,10 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 		return
 	case root != e.root:
 		if !e.root.IsZero() {
-			s.leaveRoot(v, e, from)
+			// The other views are not about to follow a node that has restarted behind.
+			if hasRestartedBehind := e.isFinal && !isFinal && e.headSlot <= v.interruptedSlot; !hasRestartedBehind {
+				s.leaveRoot(v, e, from)
+			}
 			s.invalidateOtherRoots(v, e, observedAt, from)
 			if isFinal && e.isFinal && v.head.Block == v.regressedHead {
 				v.regressedHead, v.probedSlot = duty.Root{}, v.head.Slot // The lower head is that of a reorg.
