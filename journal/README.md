@@ -32,6 +32,7 @@ the fix, its cost and its test.
 | | [Chain discovery](chain-discovery.md) | Only a genesis response proves a chain, and an old head does not withhold slots |
 | | [Unanswered requests](unanswered-requests.md) | Stalled responses, hung requests, polls under a rate limit and slow uploads |
 | | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |
+| | [Invariants of the vote](vote-invariants.md) | Stored suspensions, impaired upstreams, and what headers by root decide |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |
 | | [Style review](style-review.md) | The code beside raft's conventions, and which lists refuse an unset key |
 | | [Request controller](request-controller.md) | Hedges and concurrency from observed latency and rejections; replaces the overload rules below |
