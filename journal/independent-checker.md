@@ -17,12 +17,39 @@ failed. It also required firings that a more careful vote withholds, so it could
 
 `outcome.go` knows which root is canonical and which upstreams are healthy, so it counts upstreams and elects nothing.
 
-**The checker did not shrink.** It had 4,404 lines after this change. The vote's ties, stalls, replays and silent returns, the holdover clock, the spans of
+**The checker did not shrink.** It had 4,404 lines when it replaced the old one, and about 4,600 with the rules on records and restarts. The vote's ties, stalls, replays and silent returns, the holdover clock, the spans of
 `Date` headers and the prefetch window are gone. The outcomes, the totals, the required slots and shorter lines replaced them. The fences and the
 epoch lock stay, because they are rules of the design. The causes of an `unresolved` answer stay as they were, because that rule is stricter than P3.
 
 A profile of 8 seeds of 400 slots gives the checker 4% of the time, the state machine 53% and the simulated store 17%. No function has over 6% by itself,
 so there was no cheap large gain.
+
+## Figures of `861022f`
+
+Seeds 50000001 to 50000700 of 1,000 slots, with the checker and the simulator of `4df8c0e`. That generator has the faults of public reports, so
+these failures cannot be compared with the 67 of 2,000 seeds under the old checker. That checker lacks the later rules on records, the wall clock's slot and
+the narrow fence, which `861022f` breaks by design. The totals do not depend on them.
+
+| Total | Count | Seeds | Count |
+|-|-|-|-|
+| Canonical firings | 14,600,939 | That fail | 221 |
+| Firings under another root | 941,810 | With a wrong firing or answer | 126 |
+| Stale answers | 3,137,958 | With a repeat | 1 |
+| Firings before their slot | 23,400 | With a lost record | 1 |
+| Firings after their slot | 2,468 | With early firings | 166 |
+| Upstream requests | 35,510,692 | With late firings | 36 |
+
+A seed with wrong time sources can have early firings without failing. To rebuild this baseline:
+
+```sh
+git worktree add --detach ../baseline 861022f && cd ../baseline
+git cherry-pick 13f51dd    # a request kind that this scheduler never sends
+git checkout 2c527fe -- internal/sim/deterministic/{simulation,trace}.go
+git checkout 4df8c0e -- upstream beacontest internal/sim/{bounds,checker,history,plan,report,seeds}
+go run ./internal/sim/seeds run --first 50000001 --count 700 --slots 1000 --totals-file baseline.csv
+```
+
+All 41 mutants that the simulation's plans and seeds must catch are caught, and all 21 of real processes.
 
 ## Rules that became stricter
 
@@ -86,6 +113,8 @@ so there was no cheap large gain.
 - An upstream that sent a bare `chain_reorg` counted as a conflict, and also as a healthy majority of one.
 - One answer was taken for the whole set. Another validator of the same set was still `fetching` 2 ms later in 3 of 181 long seeds.
 - Upstreams that exchange their events' roots first counted as an outage, through which duties stayed required.
+- The exemption for an unannounced standby let a mutant pass whose primary had not stored the set. The checker cannot see whether a prefetch had
+  finished, so `TestPlans` allows no such repeat.
 
 ## Bugs that it found in the new restart rules
 

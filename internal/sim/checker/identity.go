@@ -137,7 +137,11 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 		isUnseen := c.findLastServed(use, returned.start) < min(returned.start+c.getRecoveryTime(t, returned.start),
 			returned.end)
 		crossesEpochStart := stoppedAt < c.getEpochStart(key.epoch)+c.scenario.Daemon.MaxDrift
-		return crossesEpochStart && !isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot && returned.getLength() > 0
+		// The primary may attest only under a root that it can have stored before the downtime.
+		stored := rootUse{timeline: t, key: key, root: b.DependentRoot, period: interval{stoppedAt, stoppedAt}}
+		mayBeStored := c.findLastServed(stored, c.getEpochStart(c.truth.getBoundary(key))) != -infinity
+		return crossesEpochStart && mayBeStored &&
+			!isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot && returned.getLength() > 0
 	})
 }
 

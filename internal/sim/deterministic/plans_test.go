@@ -55,7 +55,11 @@ func TestPlans(t *testing.T) {
 		require.NoError(t, err)
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, runChecked(scenario))
+			result, err := Run(scenario, Options{})
+			require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
+			if count := result.UnannouncedStandbyRepeatCount; count > 0 {
+				t.Errorf("%d attestations are repeated after an unannounced standby, expected 0", count)
+			}
 		})
 	}
 }

@@ -1,4 +1,4 @@
-description: The standby attests under a root that is reverted before the primary returns. The primary repeats an attestation, which the checker exempts.
+description: The standby attests under a root that is reverted before the primary returns. The primary has not stored that epoch's set, so it must not attest.
 seed: 403
 first_slot: 62
 slot_count: 177
