@@ -142,6 +142,7 @@ func listPromiseMutants() []mutant {
 				{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k.isNew) &&"},
 				{"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: duties.usableSince != 0, "},
 				{"internal/core/schedule/schedule.go", "type keyedSet struct {", "type keyedSet struct {\nisNew bool"},
+				{"internal/core/sets.go", "&& m.isRootKnown(set.DependentRoot) {", "&& false {"},
 			},
 			test: "TestReorgNeverYieldsAStaleAnswer",
 		},
