@@ -43,6 +43,20 @@ until the run no longer counts as downtime. That costs one more manifest write p
 
 An attestation that waits for the confirmation is reported as missed at its deadline, not at its due time. Otherwise an upstream that answers 1 s late would cost the slot.
 
+## Two defects that the independent checker found
+
+- **A repeat beside a visible fork** (1 of 181 long seeds). The standby attested under a forked upstream's root, and the primary's vote confirmed the stored root
+  although that upstream still served the other. The model has one canonical root at a time, so it lacks this. Now any other final root of an upstream revokes
+  the permitted root, durably. That only blocks more than the model does. The primary does not wait for slow upstreams, so a fork that answers after the first
+  attestation is still a root that it had not seen.
+- **The fence of moved attestations blocked other duties** for the whole slot of the start (1 of 35 seeds). It now ends at that slot's start.
+
+## Open: a standby on a wrong clock
+
+Of 1,200 short plans with a handover on a clock that is 1.5 to 20 s off, 11 repeat a duty in release 0.3.0 and 14 now, five of them newly. In four, a standby
+that is 2 to 2.7 s fast fires an aggregation or a sync message early, which the fence of whole slots covered. `experiments/restartmodel/plans` has the five.
+Untried: block other types until 3 s after the start, which still meets the target of 6 s.
+
 ## Result
 
 `TestEveryDutyFiresFromSixSecondsAfterARestart` runs 180 restarts in virtual time: 12 s slots, starts across a whole epoch, downtimes of 0.1 s to 192 s, clocks

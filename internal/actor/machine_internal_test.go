@@ -34,6 +34,7 @@ type script struct {
 	// hasNoRoot leaves the sets known, but not in use.
 	hasNoRoot           bool
 	isProposerContested bool
+	hasForkedUpstream   bool
 	// holdoverLag is how far a holdover clock is behind the wall clock. If it is positive, the interval spans both.
 	holdoverLag        time.Duration
 	isClockUnconfirmed bool
@@ -164,6 +165,10 @@ func (m *scriptedMachine) CheckInvariants() error { return m.firer.CheckInvarian
 func (m *scriptedMachine) GetSpec() *duty.ChainSpec { return &m.spec }
 
 func (m *scriptedMachine) GetRegistry() *dutyset.Registry { return m.registry }
+
+func (m *scriptedMachine) HasConflictingRoot(duty.Epoch, duty.Root) bool {
+	return m.script.hasForkedUpstream
+}
 
 func (*scriptedMachine) IsLookupRecent() bool { return true }
 

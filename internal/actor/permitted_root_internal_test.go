@@ -50,6 +50,12 @@ func TestDowntimeAcrossAnEpochStartPermitsOnlyTheConfirmedStoredRoot(t *testing.
 			h.killProcess()
 			h.script.pendingSince = 1
 		}, "5 missed history_unknown [1 2]"},
+		"an upstream has shown another root to an earlier process": {func(h *host) {
+			h.script.hasForkedUpstream = true
+			h.runUntil(3 * slotDuration)
+			h.killProcess()
+			h.script.hasForkedUpstream = false
+		}, "5 missed history_unknown [1 2]"},
 		"reorg in the downtime": {func(h *host) { h.script.attesterSlot = 6 }, "6 missed history_unknown [1 2]"},
 		"reorg after the confirmation": {func(h *host) {
 			h.runUntil(3 * slotDuration)

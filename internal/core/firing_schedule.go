@@ -1,8 +1,11 @@
 package core
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/quorum"
@@ -70,6 +73,14 @@ func (m firingSchedule) GetRootState(dutyType duty.Type, slot duty.Slot, root du
 	default:
 		return firing.RootReplaced
 	}
+}
+
+func (m firingSchedule) HasConflictingRoot(epoch duty.Epoch, root duty.Root) bool {
+	boundary := dutytable.GetDependency(m.spec, dutyset.AttesterEndpoint, epoch).Boundary
+	v := m.findVote(boundary)
+	return v != nil && slices.ContainsFunc(v.election.Reports, func(report chainview.UpstreamRoot) bool {
+		return report.IsFinal && !report.Root.IsZero() && report.Root != root
+	})
 }
 
 // GetVerifiedSet implements miss.VerifiedSets, as of the last step.

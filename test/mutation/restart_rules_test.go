@@ -64,7 +64,7 @@ func listRestartMutants() []restartMutant {
 		}},
 		{"fence's instant has no margin", "TestFenceCoversASlotThatWasOpenedEarly", []replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin + time.Nanosecond"}}},
 		{"fence ends at the estimate", dueTest, []replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin - f.config.MaxDrift"}}},
-		{"downtime never bars the epoch", "TestDowntimeAcrossAnEpochStartBarsItsAttestations", []replacement{
+		{"downtime never bars the epoch", "TestStandbyAcrossAnEpochStartIsNotRepeated", []replacement{
 			{fences, " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""}, {standby, "len(moved.Indices) > 0", "false"},
 		}},
 		{"interrupted takeover counts as a run", takeoverTest, []replacement{{standby, "f.getTakeoverRemainder(fence, refreshedAt) > 0", "false"}}},

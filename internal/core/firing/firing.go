@@ -31,6 +31,8 @@ type Schedule interface {
 	GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant
 	// GetRootState judges the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
 	GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) RootState
+	// HasConflictingRoot reports whether an upstream holds a final root other than root for the attesters of epoch.
+	HasConflictingRoot(epoch duty.Epoch, root duty.Root) bool
 	// ListKnownSets returns the sets of the current and the next epoch as of the previous step, also those not in use.
 	ListKnownSets() []stored.Set
 	// IsPreviousEpochJustified reports whether an upstream has shown the epoch before epoch as justified.

@@ -75,11 +75,25 @@ func (f *Firer) updateRootPermissions() {
 		if !fence.hasPermittedRoot() || fence.LastEpoch < f.getEpoch() {
 			continue
 		}
+		if !fence.PermitsAnyRoot && f.coversEpoch(fence) && f.schedule.HasConflictingRoot(fence.LastEpoch, fence.PermittedRoot) {
+			f.revokePermittedRoot(fence)
+			continue
+		}
 		if permission := f.getRootPermission(fence); permission != fence.permission {
 			fence.permission = permission
 			f.restrictionVersion++
 		}
 	}
+}
+
+// revokePermittedRoot makes the fence block its whole epoch, also after a restart. A standby can have attested under any
+// root that an upstream serves, even one that loses this process's vote.
+func (f *Firer) revokePermittedRoot(fence *fence) {
+	delete(f.marker.storedRoots, fence.LastEpoch)
+	fence.PermittedRoot = duty.Root{}
+	fence.permission = permissionDenied
+	fence.commit = f.storage.requestCommit()
+	f.restrictionVersion++
 }
 
 func (f *Firer) getRootPermission(fence *fence) rootPermission {

@@ -120,7 +120,9 @@ func (f *Firer) fenceMovedAttestations() {
 				continue
 			}
 			standby.checkedSets = append(standby.checkedSets, set.Duties)
-			moved := record.Fence{DueBefore: standby.DueBefore, LastEpoch: set.Epoch, Indices: f.listMovedValidators(standby, set.Duties)}
+			// This fence bars whole slots, so it ends before the slot in which other duties can follow the downtime.
+			dueBefore := f.spec.SlotStart(f.spec.SlotAt(standby.DueBefore))
+			moved := record.Fence{DueBefore: dueBefore, LastEpoch: set.Epoch, Indices: f.listMovedValidators(standby, set.Duties)}
 			isEqual := func(other fence) bool {
 				return other.LastEpoch == moved.LastEpoch && slices.Equal(other.Indices, moved.Indices)
 			}

@@ -24,10 +24,6 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"standby_attests_under_a_fork_that_the_primary_sees": {bugName: "standby-under-a-visible-fork", ruleNames: "P2/fired_twice"},
-	"reorg_in_a_downtime_across_an_epoch_start": {
-		bugName: "moved-attestation-blocks-other-duties", missClass: "beside_moved_attestation",
-	},
 
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
