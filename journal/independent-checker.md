@@ -123,7 +123,7 @@ Both are open, and have a plan in `testdata/limits`.
 - `standby-under-a-visible-fork`, a repeat in 1 of 181 long seeds. Permit the stored root only while no upstream has named another root for that boundary
   since the start. The checker already requires no attestation there.
 - `moved-attestation-blocks-other-duties`, in about 1 of 35 seeds of 500 slots. `fenceMovedAttestations` copies `DueBefore` into a fence that blocks whole slots of
-  every duty type. It is counted by name, because it would otherwise fail drawn tests by chance. Delete `isBesideMovedAttestation` with the fix.
+  every duty type. It is counted by name, because it would otherwise fail drawn tests by chance. Both are [fixed](restart-rules.md), and that count is deleted.
 
 ## Tests that changed
 

@@ -116,16 +116,6 @@ func (m *model) isMovedFromDowntime(t *timeline, slot, endSlot duty.Slot, root d
 	return false
 }
 
-// isBesideMovedAttestation reports whether slot has begun at the end of a downtime's fence, and another root has put
-// the validator's attestation of that epoch into the downtime.
-func (m *model) isBesideMovedAttestation(t *timeline, slot duty.Slot, validator duty.ValidatorIndex) bool {
-	period := m.getSlotInterval(slot)
-	root := m.truth.getRootPeriod(m.truth.getSetKey(duty.Attester, slot), period.start).root
-	return slices.ContainsFunc(t.fences, func(f fence) bool {
-		return f.isDowntime && period.overlaps(interval{f.start, m.getFenceLimit(f)})
-	}) && m.isMovedFromDowntime(t, slot, slot+1, root, validator)
-}
-
 // addFence extends a fence that a wrong clock dates. It is dated again by the corrected clock, and never earlier.
 func (m *model) addFence(t *timeline, added fence) {
 	if added.end >= infinity {

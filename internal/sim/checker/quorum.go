@@ -16,7 +16,6 @@ const quorumSize = 3
 // knownBugsByClass names the classes that are no exemptions: a scheduler with the same observations could fire.
 var knownBugsByClass = map[missClass]string{
 	"before_prefetch": "outage-before-prefetch", "moved_after_lock": "lock-bars-earlier-attestations",
-	"beside_moved_attestation": "moved-attestation-blocks-other-duties",
 }
 
 // seatEvents holds, for each seat of a cluster, the event that shows most of what it did with a duty of one slot.
@@ -243,9 +242,6 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 	}
 	if q.attestations != nil && q.isMovedFromDowntime(counts.timeline, q.slot, q.slot, q.root.root, validator) {
 		return "moved_from_downtime"
-	}
-	if q.attestations == nil && q.isBesideMovedAttestation(counts.timeline, q.slot, validator) {
-		return "beside_moved_attestation"
 	}
 	return ""
 }
