@@ -22,7 +22,8 @@ func (q *observationQueue) addEvents(events []record.Record) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, event := range events {
-		q.events = append(q.events, record.Record{Header: event.Header, Rows: event.Rows.StripDefinitions(), IsRepublished: event.IsRepublished})
+		event.Rows = event.Rows.StripDefinitions()
+		q.events = append(q.events, event)
 	}
 }
 
