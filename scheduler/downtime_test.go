@@ -329,7 +329,12 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 				f.startScheduler()
-				actions := map[duty.Slot]func(){reorgSlot: f.injectReorg, boundarySlot + 10: f.stopScheduler, restartSlot: f.startScheduler}
+				isPrefetched := false // Each process draws its prefetch time, which can follow the stop.
+				stopScheduler := func() {
+					isPrefetched = f.queryAttesters(boundarySlot+32) == ""
+					f.stopScheduler()
+				}
+				actions := map[duty.Slot]func(){reorgSlot: f.injectReorg, boundarySlot + 10: stopScheduler, restartSlot: f.startScheduler}
 				for _, slot := range slices.Sorted(maps.Keys(actions)) {
 					f.sleepUntil(slot, 0)
 					actions[slot]()
@@ -342,7 +347,8 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 						reasons[index] = append(reasons[index], event.Reason)
 					}
 				}
-				if restartSlot >= boundarySlot+32 && reorgSlot > boundarySlot+10 { // The reorg has also replaced the stored root of the next epoch.
+				// Only a stored root of the next epoch that no reorg has replaced proves the set of an ended epoch canonical.
+				if restartSlot >= boundarySlot+32 && (!isPrefetched || reorgSlot > boundarySlot+10) {
 					for slot := boundarySlot + 10; slot < boundarySlot+32; slot++ {
 						f.assertStoredDuties(duty.Attester, slot, true)
 					}
