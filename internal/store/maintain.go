@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store/vfs"
@@ -16,6 +17,8 @@ const (
 	minSegmentSlots      = 8
 	// maxPruneCount bounds the duration of one Maintain call after long downtime or a reduced retention.
 	maxPruneCount = 8
+	// maxAbortSlotDistance bounds how long a segment delays the pruning of later ones, since a fast clock can give it any slot.
+	maxAbortSlotDistance = 1024
 
 	// getNextLogSize explains these.
 	typicalLogSize, maxLogSize = 4 << 20, 16 << 20
@@ -43,14 +46,17 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 
 // pruneSegments writes nothing, so that it can free a full disk.
 func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
-	var expiredSegments []*segment
+	var expiredSegments, retainedSegments []*segment
 	s.catalog.runLocked(func() {
 		for _, candidate := range s.catalog.segments {
-			if len(expiredSegments) < maxPruneCount && s.isExpired(candidate, pruneBefore) {
-				expiredSegments = append(expiredSegments, candidate)
-				if !candidate.Slots.IsEmpty() {
-					s.catalog.prunedBefore = max(s.catalog.prunedBefore, candidate.Slots.Last+1)
-				}
+			if len(expiredSegments) == maxPruneCount || !s.isExpired(candidate, pruneBefore) ||
+				slices.ContainsFunc(retainedSegments, candidate.mayAbortRecordOf) {
+				retainedSegments = append(retainedSegments, candidate)
+				continue
+			}
+			expiredSegments = append(expiredSegments, candidate)
+			if !candidate.Slots.IsEmpty() {
+				s.catalog.prunedBefore = max(s.catalog.prunedBefore, candidate.Slots.Last+1)
 			}
 		}
 	})
@@ -60,6 +66,11 @@ func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
 		}
 	}
 	return nil
+}
+
+// mayAbortRecordOf reports whether s can hold the abort of a record in earlier, which would read as fired without s.
+func (s *segment) mayAbortRecordOf(earlier *segment) bool {
+	return !s.Slots.IsEmpty() && s.Slots.Overlaps(earlier.Slots) && earlier.Slots.Last <= s.Slots.Last+maxAbortSlotDistance
 }
 
 // isExpired runs with the mutex of the catalog.
