@@ -38,6 +38,9 @@ func (c *checker) isOverruled(use rootUse) bool {
 func (c *checker) findLastServed(use rootUse, since time.Duration) time.Duration {
 	// An event can be delivered until the end of its slot.
 	period := interval{since - c.scenario.Chain.SlotDuration - 2*c.scenario.Daemon.MaxDrift, use.period.end + c.tolerance}
+	if period.end < period.start {
+		return -infinity
+	}
 	last := -infinity
 	for index := 0; index < len(use.upstreams.members) && last < period.end; index++ {
 		last = max(last, use.upstreams.members[index].findLastServed(c.truth.getBoundary(use.key), use.root, period))
