@@ -140,8 +140,6 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"reboot after the lock", operator + "reboot, duration: 2s}", "", duty.Attester, "140-140 operator_down, 141-141 history_unknown"},
 		{"reboot without justification", operator + "reboot, duration: 2s}," + unjustified, "", duty.Attester, "140-140 operator_down, 141-159 history_unknown"},
 		{"reboot without justification, other type", operator + "reboot, duration: 2s}," + unjustified, "", duty.Aggregator, "140-140 operator_down, 141-141 history_unknown"},
-		{"reboot with a trusted store", operator + "reboot, duration: 2s}," + unjustified, "daemon.trust_store=true", duty.Attester,
-			"140-140 operator_down, 141-159 history_unknown"},
 		{"reboot without a new block", operator + "reboot, duration: 2s}, {kind: sparse_blocks, slot: 120, duration: 60s}", "", duty.Aggregator,
 			"140-140 operator_down, 141-141 history_unknown"},
 		{"reboot without a block for an epoch", operator + "reboot, duration: 2s}, {kind: sparse_blocks, slot: 90, duration: 120s}", "", duty.Aggregator,

@@ -104,7 +104,9 @@ func (s *Scenario) drawOperators(random *rand.Rand) {
 		drawDelay := func() time.Duration { return drawLogDuration(random, time.Millisecond, 20*time.Millisecond) }
 		s.TimeServers = append(s.TimeServers, TimeServer{RequestDelay: drawDelay(), ResponseDelay: drawDelay(), LossProbability: drawElement(random, 0, 0.1)})
 	}
-	s.Daemon.Retention, s.Daemon.TrustStore, s.Daemon.KnowsNetwork = 100*slotDuration, drawBool(random, 0.15), drawBool(random, 0.5)
+	s.Daemon.Retention = 100 * slotDuration
+	drawBool(random, 0.15) // Without this unused draw, every seed would differ from that of experiments/seedbaseline.
+	s.Daemon.KnowsNetwork = drawBool(random, 0.5)
 	s.Daemon.CommitLead = drawElement(random, 0, 0, 0, 0, 0, 0, 10*time.Millisecond, 100*time.Millisecond)
 	s.Queries.Rate = 4 * SeatCount / slotDuration.Seconds()
 	s.Subscribers.Groups = []SubscriberGroup{{

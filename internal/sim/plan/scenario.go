@@ -81,7 +81,6 @@ type ClockConfig struct {
 type DaemonConfig struct {
 	MaxDrift   time.Duration `yaml:"max_drift" range:"1ms to 1m"`
 	Retention  time.Duration `yaml:"retention" range:"1s to 8760h"`
-	TrustStore bool          `yaml:"trust_store,omitempty"`
 	CommitLead time.Duration `yaml:"commit_lead,omitempty" range:"0s to 1m"`
 	// CommitLeads replaces CommitLead by one of its elements, which the seed selects.
 	CommitLeads []time.Duration `yaml:"commit_leads,omitempty,flow"`

@@ -110,7 +110,8 @@ func (s *source) newShrinkCommand() *cobra.Command {
 		if len(failures) == 0 || !slices.Contains(failures, cmp.Or(failure, failures[0])) {
 			return fmt.Errorf("the plan has the failures %q, expected at least one, and --failure among them", failures)
 		}
-		return writeScenario(output, deterministic.Shrink(scenario, cmp.Or(failure, failures[0])))
+		failure = cmp.Or(failure, failures[0])
+		return writeScenario(output, deterministic.Shrink(deterministic.CropToFailure(&outcome, failure), failure))
 	})
 	command.Flags().StringVar(&failure, "failure", "", "the failure to keep, such as P5/not_fired (default: the first)")
 	return command

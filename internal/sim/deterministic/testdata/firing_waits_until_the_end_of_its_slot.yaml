@@ -7,7 +7,7 @@ request_bound: 3s
 chain: {slot_duration: 12s, slots_per_epoch: 32, lifecycles: {"0": {deposit_epoch: "0", activation_epoch: "0", exit_epoch: "6"}, "15": {deposit_epoch: "5", activation_epoch: "10", exit_epoch: "18446744073709551615"}}, altair_epoch: "3", fulu_epoch: "3", gloas_epoch: "18446744073709551615", epochs_per_sync_period: 4, sync_committee_size: 1, payload_committee_size: 1, empty_slot_probability: 0, late_block_probability: 0.05}
 topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count: 4, membership_skew: 1, cluster_size_skew: 0.7, site_count: 1, machine_count: 1}
 clocks: {max_error: 500ms, max_rate_ppm: 100, operator_errors: [-500ms, 500ms, -500ms, -500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
-daemon: {max_drift: 500ms, retention: 20m0s, trust_store: true, max_procs: 2}
+daemon: {max_drift: 500ms, retention: 20m0s, max_procs: 2}
 upstreams: {count: 4, per_operator: 4, latency_p50: 150ms, latency_p99: 3s, capacity: 0, nodes: [{clock_offset: -500ms, import_delay: 185ms, max_latency: 3s, v1_only: true, sends_head_first: true}, {clock_offset: 500ms, import_delay: 275ms, max_latency: 3s, zero_sync_distance: true, v1_only: true, omits_date: true, missing_endpoints: [header]}, {clock_offset: -334ms, import_delay: 250ms, max_latency: 3s, omits_date: true, sends_head_first: true}, {clock_offset: -500ms, max_latency: 3s, sends_head_first: true, missing_endpoints: [finality]}]}
 time_servers:
     - {error: 0s, request_delay: 7ms, response_delay: 4ms, loss_probability: 0.1}
