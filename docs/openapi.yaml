@@ -459,6 +459,7 @@ components:
         name: {type: string}
         state: {type: string, enum: [voting, connecting, unreachable, slow, syncing, other_chain, frozen]}
         stream_open: {type: boolean}
+        on_winning_branch: {type: boolean}
         head_slot: {$ref: "#/components/schemas/Decimal"}
         dependent_root: {$ref: "#/components/schemas/Root"}
         last_error: {type: string}

@@ -34,9 +34,9 @@ func (a *Actor) IsClusterUnlisted(clusterID string) bool {
 	return a.isListLoaded.Load() && !a.GetSnapshot().Registry.HasCluster(record.NewClusterKey(clusterID))
 }
 
-// beginQuery returns the snapshot, and the time at which to check its leases. That is clock.Never while a step is overdue:
+// BeginQuery returns the snapshot, and the time at which to check its leases. That is clock.Never while a step is overdue:
 // after a pause, a query can run before the actor has read the events that arrived meanwhile.
-func (a *Actor) beginQuery() (snapshot *Snapshot, elapsed clock.Instant) {
+func (a *Actor) BeginQuery() (snapshot *Snapshot, elapsed clock.Instant) {
 	last, deadline := a.reading.Load(), clock.Instant(a.stepDeadline.Load()) // They must be loaded first, so that they are no newer than the snapshot.
 	snapshot, now := a.GetSnapshot(), a.ReadClock()
 	if step := now.Elapsed.Sub(last.Elapsed) - now.Counter.Sub(last.Counter); clock.IsSmallStep(step, a.config.Machine.MaxDrift) {
@@ -53,7 +53,7 @@ func (a *Actor) QueryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Val
 	if !a.isListLoaded.Load() {
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
-	snapshot, elapsed := a.beginQuery()
+	snapshot, elapsed := a.BeginQuery()
 	return snapshot.QueryDuty(elapsed, dutyType, slot, validator)
 }
 
@@ -62,6 +62,6 @@ func (a *Actor) QueryDuties(dutyType duty.Type, slot duty.Slot, clusterID string
 	if !a.isListLoaded.Load() {
 		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
-	snapshot, elapsed := a.beginQuery()
+	snapshot, elapsed := a.BeginQuery()
 	return snapshot.QueryDuties(elapsed, dutyType, slot, clusterID)
 }

@@ -88,11 +88,35 @@ func (m *Machine) getReportedHead() duty.Block {
 	v := &m.votes[0]
 	for upstream := range m.upstreams {
 		u, report := &m.upstreams[upstream], &v.election.Reports[upstream]
-		holdsRoots := report.Root == v.choice.Root && !m.isOutvoted(upstream)
-		if holdsRoots && v.choice.Voters.Contains(upstream) && len(u.head.branch) > 0 {
+		if m.holdsRootsInUse(upstream) && v.choice.Voters.Contains(upstream) && len(u.head.branch) > 0 {
 			isPolled := u.stream.state != streamOpen || u.stream.silentSince != 0
 			voters = append(voters, quorum.HeadVoter{Branch: u.head.branch, IsStalled: report.IsStalled, IsPolled: isPolled})
 		}
 	}
 	return quorum.ChooseHead(voters)
+}
+
+func (m *Machine) holdsRootsInUse(upstream int) bool {
+	v := &m.votes[0]
+	return v.election.Reports[upstream].Root == v.choice.Root && !m.isOutvoted(upstream)
+}
+
+// isOnWinningBranch reports whether the upstream holds usable roots, and has not left the branch of the reported head.
+func (m *Machine) isOnWinningBranch(upstream int, head duty.Block) bool {
+	choice, own := &m.votes[0].choice, &m.upstreams[upstream].head
+	switch {
+	case choice.Root.IsZero(), choice.State == quorum.Suspended, !m.holdsRootsInUse(upstream):
+		return false
+	case choice.Supporters != 0 && !choice.Voters.Contains(upstream):
+		return false
+	case head.Root.IsZero(), own.getProvenHead().Root.IsZero():
+		return true
+	}
+	for index := range m.upstreams {
+		branch := m.upstreams[index].head.branch
+		if slices.Contains(branch, head) && slices.Contains(branch, own.getProvenHead()) {
+			return true
+		}
+	}
+	return false
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
@@ -18,6 +19,15 @@ type Snapshot struct {
 	leaseEnds [snapshotEpochCount][dutyset.EndpointCount]clock.Instant
 	// forkLeaseEnd is until when an upstream with the fork epochs of Spec confirms the chain.
 	forkLeaseEnd clock.Instant
+	// roots holds the verified roots of the previous and the current epoch's boundary.
+	roots [2]verifiedRoot
+}
+
+// verifiedRoot is the root in use of boundary, which leased views confirm until leaseEnd.
+type verifiedRoot struct {
+	boundary duty.Epoch
+	root     duty.Root
+	leaseEnd clock.Instant
 }
 
 type content struct {
@@ -71,6 +81,12 @@ func (m *Machine) updateSnapshot() {
 		next.forkLeaseEnd = m.getForkLeaseEnd()
 		next.hasForkLease = next.forkLeaseEnd != 0
 	}
+	isRunning := !m.isStopped && m.now.Elapsed >= m.resumeAt
+	for index := range m.votes {
+		if v := &m.votes[index]; isRunning && v.choice.State == quorum.Verified {
+			next.roots[index] = verifiedRoot{v.boundary, v.choice.Root, v.choice.LeaseEnd}
+		}
+	}
 	for entry := range m.schedule.ListEntries() {
 		if entry.Epoch < m.getAttesterBoundary() {
 			continue
@@ -78,7 +94,7 @@ func (m *Machine) updateSnapshot() {
 		switch offset := entry.Epoch - m.getAttesterBoundary(); {
 		case entry.Reason != "":
 			next.entries[offset][entry.Endpoint].reason = entry.Reason
-		case m.isStopped || m.now.Elapsed < m.resumeAt:
+		case !isRunning:
 			next.entries[offset][entry.Endpoint].reason = duty.ReasonUnverified
 		default:
 			next.entries[offset][entry.Endpoint].set, next.leaseEnds[offset][entry.Endpoint] = entry.Set, entry.LeaseEnd
@@ -86,7 +102,8 @@ func (m *Machine) updateSnapshot() {
 	}
 	if next.content != m.snapshot.content {
 		next.Version++
-	} else if next.leaseEnds == m.snapshot.leaseEnds && next.forkLeaseEnd == m.snapshot.forkLeaseEnd {
+	} else if next.leaseEnds == m.snapshot.leaseEnds && next.forkLeaseEnd == m.snapshot.forkLeaseEnd &&
+		next.roots == m.snapshot.roots {
 		return
 	}
 	m.snapshot = new(next)

@@ -28,6 +28,9 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 	}
 	if len(m.votes) > 0 {
 		status.Head = m.getReportedHead()
+		for index := range status.Upstreams {
+			status.Upstreams[index].OnWinningBranch = m.isOnWinningBranch(index, status.Head)
+		}
 		status.Epochs, status.Warnings = m.listEpochStatuses(), m.appendUpstreamWarnings(status.Warnings)
 		for dutyType := range duty.TypeCount {
 			exists := dutytable.GetDependency(m.spec, dutytable.GetEndpoint(dutyType), m.getEpoch()).Exists

@@ -45,7 +45,11 @@ type Set struct {
 	slots       []View
 	syncIndices map[uint32][]duty.SyncCommitteeIndex
 	dutyCount   int
+	// proposers holds every row of a proposer response, of managed validators or not. It is not stored.
+	proposers []duty.Definition
 
+	// rowIndex is derived from slots by the first call of NewEpochCursor.
+	rowIndex rowIndex
 	// bindings is derived from the other fields. Its zero value is valid, and it must not be copied.
 	bindings bindingCache
 }
@@ -70,6 +74,7 @@ func (s *Set) ReplaceDependentRoot(root duty.Root) *Set {
 	return &Set{
 		Epoch: s.Epoch, DependentRoot: root, endpoint: s.endpoint, firstSlot: s.firstSlot, members: s.members,
 		omitted: s.omitted, doubted: s.doubted, slots: s.slots, syncIndices: s.syncIndices, dutyCount: s.dutyCount,
+		proposers: s.proposers,
 	}
 }
 

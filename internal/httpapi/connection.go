@@ -28,7 +28,7 @@ type limitingListener struct {
 
 func (l limitingListener) Accept() (net.Conn, error) {
 	// The connections that were accepted last are served first, so a reconnect storm waits in the kernel's queue.
-	l.server.acceptWork.yieldProcessor()
+	l.server.acceptWork.YieldProcessor()
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (c *connection) CloseWrite() error {
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if bytes.HasPrefix(buffer[:count], []byte("GET "+eventsPath)) {
-		c.server.subscribeWork.yieldProcessor()
+		c.server.subscribeWork.YieldProcessor()
 	}
 	return count, err
 }

@@ -12,6 +12,7 @@ import (
 	"weak"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/test/harness"
 )
 
@@ -37,7 +38,7 @@ func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
 // Each response exceeds the socket buffers, and there are more clients than the bulk queue admits.
 func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 	f := newFixture(t)
-	f.node.rowCount, f.bulkWork = 2*largeRowCount, newLowPriorityQueue(2, timeSlice)
+	f.node.rowCount, f.bulkWork = 2*largeRowCount, lowpriority.NewQueue(2, lowpriority.TimeSlice)
 	f.startServer()
 	for slot := range 4 {
 		connection := f.openConnection(fmt.Sprintf("GET /v1/duties/attester/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", slot))

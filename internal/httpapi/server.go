@@ -19,6 +19,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -33,13 +34,9 @@ const (
 // queued page. The process exits next, which closes the rest.
 const shutdownTimeout = 30 * time.Millisecond
 
-// Time slices of low-priority work, which add to the latency of a query.
-const (
-	timeSlice = 250 * time.Microsecond
-	// catchUpTimeSlice is longer, because a subscriber that is behind loses duties, and gets one slice for each round of
-	// bulkWork's tasks. See journal/idle-streams.md.
-	catchUpTimeSlice = 2 * time.Millisecond
-)
+// catchUpTimeSlice exceeds the usual one, because a subscriber that is behind loses duties, and gets one slice for each
+// round of bulkWork's tasks. See journal/idle-streams.md.
+const catchUpTimeSlice = 2 * time.Millisecond
 
 // Scheduler is the part of [scheduler.Scheduler] that the API exposes.
 type Scheduler interface {
@@ -75,7 +72,7 @@ type server struct {
 	refused         refusedConnections
 	// bulkWork writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
-	bulkWork, statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowPriorityQueue
+	bulkWork, statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowpriority.Queue
 	pages                                                                    pageCache
 	// tableGrowth makes room for limits.maxConnections, before a connection storm would wait for each doubling.
 	tableGrowth sync.Once
@@ -121,9 +118,9 @@ func newServer(options Options, limits limits) *server {
 	options.Token = cmp.Or(options.Token, &Token{})
 	return &server{
 		tokenSemaphore: make(chan struct{}, 1),
-		Options:        options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: newLowPriorityQueue(1, timeSlice)},
-		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0), timeSlice), statusWork: newLowPriorityQueue(1, timeSlice), metricsWork: newLowPriorityQueue(1, timeSlice),
-		replayWork: newLowPriorityQueue(1, catchUpTimeSlice), acceptWork: newLowPriorityQueue(1, timeSlice), subscribeWork: newLowPriorityQueue(1, catchUpTimeSlice),
+		Options:        options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: lowpriority.NewQueue(1, lowpriority.TimeSlice)},
+		bulkWork: lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice), statusWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), metricsWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
+		replayWork: lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
@@ -132,8 +129,8 @@ func newServer(options Options, limits limits) *server {
 // runBulkTask gives way to the delivery of duties, but only while bulkWork is saturated: that delivery can take longer
 // than a single query may.
 func (s *server) runBulkTask(task func()) {
-	log, isSaturated := s.eventLog.Load(), s.bulkWork.isSaturated()
-	s.bulkWork.runTask(func() {
+	log, isSaturated := s.eventLog.Load(), s.bulkWork.IsSaturated()
+	s.bulkWork.RunTask(func() {
 		if isSaturated && log != nil {
 			log.WaitForLiveDeliveries()
 		}

@@ -12,7 +12,7 @@ import (
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) error {
 	var body []byte
 	var err error
-	s.statusWork.runTask(func() { body, err = json.Marshal(s.Scheduler.GetStatus()) })
+	s.statusWork.RunTask(func() { body, err = json.Marshal(s.Scheduler.GetStatus()) })
 	if err != nil {
 		return newError(http.StatusInternalServerError, "encode status: %v", err)
 	}
@@ -32,7 +32,7 @@ type readiness struct {
 
 func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) error {
 	var status duty.NodeStatus
-	s.statusWork.runTask(func() { status = s.Scheduler.GetStatus() })
+	s.statusWork.RunTask(func() { status = s.Scheduler.GetStatus() })
 	if status.Ready {
 		return writeJSON(writer, readiness{Ready: true, Warnings: status.Warnings})
 	}
@@ -43,7 +43,7 @@ func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) er
 
 func (s *server) handleMetrics(writer http.ResponseWriter, request *http.Request) error {
 	response := bufferedResponse{ResponseWriter: writer}
-	s.metricsWork.runTask(func() { s.Metrics.ServeHTTP(&response, request) })
+	s.metricsWork.RunTask(func() { s.Metrics.ServeHTTP(&response, request) })
 	_, _ = response.body.WriteTo(writer) // An error means that the client has disconnected.
 	return nil
 }

@@ -106,7 +106,7 @@ func (s *stream) writeEvents() error {
 		err := s.cursor.NextBatch(context.Background(), func(delivery *eventlog.Delivery) bool {
 			if events == nil {
 				if delivery.IsReplayed {
-					s.server.replayWork.yieldProcessor() // The event log bounds the concurrent replays.
+					s.server.replayWork.YieldProcessor() // The event log bounds the concurrent replays.
 				}
 				events = s.server.chunks.acquireChunk()
 			}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 var (
@@ -22,7 +24,7 @@ type streamGroup struct {
 	// disconnects is nil if the platform has none.
 	disconnects *disconnectPoller
 	watcher     sync.WaitGroup
-	backoffWork lowPriorityQueue
+	backoffWork lowpriority.Queue
 
 	mutex    sync.Mutex
 	streams  map[uint64]*stream
@@ -37,11 +39,11 @@ func (g *streamGroup) startWatcher() (err error) {
 	if g.disconnects, err = openDisconnectPoller(); g.disconnects == nil {
 		return err
 	}
-	queue := newLowPriorityQueue(1, timeSlice)
+	queue := lowpriority.NewQueue(1, lowpriority.TimeSlice)
 	g.watcher.Go(func() {
 		g.disconnects.reportDisconnects(func(id uint64) {
 			if disconnected := g.findStream(id); disconnected != nil {
-				queue.runTask(func() { disconnected.closeOnError(errDisconnected) })
+				queue.RunTask(func() { disconnected.closeOnError(errDisconnected) })
 			}
 		})
 	})
@@ -89,7 +91,7 @@ func (g *streamGroup) updateBackoffLimits() {
 	}
 	g.mutex.Unlock()
 	for _, open := range streams {
-		g.backoffWork.runTask(open.updateBackoffLimit)
+		g.backoffWork.RunTask(open.updateBackoffLimit)
 	}
 }
 

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -41,6 +42,14 @@ func (t *Token) ProtectHandler(handler http.Handler) http.Handler {
 		}
 		handler.ServeHTTP(writer, request)
 	})
+}
+
+// CheckRequest applies the access rules of the API for another server. statusCode is that of the refusal.
+func (t *Token) CheckRequest(request *http.Request) (statusCode int, err error) {
+	if refusal, isRefused := errors.AsType[*apiError](t.checkRequest(request)); isRefused {
+		return refusal.Code, refusal
+	}
+	return http.StatusOK, nil
 }
 
 // checkRequest returns an error unless request has the token, or there is none and request is not from a web page.

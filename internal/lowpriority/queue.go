@@ -1,17 +1,21 @@
-package httpapi
+// Package lowpriority runs the work of HTTP clients so that it delays neither a firing nor a query.
+package lowpriority
 
 import (
 	"os"
 	"time"
 )
 
-// lowPriorityQueue runs tasks at a lower priority than all other goroutines, a bounded number at a time, in FIFO order.
+// TimeSlice is the usual time slice of a queue, which adds to the latency of a query.
+const TimeSlice = 250 * time.Microsecond
+
+// Queue runs tasks at a lower priority than all other goroutines, a bounded number at a time, in FIFO order.
 //
 // The Go scheduler has no priorities. But a processor polls the network only when it has no goroutine to run, so a
 // goroutine that waits for a readable pipe resumes after the runnable ones, and together with the queries and timers
 // that became ready meanwhile. A plain semaphore hands the processor from task to task, and the network is then polled
 // every 10 ms. See journal/expensive-requests.md.
-type lowPriorityQueue chan *pollerPipe
+type Queue chan *pollerPipe
 
 // pollerPipe is opened by its first use, and closed by the garbage collector.
 type pollerPipe struct {
@@ -22,16 +26,17 @@ type pollerPipe struct {
 	timeSlice time.Duration
 }
 
-func newLowPriorityQueue(concurrency int, timeSlice time.Duration) lowPriorityQueue {
-	queue := make(lowPriorityQueue, concurrency)
+// NewQueue returns a queue that runs concurrency tasks at a time, which yield after timeSlice.
+func NewQueue(concurrency int, timeSlice time.Duration) Queue {
+	queue := make(Queue, concurrency)
 	for range concurrency {
 		queue <- &pollerPipe{timeSlice: timeSlice}
 	}
 	return queue
 }
 
-// runTask calls task, which must be short and must not wait for a client.
-func (q lowPriorityQueue) runTask(task func()) {
+// RunTask calls task, which must be short and must not wait for a client.
+func (q Queue) RunTask(task func()) {
 	pipe := <-q
 	defer func() { q <- pipe }()
 	if time.Since(pipe.polledAt) >= pipe.timeSlice {
@@ -41,11 +46,11 @@ func (q lowPriorityQueue) runTask(task func()) {
 	task()
 }
 
-// isSaturated reports whether a new task would wait for another.
-func (q lowPriorityQueue) isSaturated() bool { return len(q) == 0 }
+// IsSaturated reports whether a new task would wait for another.
+func (q Queue) IsSaturated() bool { return len(q) == 0 }
 
-// yieldProcessor gives a loop the queue's priority, if nothing else runs that loop concurrently.
-func (q lowPriorityQueue) yieldProcessor() { q.runTask(func() {}) }
+// YieldProcessor gives a loop the queue's priority, if nothing else runs that loop concurrently.
+func (q Queue) YieldProcessor() { q.RunTask(func() {}) }
 
 func (p *pollerPipe) waitForPoll() (err error) {
 	if p.reader == nil {

@@ -1,4 +1,4 @@
-package httpapi
+package lowpriority
 
 import (
 	"runtime"
@@ -17,7 +17,7 @@ func TestBackgroundTaskRunsAfterRunnableGoroutines(t *testing.T) {
 		for range goroutineCount {
 			go finishedCount.Add(1)
 		}
-		newLowPriorityQueue(1, timeSlice).runTask(func() {
+		NewQueue(1, TimeSlice).RunTask(func() {
 			if finishedCount.Load() < goroutineCount {
 				earlyCount++
 			}
