@@ -22,6 +22,6 @@ func listAllowanceMutants() []mutant {
 			"internal/core/firing/locks.go", "if l.set != nil {", "if l.set != nil && (set == nil || l.set.DependentRoot == set.DependentRoot) {"),
 		newMutant("lock bars an attestation that has moved to a later slot", "TestSeeds", "internal/core/firing/locks.go", "f.findFirstUnfencedSlot(slot)", "slot"),
 		newMutant("failing upstream leaves queries unresolved", "TestSeeds",
-			"internal/core/snapshot.go", "case m.isStopped ||", "case m.isStopped || len(m.upstreams) > 1 && m.votes[0].election.Reports[1].IsFailing ||"),
+			"internal/core/snapshot.go", "case !isRunning:", "case !isRunning || len(m.upstreams) > 1 && m.votes[0].election.Reports[1].IsFailing:"),
 	}
 }
