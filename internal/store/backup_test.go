@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -132,41 +134,86 @@ func takePlainCopy(snapshots []memfs.Snapshot, random *rand.Rand) memfs.Snapshot
 	return files
 }
 
-func TestPlainCopyOfARunningNodeIsNotCorruptInAnyOrder(t *testing.T) {
+// checkPlainCopy requires that files restores without a report of corruption, with the first earlierCount of events and
+// with no others. It returns the number of reports of a partial copy.
+func checkPlainCopy(t *testing.T, name string, files memfs.Snapshot, events []duty.Event, earlierCount int) (partialCount int) {
+	restored := restoreNode(t, files)
+	var copied []duty.Event
+	for event, err := range ReadRecordsFrom(restored.disk, testDataDir, Filter{}) {
+		switch {
+		case errors.Is(err, ErrPartialCopy):
+			partialCount++
+		case err != nil:
+			t.Fatalf("%s: %v", name, err)
+		case !slices.ContainsFunc(events, func(e duty.Event) bool { return e.ID == event.ID }):
+			t.Fatalf("%s: the copy has the unknown event %s", name, event.ID)
+		default:
+			copied = append(copied, event)
+		}
+	}
+	requireEqual(t, name+": earlier records", copied[:min(len(copied), earlierCount)], events[:earlierCount])
+	if _, err := restored.loadEvents(0); restored.historyLoss == lossCorrupt || err != nil && !errors.Is(err, ErrPartialCopy) {
+		t.Fatalf("%s: the history loss is %q, and the error %v", name, restored.historyLoss, err)
+	}
+	for slot := duty.Slot(1); slot < copied[len(copied)-1].Slot; slot++ {
+		if records, err := restored.ReadSlot(slot); !errors.Is(err, record.ErrNoRecord) && (err != nil || len(records) != 2) {
+			t.Fatalf("%s: slot %d has %d records and the error %v, expected both or ErrNoRecord", name, slot, len(records), err)
+		}
+	}
+	return partialCount
+}
+
+// runSlotsWithSnapshots returns the data directory after each of 40 slots, and their events.
+func runSlotsWithSnapshots(t *testing.T) (snapshots []memfs.Snapshot, events []duty.Event) {
 	n := newMemoryNode(t, 1)
-	var snapshots []memfs.Snapshot
-	var events []duty.Event
 	for slot := range duty.Slot(40) {
 		events = append(events, n.runSlot(slot+1)...)
 		snapshots = append(snapshots, n.disk.TakeSnapshot(testDataDir))
 	}
+	return snapshots, events
+}
+
+func TestPlainCopyOfARunningNodeIsNotCorruptInAnyOrder(t *testing.T) {
+	snapshots, events := runSlotsWithSnapshots(t)
 	partialCount := 0
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		firstIndex := random.IntN(30)
-		restored := restoreNode(t, takePlainCopy(snapshots[firstIndex:], random))
-		var copied []duty.Event
-		for event, err := range ReadRecordsFrom(restored.disk, testDataDir, Filter{}) {
-			if errors.Is(err, ErrPartialCopy) {
-				partialCount++
-			} else if require.NoError(t, err); !slices.ContainsFunc(events, func(e duty.Event) bool { return e.ID == event.ID }) {
-				t.Fatalf("seed %d: the copy has the unknown event %s", seed, event.ID)
-			} else {
-				copied = append(copied, event)
-			}
-		}
-		earlier := events[:2*(firstIndex+1)]
-		requireEqual(t, "earlier records", copied[:min(len(copied), len(earlier))], earlier)
-		if _, err := restored.loadEvents(0); restored.historyLoss == lossCorrupt || err != nil && !errors.Is(err, ErrPartialCopy) {
-			t.Fatalf("seed %d: the history loss is %q, and the error %v", seed, restored.historyLoss, err)
-		}
-		for slot := duty.Slot(1); slot < copied[len(copied)-1].Slot; slot++ {
-			if records, err := restored.ReadSlot(slot); !errors.Is(err, record.ErrNoRecord) && (err != nil || len(records) != 2) {
-				t.Fatalf("seed %d: slot %d has %d records and the error %v, expected both or ErrNoRecord", seed, slot, len(records), err)
+		files := takePlainCopy(snapshots[firstIndex:], random)
+		partialCount += checkPlainCopy(t, fmt.Sprint("seed ", seed), files, events, 2*(firstIndex+1))
+	}
+	if partialCount == 0 {
+		t.Error("no copy lacks a record, expected some that span a rotation")
+	}
+}
+
+// listMidWriteCopies returns the copies of a log that is read while a write has reached offset. after is the log after
+// that write, and final at a later time. The copy ends with that read, or reads the following sectors later.
+func listMidWriteCopies(after, final []byte, offset int) [][]byte {
+	return [][]byte{
+		slices.Concat(after[:offset], make([]byte, -offset&(pageSize-1))),
+		slices.Concat(after[:offset], make([]byte, sectorSize), final[min(offset+sectorSize, len(final)):]),
+	}
+}
+
+func TestPlainCopyOfALogInMidWriteIsNotCorrupt(t *testing.T) {
+	snapshots, events := runSlotsWithSnapshots(t)
+	final, partialCount := snapshots[len(snapshots)-1], 0
+	getLength := func(log []byte) int { return len(bytes.TrimRight(log, "\x00")) }
+	for index := 1; index < len(snapshots); index++ {
+		for name, content := range snapshots[index] {
+			offset := (getLength(snapshots[index-1][name])/sectorSize + 1) * sectorSize
+			for ; strings.HasSuffix(name, ".log") && offset < getLength(content); offset += sectorSize {
+				for _, copied := range listMidWriteCopies(content, final[name], offset) {
+					for _, files := range []memfs.Snapshot{maps.Clone(snapshots[index]), maps.Clone(final)} {
+						files[name] = copied
+						partialCount += checkPlainCopy(t, fmt.Sprint(name, " up to ", offset), files, events, 2*index)
+					}
+				}
 			}
 		}
 	}
 	if partialCount == 0 {
-		t.Error("no copy lacks a record, expected some that span a rotation")
+		t.Error("no copy lacks a record, expected some with a torn frame")
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"bifrost.internal/dutyd/internal/store/codec"
@@ -23,26 +24,50 @@ func (partialCopyError) Error() string {
 
 func (partialCopyError) Is(target error) bool { return target == codec.ErrCorrupt }
 
-// isUnwrittenAt reports whether a log was read before a frame was written at offset. A log has zeros after its last
-// frame up to a multiple of pageSize. Damage has that form only if it starts exactly at a frame.
-func (r *fileReader) isUnwrittenAt(offset int64) bool {
-	length := min(sectorSize-offset%sectorSize, r.size-offset)
-	if length <= 0 {
-		return length == 0 && r.size%pageSize == 0
+// hasUnwrittenBytes reports whether a log was read before a write had filled the length bytes at offset. A log has
+// zeros after its last frame up to a multiple of pageSize, and a write that is in progress ends at a sector. So from
+// offset or from a later sector of the range, the log has zeros up to the next sector, or it ends at a page. Damage has
+// that form only if it erases a whole sector, or starts exactly at the range.
+func (r *fileReader) hasUnwrittenBytes(offset, length int64) bool {
+	for endOffset := offset + length; offset < endOffset; offset += sectorSize - offset%sectorSize {
+		if offset >= r.size {
+			return r.size%pageSize == 0
+		}
+		zeros := zeroChunk[:min(sectorSize-offset%sectorSize, r.size-offset)]
+		if bytes.Equal(r.readBytes(offset, int64(len(zeros))), zeros) {
+			return true
+		}
 	}
-	return bytes.Equal(r.readBytes(offset, length), zeroChunk[:length])
+	return false
+}
+
+// isFrameUnwritten is hasUnwrittenBytes for the invalid frame at offset, or for its header if that is invalid too.
+func (r *fileReader) isFrameUnwritten(offset int64) bool {
+	if header, err := r.readHeader(offset); err == nil {
+		return r.hasUnwrittenBytes(offset, header.GetEndOffset()-offset)
+	}
+	return r.hasUnwrittenBytes(offset, frame.HeaderSize)
+}
+
+// resolveBlockError is resolveError for the decoding of the length bytes at offset of a log.
+func (r *fileReader) resolveBlockError(err error, offset, length int64) error {
+	if errors.Is(err, codec.ErrCorrupt) && r.hasUnwrittenBytes(offset, length) {
+		err = ErrPartialCopy
+	}
+	return r.resolveError(err)
 }
 
 // findGapError returns why frames does not cover a log up to durableLength.
 func (r *fileReader) findGapError(frames []frame.Header, logID uint64, durableLength int64) error {
 	var endOffset int64
+	isDamagedBefore := func(offset int64) bool { return endOffset < offset && !r.isFrameUnwritten(endOffset) }
 	for _, header := range frames {
-		if header.FileID != logID || header.Offset != endOffset && !r.isUnwrittenAt(endOffset) {
+		if header.FileID != logID || isDamagedBefore(header.Offset) {
 			return codec.ErrCorrupt
 		}
 		endOffset = header.GetEndOffset()
 	}
-	if endOffset < durableLength && !r.isUnwrittenAt(endOffset) {
+	if isDamagedBefore(durableLength) {
 		return codec.ErrCorrupt
 	}
 	return ErrPartialCopy

@@ -162,8 +162,9 @@ func (r *recordReader) appendFileEvents(events []*locatedEvent, summary *frame.S
 		var metadata frame.Metadata
 		reader, err := r.ensureOpen(name)
 		if err == nil {
-			metadata, err = reader.readMetadata(&frames[index], file.kind)
-			err = reader.resolveError(err)
+			header := &frames[index]
+			metadata, err = reader.readMetadata(header, file.kind)
+			err = reader.resolveBlockError(err, header.Offset+frame.HeaderSize, int64(header.MetadataLength))
 		}
 		if err != nil {
 			if err := r.skipCorruption(file, err); err != nil {

@@ -11,7 +11,7 @@ import (
 const (
 	lossWiped     = "the data directory has no store: it was wiped or never initialized"
 	lossCorrupt   = "the store is corrupt, or a power loss has torn its last commit"
-	lossUnwritten = "the store lacks the start of a commit: it was copied while the node ran, or a power loss has torn it"
+	lossUnwritten = "the store lacks a part of a commit: it was copied while the node ran, or a power loss has torn it"
 	lossReplaced  = "the rollback marker names another store: the data directory was replaced or restored"
 	lossRestored  = "the store does not reach the rollback marker: it was restored from a backup or truncated"
 	lossRelinked  = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"
@@ -139,7 +139,7 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 			}
 		}
 		hasInvalidBytes = !reader.isZeroFrom(intactLength)
-		if reader.isUnwrittenAt(intactLength) {
+		if reader.isFrameUnwritten(intactLength) {
 			cause = lossUnwritten
 		}
 		return nil

@@ -86,7 +86,7 @@ func pickElements[T any](column []T, indexes []int) (picked []T) {
 func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
 	validators, rowCount, err := frame.DecodeValidators(file.readValidatorBlock(location))
 	if err != nil {
-		return nil, file.resolveError(err)
+		return nil, file.resolveBlockError(err, location.Offset, location.ValidatorLength)
 	}
 	rows, getRowIndex := &record.Rows{}, func(index int) int { return index }
 	if selectRows == nil {
@@ -105,7 +105,7 @@ func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation,
 	}
 	details, err := frame.DecodeDetails(slices.Clone(file.readDetailBlock(location)), rowCount)
 	if err != nil {
-		return nil, file.resolveError(err)
+		return nil, file.resolveBlockError(err, location.Offset+location.ValidatorLength, location.DetailLength)
 	}
 	tables, err := r.catalog.loadKeyTables(details.KeyTables)
 	if err != nil {
