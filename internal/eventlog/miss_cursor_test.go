@@ -28,8 +28,9 @@ func TestCursorOfAMissSkipsNoFiringAndRepeatsNoMiss(t *testing.T) {
 		firedID:      {attesterID, aggregatorID},
 		attesterID:   {aggregatorID},
 		aggregatorID: nil,
-		newMissID(duty.Attester, duty.ReasonStoreError): {firedID, aggregatorID},
-		newMissID(duty.Attester, duty.ReasonNoRecord):   {firedID, attesterID, aggregatorID},
+		{Slot: 5, Incarnation: attesterID.Incarnation, Sequence: 2}: {firedID, aggregatorID},
+		newMissID(duty.Attester, duty.ReasonStoreError):             {firedID, aggregatorID},
+		newMissID(duty.Attester, duty.ReasonNoRecord):               {firedID, attesterID, aggregatorID},
 	} {
 		cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: cursorID})
 		var received []duty.EventID

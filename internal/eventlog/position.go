@@ -18,7 +18,7 @@ type position struct {
 	lastID duty.EventID
 	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's records.
 	isRequested bool
-	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered.
+	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered, whatever their sequence.
 	lastMissID duty.EventID
 	// retryUntilSlot is the head slot from which a failed read of this slot is not repeated. It is 0 if none has failed.
 	retryUntilSlot duty.Slot
@@ -70,7 +70,7 @@ func (p *position) checkRequestedID(records []record.Record, isHeadSlot bool) {
 // precedesEvent reports whether the duty event id, of the same slot, is still to be delivered. An ID from another
 // process never hides this process's events: a lost disk and a wrong clock can make an earlier incarnation higher.
 func (p *position) precedesEvent(id duty.EventID, ownIncarnation uint64) bool {
-	if miss.IsDerivedID(id) && id.Compare(p.lastMissID) <= 0 {
+	if miss.IsDerivedID(id) && id.Incarnation <= p.lastMissID.Incarnation {
 		return false
 	}
 	return p.lastID.Compare(id) < 0 || (id.Incarnation == ownIncarnation && p.lastID.Incarnation != ownIncarnation)

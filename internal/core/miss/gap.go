@@ -45,6 +45,10 @@ func (g *GapSlot) DeriveMisses() (misses []record.Record, isComplete bool) {
 		}
 		misses = append(misses, Derive(header, assigned, g.Records)...)
 	}
+	sequence := getGapSequence(g.Slot, g.Records)
+	for index := range misses {
+		misses[index].Header.ID.Sequence = sequence
+	}
 	return misses, isComplete
 }
 

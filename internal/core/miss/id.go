@@ -1,9 +1,11 @@
 package miss
 
 import (
+	"math"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // firstIncarnation is above each incarnation of a process, which is a time in Unix nanoseconds. So the misses of a slot
@@ -36,4 +38,17 @@ func NewID(header *duty.Event, isUnknown bool) duty.EventID {
 	}
 	incarnation := firstIncarnation | order<<40 | (digest^digest>>40)&(1<<40-1)
 	return duty.EventID{Slot: header.Slot, Incarnation: incarnation, Sequence: 1}
+}
+
+// getGapSequence returns the sequence in the IDs of a gap's misses in slot: 1, or a digest of the processes that saved a
+// firing in it. A killed process may not have delivered that firing. Another node, such as a standby, can report the
+// same miss, and a cursor at its miss must not count as a cursor after the firing.
+func getGapSequence(slot duty.Slot, records []record.Record) uint32 {
+	var digest uint32
+	for index := range records {
+		if id := records[index].Header.ID; id.Slot == slot && !IsDerivedID(id) {
+			digest = max(digest, uint32(id.Incarnation%math.MaxInt32)+1)
+		}
+	}
+	return 1 + digest
 }

@@ -174,3 +174,25 @@ func TestKeyHasTheSlotsOfOneSet(t *testing.T) {
 		}
 	}
 }
+
+// A cursor at the standby's miss is then unknown to the primary, which delivers its saved firing.
+func TestGapMissOfAStandbyHasAnotherIDThanThatAfterASavedFiring(t *testing.T) {
+	getMissID := func(records ...record.Record) duty.EventID {
+		misses, _ := (&GapSlot{Timing: Timing{Spec: newSpec()}, Slot: 5, Records: records}).DeriveMisses()
+		return record.SelectType(misses, duty.Attester)[0].Header.ID
+	}
+	newProposal := func(slot duty.Slot, incarnation uint64) record.Record {
+		proposal := newRecord(duty.Proposer, slot, duty.Fired, newRows(1))
+		proposal.Header.ID = duty.EventID{Slot: slot, Incarnation: incarnation, Sequence: 1}
+		return proposal
+	}
+	primaryID := getMissID(newProposal(5, 100))
+	for _, standbyID := range []duty.EventID{getMissID(), getMissID(newProposal(5, 200))} {
+		if standbyID == primaryID || standbyID.Incarnation != primaryID.Incarnation {
+			t.Errorf("the IDs are %s and %s, expected only their sequences to differ", standbyID, primaryID)
+		}
+	}
+	if id, expected := getMissID(newProposal(4, 100)), getMissID(); id != expected {
+		t.Errorf("the ID after a firing of an earlier slot is %s, expected %s", id, expected)
+	}
+}
