@@ -43,8 +43,13 @@ validators that were unresolved at the stop; and the gap of a process that stops
 The next step for the first two is the block tree: one header walk proves a stored root canonical, in `Resolver.isCanonical`.
 
 Slots before a store's first start, as after a wipe, have the reason `no_record` and no duty event. A type with a record in a gap's first slot and no assignment
-gets no unknown event, so its fenced duties show only in the slot's reason. If a standby and its primary derive the same miss, that cursor counts as known,
-and skips an expired firing that only the primary has saved. Repeating the firings after every such cursor would keep a client with `to_slot` reconnecting for ever.
+gets no unknown event, so its fenced duties show only in the slot's reason.
+
+## A miss that two nodes derive
+
+With an ID of only slot, type, root and reason, a standby and its primary could derive the same one. That cursor counted as known, and skipped an expired firing that only the
+primary had saved. Repeating the firings after every cursor at a miss would keep a client with `to_slot` reconnecting for ever. So in a gap, the ID's sequence is a digest of the
+processes that saved a firing in the slot. Cursors compare misses without it, so no miss is repeated.
 
 ## Figures
 

@@ -42,9 +42,28 @@ Only 600 ms with a lead differs, by one slot's aggregations, and one operator's 
 A copy that spans a rotation has an old log that ends before the length in the next log's checkpoint. Copying the newest log first avoids that, but no tool does.
 A copied log has zeros exactly where a frame starts, and damage has that form only by chance, so the reader calls such records absent instead of corrupt. The same holds for a hole
 that a slow reader leaves, and for a missing key table if an earlier one exists. Only the report changes: a start that needs the records is fenced as before.
-A copy that reads a log in the microseconds of a write, or that takes a growing log's size before its content, can still have a torn frame before a later log.
+A copy that reads a log during a write, or that takes a growing log's size before its content, has a frame whose zeros start at a sector or a page instead. The first version
+called that corrupt. Now any invalid frame or block with a sector of zeros counts as absent. The cost is that a disk which returns a zeroed sector gets the milder report.
 
 `dutyd backup` takes no lock. It copies each file after those that refer to it, reads a mutable file until two reads agree, and repeats until no file was created or deleted during a pass.
+
+## An abort that is lost
+
+A record reads as `fired` again if its abort disappears. There were two ways.
+
+**Pruning.** Each log was pruned by its own last slot, so a log with only the abort of an older slot went before the log with the record. An expired log now stays while an earlier,
+retained one overlaps its slots.
+
+**Corruption.** 2 of 300 seeds of 1,000 slots (10096, 10172) invert a bit in the frame of an abort. These two stores have the same readable bytes:
+
+1. Frame k has the proposal of slot S, and was delivered. Frame k+1 has the attestations of S, and is damaged. The proposal must read as `fired`.
+2. Frame k has that proposal, and its sync ended after the deadline. Frame k+1 has the abort, and is damaged. The proposal should read as `missed`.
+
+| Option | Result |
+|-|-|
+| Read each firing that a damaged frame can have aborted as `unconfirmed` | Built, 25 lines, and undone. It is never wrong, but in the first situation a delivered firing changes its content, which two corruption tests and the checker forbid. Aborts are rare, so nearly every damaged frame would pay that. |
+| Repeat each abort in the next frame | Not built. It survives the simulator's single bit. A disk loses a sector, and both frames of about 200 bytes usually share one. |
+| Read it as `fired` | Ships. The record was saved, which is the definition of fired. It is delivered only as `expired`, its slot has the reason `store_error`, and `dutyd records` ends with an error. |
 
 ## Smaller faults
 
