@@ -55,7 +55,7 @@ func TestChaosDrawsEachFaultThatProcessesSupport(t *testing.T) {
 		}
 	}
 	for _, kind := range plan.ListFaultKinds() {
-		if !isDrawn[string(kind)] {
+		if !isDrawn[string(kind)] && !kind.NeedsReplicas() {
 			t.Errorf("no seed draws fault %s", kind)
 		}
 	}

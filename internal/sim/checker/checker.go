@@ -29,6 +29,8 @@ type checker struct {
 	batchBytes    int
 	observeFiring func(Firing)
 	nodes         []*beacontest.Node
+	// gateway is nil without replicas.
+	gateway *gatewayCheck
 
 	streams    []streamState
 	operators  []operatorHistory
@@ -104,6 +106,9 @@ func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.
 		return nil, err
 	}
 	c.checkStreamEnds()
+	if err := c.checkGateways(observed); err != nil {
+		return nil, err
+	}
 	if err := c.checkEpochs(); err != nil {
 		return nil, err
 	}
@@ -112,6 +117,9 @@ func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.
 	c.summarizeResources()
 	c.summarizeRequests()
 	c.summarizeFaults()
+	if c.gateway != nil {
+		c.gateway.summarizeGateways()
+	}
 	return c.report, nil
 }
 
@@ -143,6 +151,8 @@ func CheckFiles(directories ...string) (*report.Report, error) {
 	reject(r.RequiredFiringCount == 0, "no firing was required")
 	reject(scenario.Queries.Rate > 0 && r.QueryAnswers[string(duty.Assigned)]+r.QueryAnswers[string(duty.NotAssigned)] == 0, "no query was answered assigned or not_assigned")
 	reject(r.ExitTimeMS.Count == 0, "no process was cancelled")
+	reject(r.Gateway != nil && r.Gateway.RequiredDutyCount == 0, "no duty was required of the gateway")
+	reject(r.Gateway != nil && r.Gateway.ReadyCount == 0, "the gateway was never ready")
 	return r, nil
 }
 

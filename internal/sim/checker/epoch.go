@@ -23,8 +23,7 @@ type observation struct {
 	source     *sourceState
 	// isOverruled marks a record that was written under another root while its set was settled.
 	isOverruled bool
-	// storedID is the record's ID in a listing, and zero for a subscriber's event.
-	storedID duty.EventID
+	id          duty.EventID
 }
 
 // groupObservations returns the groups of equal keys. Each group keeps the order of observations.
@@ -55,6 +54,11 @@ func (c *checker) checkEpochs() error {
 			return err
 		}
 		for _, epoch := range epochs {
+			if c.gateway != nil {
+				if err := c.gateway.loadEpoch(epoch); err != nil {
+					return err
+				}
+			}
 			for dutyType := range duty.TypeCount {
 				key := setKey{dutyType, epoch}
 				c.checkDutySet(key, observations[key])
@@ -69,7 +73,7 @@ func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey
 	return observations, c.readSources(func(source *sourceState, record history.Record) error {
 		var loaded observation
 		if event, isEvent := record.(*history.Event); isEvent && event.Kind == duty.DutyEvent {
-			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, source, false, duty.EventID{}}
+			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, source, false, event.ID}
 		} else if stored, isStored := record.(*history.Stored); isStored {
 			loaded = observation{stored.Outcome, stored.Operator, fromStore, stored.ReadAt, source, false, stored.ID}
 		}
@@ -97,6 +101,9 @@ func (c *checker) checkDutySet(key setKey, observations []*observation) {
 	byOperator := groupObservations(observations, func(event *observation) int { return event.operator })
 	for _, operator := range slices.Sorted(maps.Keys(byOperator)) {
 		c.checkIdentities(operator, byOperator[operator])
+	}
+	if c.gateway != nil {
+		c.gateway.checkGatewayEvents(key, bySlot)
 	}
 	c.checkQuorums(key, bySlot)
 }
@@ -145,9 +152,9 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 	// A record that was saved ahead can get a higher sequence number until it has an outcome.
 	isRenumbered := func(undecided, other *observation) bool {
 		return c.scenario.Daemon.CommitLead > 0 && undecided.Status == duty.Unconfirmed &&
-			undecided.storedID.Incarnation == other.storedID.Incarnation && undecided.storedID.Sequence < other.storedID.Sequence
+			undecided.id.Incarnation == other.id.Incarnation && undecided.id.Sequence < other.id.Sequence
 	}
-	isSameID := earlier.storedID == later.storedID || isRenumbered(earlier, later) || isRenumbered(later, earlier)
+	isSameID := earlier.id == later.id || isRenumbered(earlier, later) || isRenumbered(later, earlier)
 	if !isOtherListing || !isSameID && !c.isInterruptedCommit(earlier) {
 		return false
 	}

@@ -13,7 +13,7 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 	newRecord := func(status duty.Status, incarnation uint64, sequence uint32, validators ...duty.ValidatorIndex) observation {
 		return observation{
 			Outcome:    history.Outcome{Status: status, Voided: status == duty.Missed, Validators: validators},
-			subscriber: fromStore, storedID: duty.EventID{Incarnation: incarnation, Sequence: sequence},
+			subscriber: fromStore, id: duty.EventID{Incarnation: incarnation, Sequence: sequence},
 		}
 	}
 	type listing = []observation

@@ -103,12 +103,12 @@ func (m *model) getEpochStart(epoch duty.Epoch) time.Duration {
 	return m.scenario.GetSlotStart(m.truth.GetFirstSlot(epoch))
 }
 
-// findSeat returns the operator's seat in the validator's cluster, or -1 if it does not manage the validator.
+// findSeat returns the operator's index in the Nodes of the validator's cluster, or -1 if it does not manage it.
 func (m *model) findSeat(operator int, validator duty.ValidatorIndex) int {
 	if uint64(validator) >= uint64(len(m.clusterIndices)) {
 		return -1
 	}
-	return slices.Index(m.getCluster(validator).Operators[:], operator)
+	return slices.Index(m.getCluster(validator).Nodes, operator)
 }
 
 func (m *model) getCluster(validator duty.ValidatorIndex) *plan.Cluster {

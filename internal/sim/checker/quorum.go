@@ -18,13 +18,13 @@ var knownBugsByClass = map[missClass]string{
 	"before_prefetch": "outage-before-prefetch", "moved_after_lock": "lock-bars-earlier-attestations",
 }
 
-// seatEvents holds, for each seat of a cluster, the event that shows most of what it did with a duty of one slot.
-type seatEvents [plan.SeatCount]*observation
+// seatEvents holds, for each node of a cluster, the event that shows most of what it did with a duty of one slot.
+type seatEvents [plan.MaxNodeCount]*observation
 
 // attestation is the state of one validator's attestation in an epoch, which a reorg can assign to several slots.
 type attestation struct {
 	// hasRecord is true for the seats that have a record in an earlier slot, other than one under an overruled root.
-	hasRecord [plan.SeatCount]bool
+	hasRecord [plan.MaxNodeCount]bool
 	isCounted bool
 	hasQuorum bool
 }
@@ -128,6 +128,9 @@ func (q *quorumCheck) checkSlot() {
 			for seat := range seats {
 				seats[seat] = q.checkSeat(validator, seat, index == 0)
 			}
+			if q.gateway != nil {
+				q.checkReplicatedSeat(validator, &seats, index == 0)
+			}
 			if index == 0 {
 				q.countDuty(validator, &seats)
 			}
@@ -169,7 +172,7 @@ func (q *quorumCheck) getTally(t *timeline) *tally {
 
 // checkSeat judges one firing. One that is not required is counted only if its root isIdeal: canonical at its ideal time.
 func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal bool) seatResult {
-	counts, event := q.getTally(q.getTimeline(q.getCluster(validator).Operators[seat], validator)), q.events[validator][seat]
+	counts, event := q.getTally(q.getTimeline(q.getCluster(validator).Nodes[seat], validator)), q.events[validator][seat]
 	result := seatResult{dueTime: counts.dueTime, isDisturbed: counts.isDisturbed, exemption: counts.exemption}
 	if event != nil && event.DependentRoot == q.root.root && q.isReceipt(event) {
 		result.receivedAt = event.at

@@ -18,6 +18,8 @@ var judgedFaultKinds = []plan.FaultKind{
 	plan.FaultReadError, plan.FaultLoseMarker, plan.FaultRemoveValidators, plan.FaultClockStep, plan.FaultClockSlew, plan.FaultPartition,
 	plan.FaultUpstream, plan.FaultUpstreamDown, plan.FaultTimeServerError, plan.FaultTimeServerDown,
 	plan.FaultReorg, plan.FaultRevert, plan.FaultSparseBlocks, plan.FaultUnjustified,
+	plan.FaultLinkDown, plan.FaultLinkStalled,
+	plan.FaultGatewayKill, plan.FaultGatewayTerminate, plan.FaultGatewayPause, plan.FaultGatewayOverlap,
 }
 
 // appliedFault is a fault of one operator. It had started by startedBy, and had ended by endedBy.

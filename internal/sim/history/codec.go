@@ -16,6 +16,7 @@ import (
 // record's fields, needs a new formatSignature.
 var recordKinds = [...]Record{
 	&Event{}, &StoreRead{}, &Stored{}, &Query{}, &Process{}, &Fault{}, &Resources{}, &UpstreamRequests{}, &Lateness{}, &ClockOffset{}, &Notice{}, &Subscription{},
+	&Readiness{},
 }
 
 // block is a batch of records with one column for each field of each kind, which compresses better than rows do.

@@ -28,6 +28,8 @@ type History struct {
 	IsUpgrade bool
 	// Sources is ordered by the time at which each started to record.
 	Sources []Source
+	// GatewaySources hold the observations of the plan's Gateways, in the same order.
+	GatewaySources []Source
 }
 
 // Memory keeps records without encoding them. The zero value is empty.
@@ -74,7 +76,11 @@ func Load(directories ...string) (*History, Manifest, error) {
 				return nil, Manifest{}, fmt.Errorf("%s and %s are copies of one history of shard %q", earlier.Path, file.Path, manifest.Shard)
 			}
 		}
-		loaded.Sources = append(loaded.Sources, file)
+		if manifest.IsGateway {
+			loaded.GatewaySources = append(loaded.GatewaySources, file)
+		} else {
+			loaded.Sources = append(loaded.Sources, file)
+		}
 	}
 	return loaded, first.Manifest, nil
 }

@@ -27,8 +27,8 @@ func newSampleRecords(index int) []Record {
 		DependentRoot: duty.Root{31: byte(index % 2)}, Validators: []duty.ValidatorIndex{9, 1 << 63, 3}[:index%4], Digest: 1<<32 - 1, NodeFiredAt: at,
 	}
 	return []Record{
-		&Event{index, at, duty.DutyEvent, outcome},
-		&StoreRead{index, at, 5}, &Subscription{index, 3, 1<<64 - 1},
+		&Event{index, at, duty.DutyEvent, duty.EventID{Slot: 7, Incarnation: 1 << 63, Sequence: 2}, outcome},
+		&StoreRead{index, at, 5}, &Subscription{index, 3, 1<<64 - 1}, &Readiness{index, at, at, true},
 		&Stored{index, at, duty.EventID{Slot: 3, Incarnation: 1 << 63, Sequence: 2}, outcome},
 		&Query{index, duty.Attester, 8, 77, true, false, at, at + time.Millisecond, at + time.Second, fmt.Sprint("error ", index), duty.Unresolved, duty.ReasonReorg, duty.Root{1}, 42},
 		&Process{index, at, ProcessExited, -1},

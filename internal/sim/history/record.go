@@ -19,6 +19,8 @@ type Manifest struct {
 	GenesisTime time.Time
 	Shard       string
 	IsUpgrade   bool
+	// IsGateway says that the indices in the file's records refer to the plan's Gateways.
+	IsGateway bool
 	// StartedAt orders the files of a shard that was restarted.
 	StartedAt time.Duration
 }
@@ -57,6 +59,7 @@ type Event struct {
 	Subscriber int
 	ReceivedAt time.Duration
 	Kind       duty.EventKind
+	ID         duty.EventID
 	Outcome
 }
 
@@ -65,7 +68,7 @@ const ReadErrorKind duty.EventKind = "read_error"
 
 // NewEvent returns the record of a received event.
 func NewEvent(subscriber int, receivedAt time.Duration, event *duty.Event, genesisTime time.Time) *Event {
-	return &Event{Subscriber: subscriber, ReceivedAt: receivedAt, Kind: event.Kind, Outcome: newOutcome(event, genesisTime)}
+	return &Event{subscriber, receivedAt, event.Kind, event.ID, newOutcome(event, genesisTime)}
 }
 
 // Subscription states that a subscriber requested another range than the plan's checked slots.
@@ -118,6 +121,13 @@ type Query struct {
 	DependentRoot duty.Root
 	// Digest covers the answer's definitions, and is zero if there are none.
 	Digest Digest
+}
+
+// Readiness is an answer of a gateway's /readyz, which was computed between SentAt and ReceivedAt.
+type Readiness struct {
+	Operator           int
+	SentAt, ReceivedAt time.Duration
+	IsReady            bool
 }
 
 // ProcessAction is a step in the lifecycle of an operator's process.

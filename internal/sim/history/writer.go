@@ -14,7 +14,7 @@ import (
 // A file is a gob stream of formatSignature, the Manifest and blocks. The blocks have their own checksums and
 // share a zstd frame, which is flushed after each.
 const (
-	formatSignature = "dutysim history 5"
+	formatSignature = "dutysim history 6"
 	fileExtension   = ".history"
 )
 

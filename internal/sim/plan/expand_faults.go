@@ -84,7 +84,11 @@ func (p *Plan) resolveTargets(config FaultConfig) []int {
 func (p *Plan) findTriggerTime(random *rand.Rand, trigger Trigger, fault Fault) time.Duration {
 	switch trigger {
 	case TriggerFiring, TriggerEpochBoundary:
-		return p.findDueTime(trigger, fault.Targets[0], fault.Start) + drawDuration(random, 0, maxTriggerJitter)
+		operator := fault.Targets[0]
+		if fault.Kind.GetTargetClass() == TargetGateway {
+			operator = p.findSecondReplica(fault.Start)
+		}
+		return p.findDueTime(trigger, operator, fault.Start) + drawDuration(random, 0, maxTriggerJitter)
 	case TriggerRefetch:
 		reorgTime := p.Scenario.GetEndTime()
 		if index := slices.IndexFunc(p.Faults, func(reorg Fault) bool { return reorg.Kind == FaultReorg && reorg.Start >= fault.Start }); index >= 0 {

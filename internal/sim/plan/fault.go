@@ -62,6 +62,8 @@ const (
 	TargetUpstream   TargetClass = "upstream"
 	TargetTimeServer TargetClass = "time server"
 	TargetChain      TargetClass = "chain"
+	TargetLink       TargetClass = "link"
+	TargetGateway    TargetClass = "gateway"
 )
 
 // Traits is a fault kind's row in the table that validation, both drivers and the checker read.
@@ -97,6 +99,11 @@ func (k FaultKind) GetTraits() Traits { return faultTable[k] }
 
 // GetTargetClass returns the kind of component that faults of this kind apply to.
 func (k FaultKind) GetTargetClass() TargetClass { return faultTable[k].Target }
+
+// hasClock reports whether a trigger can apply to the class.
+func (c TargetClass) hasClock() bool {
+	return c == TargetOperator || c == TargetLink || c == TargetGateway
+}
 
 // isDrawable is false for the kinds that need another tool or an earlier reorg.
 func (k FaultKind) isDrawable() bool { return k != FaultPartition && k != FaultRevert }

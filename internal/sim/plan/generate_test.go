@@ -30,8 +30,8 @@ func TestGeneratedScenariosAreValidFilesWithEveryKindAndMode(t *testing.T) {
 		}
 	}
 	for _, kind := range ListFaultKinds() {
-		if !kinds[kind] {
-			t.Errorf("no seed has the fault kind %s", kind)
+		if kinds[kind] == kind.NeedsReplicas() {
+			t.Errorf("fault kind %s is drawn: %t, expected the opposite", kind, kinds[kind])
 		}
 	}
 	for _, mode := range beacontest.ListFaultKinds() {

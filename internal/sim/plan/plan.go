@@ -26,6 +26,9 @@ type Plan struct {
 	Subscribers []Subscriber
 	// Faults are ordered by Start, and include reorgs.
 	Faults Faults
+	// Gateways is nil without replicas. It has each gateway host as an operator with its own clients and faults, so
+	// that the code which runs and judges a node also applies to a gateway. Its primary subscribers are one signer.
+	Gateways *Plan
 }
 
 // Cluster is a range of validators that four operators share.
@@ -35,6 +38,8 @@ type Cluster struct {
 	FirstValidator duty.ValidatorIndex
 	ValidatorCount int
 	Operators      [SeatCount]int
+	// Nodes lists the processes that have the validators: Operators, and then replicas 1 and 2 if there are any.
+	Nodes []int
 }
 
 // Operator is one dutyd process.
@@ -74,6 +79,9 @@ func Expand(scenario *Scenario) (*Plan, error) {
 	plan.expandSubscribers(newRandom(3))
 	if err := plan.expandFaults(newRandom(4)); err != nil {
 		return nil, err
+	}
+	if scenario.Replicas.Enabled {
+		plan.Gateways = plan.expandGateways(newRandom(5))
 	}
 	return plan, nil
 }

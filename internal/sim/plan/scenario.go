@@ -32,6 +32,7 @@ type Scenario struct {
 
 	Chain        beacontest.ChainConfig `yaml:"chain"`
 	Topology     TopologyConfig         `yaml:"topology"`
+	Replicas     ReplicaConfig          `yaml:"replicas,omitempty"`
 	Clocks       ClockConfig            `yaml:"clocks"`
 	Daemon       DaemonConfig           `yaml:"daemon"`
 	Upstreams    UpstreamConfig         `yaml:"upstreams"`
@@ -148,7 +149,7 @@ type FaultConfig struct {
 	Offset   time.Duration `yaml:"offset,omitempty"`
 	Trigger  Trigger       `yaml:"trigger,omitempty" choices:"firing epoch_boundary refetch"`
 	Duration time.Duration `yaml:"duration,omitempty" range:"0s to 8760h"`
-	// Targets are operator, upstream or time server indices, according to Kind.
+	// Targets are operator, upstream, time server, link or gateway indices, according to Kind.
 	// Machines and Sites select all of their operators.
 	Targets  []int `yaml:"targets,omitempty"`
 	Machines []int `yaml:"machines,omitempty"`

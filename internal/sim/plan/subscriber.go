@@ -31,6 +31,8 @@ type Subscriber struct {
 	Primary       bool
 	Behavior      Behavior
 	Period, Delay time.Duration
+	// StartsLive marks a subscriber that starts with the slot in progress, and not at the first checked slot.
+	StartsLive bool
 }
 
 func (p *Plan) expandSubscribers(random *rand.Rand) {
@@ -39,7 +41,11 @@ func (p *Plan) expandSubscribers(random *rand.Rand) {
 			Name: fmt.Sprintf("primary-%d", index), Operator: index, Cluster: AllClusters, Primary: true, Behavior: BehaviorNormal,
 		})
 	}
-	for _, group := range p.Scenario.Subscribers.Groups {
+	p.addSubscriberGroups(random, p.Scenario.Subscribers.Groups)
+}
+
+func (p *Plan) addSubscriberGroups(random *rand.Rand, groups []SubscriberGroup) {
+	for _, group := range groups {
 		// Drawing a seat instead of an operator gives large operators more subscribers.
 		clusters := random.Perm(len(p.Clusters))
 		for index := range group.Count {

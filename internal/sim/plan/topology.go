@@ -35,6 +35,7 @@ func (p *Plan) expandTopology(random *rand.Rand) {
 			ValidatorCount: 1 + extraCount,
 			Operators:      p.drawSeats(random, membership, index),
 		}
+		cluster.Nodes = cluster.Operators[:]
 		nextValidator += duty.ValidatorIndex(cluster.ValidatorCount)
 		for _, operatorIndex := range cluster.Operators {
 			operator := &p.Operators[operatorIndex]
@@ -42,6 +43,9 @@ func (p *Plan) expandTopology(random *rand.Rand) {
 			operator.ValidatorCount += cluster.ValidatorCount
 		}
 		p.Clusters = append(p.Clusters, cluster)
+	}
+	if p.Scenario.Replicas.Enabled {
+		p.addReplicas()
 	}
 }
 

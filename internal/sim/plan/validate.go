@@ -54,7 +54,7 @@ func (s *Scenario) validateSections() error {
 		bounds.CheckRange("topology.operator_count", topology.getProcessCount(), SeatCount, min(maxProcessCount, topology.ClusterCount*SeatCount)),
 		bounds.CheckRange("topology.machine_count", topology.MachineCount, 1, topology.getProcessCount()),
 		bounds.CheckCondition(topology.MachineCount%topology.SiteCount == 0, "topology.machine_count is %d, expected a multiple of site_count %d", topology.MachineCount, topology.SiteCount),
-		bounds.CheckRange("the length of clocks.operator_errors", len(s.Clocks.OperatorErrors), 0, topology.getProcessCount()),
+		bounds.CheckRange("the length of clocks.operator_errors", len(s.Clocks.OperatorErrors), 0, s.getNodeCount()),
 		bounds.CheckRange("the length of time_servers", len(s.TimeServers), 0, 16),
 		bounds.CheckRange("the length of upstreams.nodes", len(upstreams.Nodes), 0, upstreams.Count),
 		bounds.CheckRange("upstreams.per_operator", upstreams.PerOperator, 1, upstreams.Count),
@@ -68,8 +68,14 @@ func (s *Scenario) validateSections() error {
 	for index, clockError := range s.Clocks.OperatorErrors {
 		errs = append(errs, bounds.CheckRange(fmt.Sprintf("clocks.operator_errors[%d]", index), clockError, -s.Clocks.MaxError, s.Clocks.MaxError))
 	}
-	for index, group := range s.Subscribers.Groups {
-		key := fmt.Sprintf("subscribers.groups[%d].", index)
+	errs = append(errs, validateSubscriberGroups("subscribers.groups", s.Subscribers.Groups), s.validateReplicas())
+	return errors.Join(errs...)
+}
+
+func validateSubscriberGroups(listKey string, groups []SubscriberGroup) error {
+	var errs []error
+	for index, group := range groups {
+		key := fmt.Sprintf("%s[%d].", listKey, index)
 		isPeriodic := group.Behavior == BehaviorStalling || group.Behavior == BehaviorReconnecting || group.Behavior == BehaviorPerCluster && group.Period+group.Delay != 0
 		errs = append(errs, checkPresence(key+"period", group.Period != 0, isPeriodic, group.Behavior),
 			checkPresence(key+"delay", group.Delay != 0, isPeriodic || group.Behavior == BehaviorSlow, group.Behavior))
@@ -87,8 +93,9 @@ func (s *Scenario) validateTimedFault(key string, config FaultConfig) error {
 		bounds.CheckRange(key+"backup_age", config.BackupAge, 0, max(0, s.GetSlotStart(duty.Slot(config.Slot))+config.Offset-s.GetLaunchTime())),
 		bounds.CheckCondition(!traits.IsInstant || config.Duration == 0, "%sduration does not apply to %q", key, kind),
 		bounds.CheckCondition(kind != FaultPartition || config.External, "%sexternal is required for %q", key, kind),
-		bounds.CheckCondition(traits.Target == TargetOperator || !config.External && config.Trigger == "" && len(config.Machines)+len(config.Sites) == 0,
-			"%sexternal, trigger, machines and sites do not apply to %q", key, kind),
+		bounds.CheckCondition(traits.Target == TargetOperator || !config.External && len(config.Machines)+len(config.Sites) == 0,
+			"%sexternal, machines and sites do not apply to %q", key, kind),
+		s.validateKind(key, kind, config.Trigger),
 		checkPresence(key+"targets", len(config.Targets)+len(config.Machines)+len(config.Sites) > 0, traits.Target != TargetChain, kind),
 		checkIndices(key+"targets", config.Targets, s.getTargetCount(traits.Target)),
 		checkIndices(key+"machines", config.Machines, s.Topology.MachineCount),
@@ -125,9 +132,18 @@ func (s *Scenario) validateRandomFaults(key string, config RandomFaultConfig) er
 		errs = append(errs, bounds.CheckChoice(key+"kinds", kind, ListFaultKinds()...),
 			bounds.CheckCondition(kind.isDrawable(), "%skinds contains %q, which needs a fixed time", key, kind),
 			bounds.CheckCondition(kind.GetTargetClass() != TargetTimeServer || len(s.TimeServers) > 0, "%skinds contains %q, but time_servers is empty", key, kind),
-			bounds.CheckCondition(kind.GetTargetClass() == TargetOperator || config.Trigger == "", "%strigger does not apply to %q", key, kind))
+			s.validateKind(key, kind, config.Trigger))
 	}
 	return errors.Join(errs...)
+}
+
+// validateKind checks what a timed and a random fault have in common.
+func (s *Scenario) validateKind(key string, kind FaultKind, trigger Trigger) error {
+	return errors.Join(
+		bounds.CheckCondition(kind.GetTargetClass().hasClock() || trigger == "",
+			"%strigger does not apply to %q", key, kind),
+		bounds.CheckCondition(s.Replicas.Enabled || !kind.NeedsReplicas(),
+			"%skind %q requires replicas.enabled", key, kind))
 }
 
 // checkPresence verifies that key is set exactly when variant uses it.
@@ -148,5 +164,8 @@ func checkIndices[T int | duty.ValidatorIndex](key string, indices []T, count in
 }
 
 func (s *Scenario) getTargetCount(class TargetClass) int {
-	return map[TargetClass]int{TargetOperator: s.Topology.getProcessCount(), TargetUpstream: s.Upstreams.Count, TargetTimeServer: len(s.TimeServers), TargetChain: 1}[class]
+	return map[TargetClass]int{
+		TargetOperator: s.getNodeCount(), TargetUpstream: s.Upstreams.Count, TargetTimeServer: len(s.TimeServers),
+		TargetChain: 1, TargetLink: ReplicaCount, TargetGateway: 1,
+	}[class]
 }

@@ -29,6 +29,8 @@ type Report struct {
 	DutiesWithoutQuorumWithThreeProcesses int                    `json:"duties_without_quorum_with_three_processes"`
 	UnresolvedWhileSettled                UnresolvedWhileSettled `json:"unresolved_while_settled"`
 	Faults                                []Fault                `json:"faults"`
+	// Gateway is nil without replicas.
+	Gateway *Gateway `json:"gateway,omitempty"`
 	// AvoidableLosses describes the first few losses of each rule, also within the budget.
 	AvoidableLosses []Violation `json:"avoidable_losses"`
 	ViolationCount  int         `json:"violation_count"`
@@ -174,6 +176,32 @@ type Fault struct {
 	// It is zero without a miss, and nil if the run ended first.
 	MissedFiringCount int      `json:"missed_firing_count"`
 	FullFiringMS      *float64 `json:"full_firing_ms,omitempty"`
+}
+
+// Gateway describes what the signer of a replicated operator received.
+type Gateway struct {
+	PerformedDutyCount int `json:"performed_duty_count"`
+	RequiredDutyCount  int `json:"required_duty_count"`
+	// LostDutyCount counts the canonical duties that the signer did not perform, without exemption. It is the sum of
+	// LostDuties, which is keyed by class.
+	LostDutyCount int            `json:"lost_duty_count"`
+	LostDuties    map[string]int `json:"lost_duties"`
+	Faults        []GatewayFault `json:"faults"`
+	// AddedLagMS has one sample for each due time: the signer's receipt of its last duty, minus the time at which the
+	// replicas' own subscribers had two votes for all of them.
+	AddedLagMS          Distribution `json:"added_lag_ms"`
+	QueryLatencyMS      Distribution `json:"query_latency_ms"`
+	ExitTimeMS          Distribution `json:"exit_time_ms"`
+	ResolvedAnswerCount int          `json:"resolved_answer_count"`
+	ReadyCount          int          `json:"ready_count"`
+	NotReadyCount       int          `json:"not_ready_count"`
+}
+
+// GatewayFault is a fault of a replicated operator, with the duties that its signer lost until the next one started.
+type GatewayFault struct {
+	Description   string  `json:"description"`
+	StartS        float64 `json:"start_s"`
+	LostDutyCount int     `json:"lost_duty_count"`
 }
 
 // Harness describes the quality of the observations.

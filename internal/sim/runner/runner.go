@@ -37,6 +37,8 @@ type runner struct {
 	*shard.Shard
 	options     *Options
 	supervisors []*operator.Supervisor
+	// gateways is the shard of the plan's Gateways, or nil if they run elsewhere.
+	gateways *shard.Shard
 }
 
 // Run executes one shard of a run, or all of it. No child process outlives the call or the calling process.
@@ -96,6 +98,7 @@ func (r *runner) prepareFiles(ctx context.Context, isFirstStart bool) (err error
 			r.supervisors = append(r.supervisors, operator.NewSupervisor(r.Shard, index))
 		}
 	}
+	r.prepareGateways()
 	return r.visitSupervisors(ctx, func(supervisor *operator.Supervisor) error { return supervisor.PrepareFiles(isFirstStart) })
 }
 
@@ -113,7 +116,7 @@ func (r *runner) visitSupervisors(ctx context.Context, visit func(*operator.Supe
 }
 
 // recordRun fixes the genesis time, opens the history and executes the plan.
-func (r *runner) recordRun(ctx context.Context) error {
+func (r *runner) recordRun(ctx context.Context) (err error) {
 	launchTime := time.Now().Add(upstreamStartupTime + time.Second).Truncate(time.Second)
 	if r.options.Sharding != nil {
 		launchTime = r.options.Sharding.LaunchTime
@@ -134,13 +137,24 @@ func (r *runner) recordRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer func() { err = cmp.Or(err, writer.Close()) }()
+	if r.gateways != nil {
+		manifest.Shard, manifest.IsGateway = manifest.Shard+"-gateways", true
+		gatewayWriter, createErr := history.Create(r.options.GetHistoryDirectory(), manifest)
+		if createErr != nil {
+			return createErr
+		}
+		defer func() { err = cmp.Or(err, gatewayWriter.Close()) }()
+		r.gateways.Clock, r.gateways.Chain, r.gateways.StartedAt = r.Clock, r.Chain, r.StartedAt
+		r.gateways.Recorder = gatewayWriter
+	}
 	progress := &progressPrinter{Shard: r.Shard, history: writer, output: r.options.Progress, slots: map[duty.Slot]*slotProgress{}}
 	r.Recorder = progress
 	progress.printHeader()
 	if r.AbortRun(r.synchronizeClock(ctx)); ctx.Err() == nil {
 		r.runComponents(ctx, progress)
 	}
-	return cmp.Or(r.visitSupervisors(ctx, (*operator.Supervisor).ListRecords), writer.Close())
+	return r.visitSupervisors(ctx, (*operator.Supervisor).ListRecords)
 }
 
 // runComponents returns after the end of the run, or once ctx is cancelled.
@@ -174,6 +188,9 @@ func (r *runner) startServices(ctx context.Context, services *sync.WaitGroup) {
 	services.Go(func() { workload.RunQueries(ctx, r.Shard) })
 	if r.options.Sharding != nil {
 		services.Go(func() { r.relayClock(ctx) })
+	}
+	if r.gateways != nil {
+		r.startGatewayServices(ctx, services)
 	}
 	for index, service := range r.Placement.TimeServers {
 		if service.Shard == r.Address {

@@ -36,7 +36,19 @@ func (s *Supervisor) buildRunArguments() []string {
 	if config.KnowsNetwork {
 		flags["network"] = s.shard.Chain.GetGenesisValidatorsRoot()
 	}
-	arguments := []string{"run"}
+	return formatArguments("run", flags)
+}
+
+func (s *Supervisor) buildGatewayArguments() []string {
+	return formatArguments("gateway", map[string]any{
+		"replicas": strings.Join(s.shard.ReplicaURLs, ","), "replica-token-files": s.shard.AuthTokenPath,
+		"listen": s.shard.Placement.Operators[s.index].Address.GetListenAddress(), "auth-token-file": s.shard.AuthTokenPath,
+		"fault-file": s.faultFile.path, "max-drift": s.shard.Plan.Scenario.Daemon.MaxDrift,
+	})
+}
+
+func formatArguments(command string, flags map[string]any) []string {
+	arguments := []string{command}
 	for _, name := range slices.Sorted(maps.Keys(flags)) {
 		if !reflect.ValueOf(flags[name]).IsZero() { // An earlier release may lack the flag.
 			arguments = append(arguments, fmt.Sprintf("--%s=%v", name, flags[name]))
@@ -68,7 +80,11 @@ func (s *Supervisor) startDaemon() error {
 	if s.faults.ListStarted(s.startedAt).HasKind(plan.FaultTerminate) {
 		path = s.shard.DaemonPath
 	}
-	command := s.shard.Processes.NewCommand(path, s.buildRunArguments()...)
+	buildArguments := s.buildRunArguments
+	if s.shard.IsGateway() {
+		buildArguments = s.buildGatewayArguments
+	}
+	command := s.shard.Processes.NewCommand(path, buildArguments()...)
 	command.Env = s.buildEnvironment()
 	s.recordAction(history.ProcessStarted, 0)
 	daemon, err := process.Start(command, s.getStatePath("dutyd.log"), s.handleExit)

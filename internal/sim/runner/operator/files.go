@@ -39,7 +39,7 @@ func (s *Supervisor) PrepareFiles(isFirstStart bool) error {
 	if err := os.MkdirAll(s.getStatePath(""), 0o755); err != nil {
 		return err
 	}
-	s.isFirstStart = isFirstStart
+	s.isFirstStart = isFirstStart && !s.shard.IsGateway() // A gateway has no store.
 	_, err := s.writeValidatorFile()
 	return err
 }

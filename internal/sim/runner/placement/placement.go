@@ -43,6 +43,10 @@ type Placement struct {
 	// ClockSources maps every other shard to the shard whose clock it measures: the first observer of its
 	// site, which in turn measures Reference. An operator and its observer so differ by one local measurement.
 	ClockSources map[Address]Address
+	// Gateways locates the plan's Gateways and their clients, all on the observer of replica 0. Links[i] is where they
+	// reach replica i: at a proxy if that link has a fault, and otherwise at Operators[i].
+	Gateways *Placement
+	Links    []Service
 
 	portCounts map[Address]int
 }
@@ -74,7 +78,37 @@ func New(runPlan *plan.Plan, shards Shards) (*Placement, error) {
 		p.Operators = append(p.Operators, p.allocatePort(shards.Operators[operator.Machine]))
 		p.Observers = append(p.Observers, selectShard(shards.Observers, operator.Machine))
 	}
+	if runPlan.Gateways != nil {
+		p.placeGateways(runPlan)
+	}
 	return p, p.validatePorts()
+}
+
+func (p *Placement) placeGateways(runPlan *plan.Plan) {
+	p.Gateways, p.Links = &Placement{}, slices.Clone(p.Operators[:plan.ReplicaCount])
+	for range runPlan.Gateways.Operators {
+		p.Gateways.Operators = append(p.Gateways.Operators, p.allocatePort(p.Observers[0]))
+		p.Gateways.Observers = append(p.Gateways.Observers, p.Observers[0])
+	}
+	for replica := range p.Links {
+		if len(runPlan.ListFaults(plan.TargetLink, replica)) > 0 {
+			p.Links[replica] = p.allocatePort(p.Observers[0])
+		}
+	}
+}
+
+// listServices returns every server once, the time servers first.
+func (p *Placement) listServices() []Service {
+	services := slices.Concat(p.TimeServers, p.Upstreams, p.Operators)
+	for replica, service := range p.Links {
+		if service != p.Operators[replica] {
+			services = append(services, service)
+		}
+	}
+	if p.Gateways != nil {
+		services = append(services, p.Gateways.Operators...)
+	}
+	return services
 }
 
 func selectShard(shards []Address, index int) Address { return shards[index%len(shards)] }

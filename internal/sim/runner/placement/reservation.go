@@ -32,7 +32,7 @@ func (r Reservation) Close() {
 // ReservePorts verifies that the ports of the services on shard are free, and reserves them.
 func (p *Placement) ReservePorts(shard Address) (Reservation, error) {
 	var reservation Reservation
-	for index, service := range slices.Concat(p.TimeServers, p.Upstreams, p.Operators) {
+	for index, service := range p.listServices() {
 		if service.Shard != shard {
 			continue
 		}

@@ -41,6 +41,8 @@ type Shard struct {
 	RuntimeDirectory string
 	// AuthToken is the content of the file at AuthTokenPath.
 	AuthToken string
+	// ReplicaURLs is set if Plan is the Gateways of the run's plan.
+	ReplicaURLs []string
 }
 
 // Paths locates the files of a run.
@@ -54,6 +56,14 @@ type Paths struct {
 	// AuthTokenPath is a file with the daemons' bearer token. A non-loopback operator shard requires it.
 	AuthTokenPath string
 }
+
+// StatusError is an HTTP status other than 200.
+type StatusError int
+
+func (e StatusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }
+
+// IsGateway reports whether the operators of Plan are gateways.
+func (s *Shard) IsGateway() bool { return len(s.ReplicaURLs) > 0 }
 
 // OpenURL sends a GET request with header and the bearer token, and returns the body of a 200 response.
 func (s *Shard) OpenURL(ctx context.Context, transport http.RoundTripper, url string, header http.Header) (io.ReadCloser, error) {
@@ -71,7 +81,7 @@ func (s *Shard) OpenURL(ctx context.Context, transport http.RoundTripper, url st
 	}
 	if response.StatusCode != http.StatusOK {
 		response.Body.Close()
-		return nil, fmt.Errorf("HTTP status %d", response.StatusCode)
+		return nil, StatusError(response.StatusCode)
 	}
 	return response.Body, nil
 }

@@ -15,8 +15,8 @@ type frameQueue struct {
 	overflows chan struct{}
 }
 
-func newFrameQueue() frameQueue {
-	return frameQueue{make(chan frame, decodeQueueSize), make(chan struct{}, 1)}
+func newFrameQueue(size int) frameQueue {
+	return frameQueue{make(chan frame, size), make(chan struct{}, 1)}
 }
 
 // pushFrame and close are called by one goroutine.

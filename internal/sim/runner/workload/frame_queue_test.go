@@ -9,7 +9,7 @@ import (
 func TestFrameQueueDelaysDecodingButNotReading(t *testing.T) {
 	for _, frameCount := range []int{1, 100 * decodeQueueSize} {
 		synctest.Test(t, func(t *testing.T) {
-			startTime, queue := time.Now(), newFrameQueue()
+			startTime, queue := time.Now(), newFrameQueue(decodeQueueSize)
 			now := func() time.Duration { return time.Since(startTime) }
 			go func() {
 				defer queue.close()

@@ -41,7 +41,11 @@ type subscriber struct {
 // RunSubscriber records the events of the plan's subscriber at index until ctx is cancelled.
 func RunSubscriber(ctx context.Context, localShard *shard.Shard, index int) {
 	s := &subscriber{
-		Subscriber: localShard.Plan.Subscribers[index], shard: localShard, index: index, frames: newFrameQueue(),
+		Subscriber: localShard.Plan.Subscribers[index], shard: localShard, index: index,
+	}
+	s.frames = newFrameQueue(decodeQueueSize)
+	if localShard.IsGateway() { // It sends one event per duty.
+		s.frames = newFrameQueue(decodeQueueSize + localShard.Plan.Operators[s.Operator].ValidatorCount)
 	}
 	s.nextPauseTime = localShard.Plan.Scenario.GetStartTime() + s.Period
 	s.buffers = newFrameBuffers(estimateEventSize(localShard.Plan, &s.Subscriber))
@@ -131,6 +135,9 @@ func (s *subscriber) buildURL() string {
 		"subscriber":  {s.Name},
 		"from_slot":   {strconv.FormatUint(p.Scenario.FirstSlot, 10)},
 		"definitions": {strconv.FormatBool(p.Scenario.Subscribers.Definitions)},
+	}
+	if s.StartsLive {
+		parameters.Del("from_slot")
 	}
 	if s.Cluster != plan.AllClusters {
 		parameters.Set("cluster", p.Clusters[s.Cluster].Name)
