@@ -12,6 +12,8 @@ import (
 const (
 	// takeoverDelay is how long a fenced process fires nothing, and so the shortest downtime in which a standby can fire.
 	takeoverDelay = time.Second
+	// standbyClockMargin is how long after a downtime's fence a duty of its last slot can be due and still be blocked.
+	standbyClockMargin = 4 * time.Second
 	// maxMarkerAge is the age that the marker of a running process can have.
 	maxMarkerAge = 250 * time.Millisecond
 )
@@ -171,7 +173,7 @@ func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot)
 		}
 		firstInstant, following := period.start, intervalSet{{f.start, infinity}}
 		if f.isDowntime && dutyType != duty.Attester {
-			firstInstant = m.truth.GetDueTime(dutyType, slot)
+			firstInstant = max(firstInstant, m.truth.GetDueTime(dutyType, slot)-standbyClockMargin)
 		}
 		latest := f.end + min(max(m.plan.GetClockError(t.operator, f.end), -maxDrift), maxDrift) + maxDrift
 		if firstInstant <= m.getFenceLimit(f) {
