@@ -44,6 +44,16 @@ type host struct {
 	stoppedAt                int8
 }
 
+type forkState int8
+
+const (
+	beforeFork forkState = iota
+	forkServed
+	// forkSeen means that the primary has seen the fork since the standby last ran.
+	forkSeen
+	afterFork
+)
+
 type standbyState struct {
 	tick, fireCount, canonicalRoot int8
 	visitedRoots                   uint8
@@ -51,8 +61,13 @@ type standbyState struct {
 	lastHost, takeoverRemainder int8
 	isRunning, hasBackup        bool
 	awaitsVerifiedRoot          bool
-	hosts                       [2]host
-	backup                      hostStore
+	// forkRoot is served beside canonicalRoot while fork is forkServed or forkSeen.
+	fork     forkState
+	forkRoot int8
+	// hasSeenFork is true once an upstream has served forkRoot to the running process.
+	hasSeenFork bool
+	hosts       [2]host
+	backup      hostStore
 }
 
 // downtimeRules lists deviations from the rules of release 0.3.0.
@@ -76,7 +91,17 @@ type downtimeRules struct {
 	permitsOnlyStoredRoot bool
 	// storesSetBeforeFence lets a process store a fetched set, and crash before its fence is durable.
 	storesSetBeforeFence bool
+	// revocation says what a process does with the permitted root when an upstream serves another one.
+	revocation revocationRule
 }
+
+type revocationRule int8
+
+const (
+	keepsPermittedRoot revocationRule = iota
+	revokesInMemory
+	revokesDurably
+)
 
 type standbyOrigin int8
 
@@ -98,6 +123,9 @@ type standbyFaults struct {
 	// confirms an orphaned root is equal to a reverted reorg.
 	firesStoredSet                 [2]bool
 	hasEarlierOffset, takesBackups bool
+	// hasFork lets an upstream serve another root, which either host can elect. It answers before the primary's first lock
+	// or attestation, and lasts until the primary has seen it, unless hidesFork is true.
+	hasFork, hidesFork bool
 }
 
 type standbyModel struct {
@@ -136,6 +164,9 @@ func (m *standbyModel) visitSuccessors(s standbyState, visit standbyVisitor) {
 		visit(next, "t=%[2]d", 0, next.tick)
 	}
 	m.visitReorgs(s, visit)
+	if m.hasFork {
+		m.visitForkSteps(s, visit)
+	}
 	if !s.isRunning {
 		m.visitStarts(s, primary, visit)
 		m.visitStarts(s, standby, visit)
@@ -264,6 +295,9 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 	store.isNeverUsed, h.hasMarker, h.isInterrupted, h.stoppedAt = false, true, false, 0
 	store.applyRootChange()
 	s.isRunning, s.lastHost = true, hostIndex
+	if hostIndex == standby && s.fork == forkSeen {
+		s.fork = forkServed
+	}
 	s.awaitsVerifiedRoot = m.requiresVerifiedRoot && m.firesStoredSet[hostIndex] && store.wasDownAtEpochStart
 	if other := &s.hosts[1-hostIndex]; !m.keepsMarker[1-hostIndex] && !other.store.isNeverUsed {
 		*other = host{store: other.store}
@@ -279,12 +313,22 @@ func (store *hostStore) applyRootChange() {
 	}
 }
 
+func fetchSet(s standbyState, root int8) standbyState {
+	s.awaitsVerifiedRoot = false
+	store := &s.hosts[s.lastHost].store
+	store.rootInUse = root
+	store.knownRoots |= 1 << root
+	store.applyRootChange()
+	return s
+}
+
 func stopHost(s standbyState) standbyState {
 	h := &s.hosts[s.lastHost]
 	if h.stoppedAt, h.isInterrupted = s.tick, s.takeoverRemainder > 0; h.isInterrupted {
 		h.stoppedAt -= takeoverTicks - s.takeoverRemainder
 	}
 	s.isRunning, s.takeoverRemainder, s.awaitsVerifiedRoot = false, 0, false
+	s.hasSeenFork = false
 	return s
 }
 
@@ -296,14 +340,13 @@ func (m *standbyModel) visitRunningSteps(s standbyState, visit standbyVisitor) {
 	}
 	slot := store.rootInUse
 	if slot != s.canonicalRoot || s.awaitsVerifiedRoot {
-		next := s
-		next.awaitsVerifiedRoot = false
-		fetched := &next.hosts[s.lastHost].store
-		fetched.rootInUse, fetched.knownRoots = s.canonicalRoot, store.knownRoots|1<<s.canonicalRoot
-		fetched.applyRootChange()
-		visit(next, "%[1]s fetches slot %[2]d", s.lastHost, s.canonicalRoot)
+		visit(fetchSet(s, s.canonicalRoot), "%[1]s fetches slot %[2]d", s.lastHost, s.canonicalRoot)
 	}
-	if slot == noSlot || slot != s.canonicalRoot && !m.firesStoredSet[s.lastHost] || s.takeoverRemainder > 0 || s.awaitsVerifiedRoot {
+	isServed := slot == s.canonicalRoot || s.isForkServed() && slot == s.forkRoot
+	if slot == noSlot || !isServed && !m.firesStoredSet[s.lastHost] {
+		return
+	}
+	if s.takeoverRemainder > 0 || s.awaitsVerifiedRoot || m.isBlockedByFork(&s) {
 		return
 	}
 	if s.tick >= 0 && store.lockedSlot == noSlot {

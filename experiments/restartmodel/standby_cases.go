@@ -16,7 +16,8 @@ func listStandbyCases() (cases []standbyCase) {
 		{"release 0.3.0", downtimeRules{}},
 		{"proposed", downtimeRules{locksOnlyAtStop: true, fencesByDueInstant: true, trustsStoredSet: true, barsEpochWithoutSet: true, skipsFirstStartFence: true}},
 		{"amended", downtimeRules{fencesByDueInstant: true, trustsStoredSet: true, trustsRecentInit: true, barsEpochOnRootChange: true, requiresVerifiedRoot: true}},
-		{"in use", downtimeRules{trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true, requiresVerifiedRoot: true}},
+		{"in use", downtimeRules{trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true, requiresVerifiedRoot: true,
+			revocation: revokesDurably}},
 	}
 	primaryOnly, both := [2]bool{primary: true}, [2]bool{true, true}
 	scenarios := []struct {
@@ -39,6 +40,16 @@ func listStandbyCases() (cases []standbyCase) {
 		{"the primary keeps its marker, two reorgs to new roots, the primary's upstreams are down", [...]bool{true, false, true, true}, standbyFaults{keepsMarker: primaryOnly, rootCount: 3, firesStoredSet: primaryOnly}},
 		{"both keep markers, any roots", [...]bool{true, false, false, false}, standbyFaults{keepsMarker: both, rootCount: 3, revertsReorgs: true, firesStoredSet: both}},
 		{"the primary keeps its marker, earlier offset, no reorg", [...]bool{true, false, false, true}, standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasEarlierOffset: true}},
+		{"the primary keeps its marker, a visible fork", [...]bool{true, false, false, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true}},
+		{"the primary keeps its marker, a visible fork, a backup", [...]bool{true, false, false, true},
+			standbyFaults{slotCount: 2, keepsMarker: primaryOnly, rootCount: 1, hasFork: true, takesBackups: true}},
+		{"the primary keeps its marker, a hidden fork", [...]bool{true, false, false, false},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true, hidesFork: true}},
+		{"the manual is followed, a hidden fork", [...]bool{true, true, true, true},
+			standbyFaults{rootCount: 1, hasFork: true, hidesFork: true}},
+		{"recent init, a visible fork", [...]bool{true, false, false, false},
+			standbyFaults{origin: afterRecentInit, rootCount: 1, hasFork: true}},
 		{"old init, no reorg", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 1}},
 		{"old init, any roots", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 3, revertsReorgs: true, firesStoredSet: both}},
 		{"recent init, both keep markers, no reorg", [...]bool{true, false, true, true}, standbyFaults{keepsMarker: both, origin: afterRecentInit, rootCount: 1}},
@@ -64,5 +75,8 @@ func listStandbyCases() (cases []standbyCase) {
 	addMutant("any root is permitted", func(r *downtimeRules) { r.permitsOnlyStoredRoot = false }, standbyFaults{rootCount: 3})
 	addMutant("a set is stored before the fence", func(r *downtimeRules) { r.storesSetBeforeFence = true }, standbyFaults{rootCount: 3})
 	addMutant("attestations are fenced by due instant", func(r *downtimeRules) { r.fencesByDueInstant = true }, standbyFaults{rootCount: 1, hasEarlierOffset: true})
+	fork := standbyFaults{rootCount: 1, hasFork: true}
+	addMutant("a fork revokes nothing", func(r *downtimeRules) { r.revocation = keepsPermittedRoot }, fork)
+	addMutant("a revocation is not stored", func(r *downtimeRules) { r.revocation = revokesInMemory }, fork)
 	return cases
 }

@@ -82,6 +82,25 @@ func runCorruptionAfterRemoval(t *testing.T, extensions ...string) {
 	h.assertEvents(duty.Attester, "3 fired [1]")
 }
 
+// The added validator can have attested on another node. Once the lock's set is lost, its root names that validator too.
+func TestAdditionOnASlowClockIsFencedForTheLockedEpoch(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 5
+	h.runUntil(slotDuration)
+	h.offerLock(5, 0)
+	h.rebootHost()
+	h.setTime(-4 * slotDuration)
+	h.runUntil(-3 * slotDuration)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.runUntil(-2 * slotDuration)
+	h.rebootHost()
+	h.corruptFiles(".set")
+	h.corruptFiles(".copy")
+	h.setTime(2 * slotDuration)
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "5 fired [1 2]", "5 missed history_unknown [3]")
+}
+
 // corruptLockedSetAfterRemoval returns a stopped host whose lock names slot 3.
 func corruptLockedSetAfterRemoval(t *testing.T, extensions ...string) *host {
 	h := newHost(t)

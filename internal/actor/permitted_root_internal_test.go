@@ -118,20 +118,18 @@ func TestFirstStartKeepsTheEpochAfterARecentInit(t *testing.T) {
 	}
 }
 
-// The start is 250 ms before slot 3, so its fence ends 750 ms into that slot. Both types are due 1 s into it.
-func TestDowntimeBlocksAttestationsByWholeSlotsAndOtherTypesByDueTime(t *testing.T) {
-	for offset, expectedProposal := range map[time.Duration]string{
-		2 * tick: "3 fired [1]",
-		tick:     "3 missed history_unknown [1]",
-	} {
+// The start is 250 ms before slot 3, so its fence ends 750 ms into that slot. A standby with a fast clock can have fired
+// a duty that is due later in it.
+func TestDowntimeBlocksTheDutiesOfItsLastSlot(t *testing.T) {
+	for _, offset := range []time.Duration{tick, 2 * tick} {
 		h := newHost(t, enableProposals, func(h *host) { h.spec.Offsets[duty.Proposer] = offset })
 		h.script.attesterSlot = 3
 		h.runUntil(slotDuration)
 		h.killProcess()
 		h.advanceTo(3*slotDuration - tick/2)
 		h.published = nil
-		h.runUntil(4 * slotDuration)
-		h.assertEvents(duty.Proposer, expectedProposal)
+		h.runUntil(5 * slotDuration)
+		h.assertEvents(duty.Proposer, "3 missed history_unknown [1]", "4 fired [1]")
 		h.assertEvents(duty.Attester, "3 missed history_unknown [1 2]")
 	}
 }

@@ -79,7 +79,9 @@ func (m firingSchedule) HasConflictingRoot(epoch duty.Epoch, root duty.Root) boo
 	boundary := dutytable.GetDependency(m.spec, dutyset.AttesterEndpoint, epoch).Boundary
 	v := m.findVote(boundary)
 	return v != nil && slices.ContainsFunc(v.election.Reports, func(report chainview.UpstreamRoot) bool {
-		return report.IsFinal && !report.Root.IsZero() && report.Root != root
+		// A load balancer's other backend appears only as the rival.
+		isConflicting := func(other duty.Root, isFinal bool) bool { return isFinal && !other.IsZero() && other != root }
+		return isConflicting(report.Root, report.IsFinal) || isConflicting(report.Rival.Root, !report.Rival.IsProvisional)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 // Fence bars the duties that an earlier process or another node could have fired.
 type Fence struct {
 	// DueBefore bars each duty whose slot starts earlier. With IsDueOnly, that holds for attestations, and another duty
-	// is blocked only if it is due earlier.
+	// of such a slot is blocked only if it is due less than 4 s after DueBefore.
 	DueBefore time.Time
 	// LastEpoch bars the attestations of that epoch and of earlier ones. Two epochs later the fence bars nothing.
 	LastEpoch duty.Epoch

@@ -33,6 +33,9 @@ func (f *Firer) assignFenceTime(fence *fence) {
 		lead = f.now.Accepted.DateLead
 	}
 	latest := f.getLatestAt(requestedAt, lead)
+	if !fence.hasTimes() && !fence.IsGlobal() {
+		latest = f.coverLockedEpochs(latest)
+	}
 	isLater := (lead > 0 || f.now.Ambiguous) && f.isLaterThanFence(fence, latest)
 	fence.pendingLatest = time.Time{}
 	switch {
@@ -50,6 +53,17 @@ func (f *Firer) assignFenceTime(fence *fence) {
 		f.extendFence(fence, f.spec.SlotStart(f.cursor.slot+1), fence.LastEpoch)
 	}
 	fence.isRecent = isLeadPending || f.isRecentRequest(requestedAt)
+}
+
+// coverLockedEpochs raises latest to the start of each locked epoch. A lock's root names a slot for an added validator
+// too, and the lock exempts from the next boot's fence, so a slow clock must not end the addition's fence before it.
+func (f *Firer) coverLockedEpochs(latest time.Time) time.Time {
+	for _, l := range f.locks {
+		if start := f.spec.EpochStart(l.Epoch); start.After(latest) {
+			latest = start
+		}
+	}
+	return latest
 }
 
 func (f *Firer) extendFence(fence *fence, dueBefore time.Time, lastEpoch duty.Epoch) {

@@ -114,12 +114,10 @@ func (f *Firer) coversEpoch(fence *fence) bool {
 // getFenceEnd returns the start of the first slot in which the fence bars no duty of dutyType.
 func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 	slot := f.spec.SlotAt(fence.DueBefore)
-	firstInstant := f.spec.SlotStart(slot)
 	// An attestation is slashable, and a standby can have an earlier offset.
-	if fence.IsDueOnly && !dutytable.IsUniquePerEpoch(dutyType) {
-		firstInstant = f.getIdealTime(dutyType, slot)
-	}
-	if firstInstant.Before(fence.DueBefore) {
+	blocksWholeSlots := !fence.IsDueOnly || dutytable.IsUniquePerEpoch(dutyType)
+	mayHaveFired := blocksWholeSlots || f.getIdealTime(dutyType, slot).Before(fence.DueBefore.Add(standbyClockMargin))
+	if mayHaveFired && f.spec.SlotStart(slot).Before(fence.DueBefore) {
 		slot++
 	}
 	if dutytable.IsUniquePerEpoch(dutyType) && f.barsEpoch(fence) {

@@ -17,6 +17,9 @@ const (
 	takeoverDelay = time.Second
 	// markerRefreshInterval bounds the part of a downtime that a killed process still ran in.
 	markerRefreshInterval = takeoverDelay / 4
+	// standbyClockMargin extends the fence of a downtime over later duties of its last slot, which a standby with a fast
+	// clock can have fired. With 4.5 s, it would block a duty that is due 6 s after the start.
+	standbyClockMargin = 4 * time.Second
 
 	standbyCause = "a standby may have run while this node was stopped"
 )

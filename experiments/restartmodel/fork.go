@@ -1,0 +1,44 @@
+package main
+
+func (s *standbyState) isForkServed() bool { return s.fork == forkServed || s.fork == forkSeen }
+
+// visitForkSteps visits the start and the end of the fork, and what the running process can learn of it.
+func (m *standbyModel) visitForkSteps(s standbyState, visit standbyVisitor) {
+	for root := int8(0); root < m.slotCount && s.fork == beforeFork; root++ {
+		if root != s.canonicalRoot {
+			next := s
+			next.fork = forkServed
+			next.forkRoot = root
+			visit(next, "an upstream forks to slot %[2]d", 0, root)
+		}
+	}
+	if s.fork == forkSeen || s.fork == forkServed && m.hidesFork {
+		next := s
+		next.fork = afterFork
+		next.forkRoot = 0
+		visit(next, "the fork to slot %[2]d ends", 0, s.forkRoot)
+	}
+	if !s.isRunning || !s.isForkServed() {
+		return
+	}
+	next := s
+	next.hasSeenFork = true
+	if s.lastHost == primary {
+		next.fork = forkSeen
+	}
+	if store := &next.hosts[s.lastHost].store; m.revocation == revokesDurably && store.blockedRoots != 0 {
+		// The upstreams now serve two roots, so at least one is not the permitted one.
+		store.barsEpoch = true
+	}
+	visit(next, "%[1]s sees slot %[2]d", s.lastHost, s.forkRoot)
+	visit(fetchSet(next, s.forkRoot), "%[1]s elects slot %[2]d", s.lastHost, s.forkRoot)
+}
+
+// isBlockedByFork reports whether the running process still awaits the forked upstream's answer, or has revoked its
+// permitted root in memory.
+func (m *standbyModel) isBlockedByFork(s *standbyState) bool {
+	if s.hasSeenFork {
+		return m.revocation == revokesInMemory && s.hosts[s.lastHost].store.blockedRoots != 0
+	}
+	return s.lastHost == primary && s.isForkServed() && !m.hidesFork
+}
