@@ -206,12 +206,12 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 		run, _ := t.responsive.findFirstFit(boot.at, 0)
 		unconfirmed := interval{run.start, m.findRecoveryEnd(t, t.upstreams.punctual.intersect(reachable), run.start)}
 		c.unconfirmed.addIf(true, unconfirmed)
-		// The head must be seen, which takes an available upstream for the recovery time.
+		// The head must be seen, which takes an available upstream for the recovery time, and must still be recent then.
 		seenAt := infinity
 		for _, period := range recentHeads.intersect(reachable).selectAfter(run.start) {
 			start := max(period.start, run.start)
 			end := m.findRecoveryEnd(t, t.upstreams.available.intersect(reachable), start)
-			if recentHeads.overlaps(interval{end - m.scenario.Chain.SlotDuration, end}) {
+			if recentHeads.contains(end) {
 				seenAt = end
 				break
 			}

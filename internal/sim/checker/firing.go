@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
@@ -43,6 +44,16 @@ func (c *checker) getFiringTime(event *observation) interval {
 	return interval{min(firedAt.start, event.at), min(firedAt.end, event.at)}
 }
 
+// findSyncEnd returns a lower bound on the time at which a received firing became durable. Its fired_at precedes the
+// sync, and its receipt follows the sync at once unless the stream was interrupted.
+func (c *checker) findSyncEnd(event *observation) time.Duration {
+	delivery, t := interval{c.findTrueFiringTime(event).start, event.at}, c.timelines[event.operator]
+	if !t.responsive.covers(delivery) || c.streams[t.operator].retries.overlaps(delivery) {
+		return delivery.start
+	}
+	return max(delivery.start, event.at-c.delays.delivery-event.source.stalls.measureOverlap(delivery))
+}
+
 // checkFiring judges the content and the time of one duty event.
 func (c *checker) checkFiring(event *observation) {
 	if !event.hasRecord() || c.mayBeOtherChain(event) {
@@ -78,6 +89,10 @@ func (c *checker) checkRecord(event *observation) {
 		c.addViolation("P2 unconfirmed_record", event.operator, event.Slot, "%s: no record is saved ahead",
 			c.describeEvent(event))
 	}
+	if firedAt := c.findTrueFiringTime(event); event.isFired() && c.operators[event.operator].cancellations.covers(firedAt) {
+		c.addViolation("P4 fired_after_cancellation", event.operator, event.Slot, "%s: fired at %s, after SIGTERM",
+			c.describeEvent(event), c.formatOffset(event.Slot, firedAt.start))
+	}
 	// Time sources can advance a due time by twice max-drift.
 	window := c.widenPeriod(c.getSlotInterval(event.Slot))
 	window.start -= c.scenario.Daemon.MaxDrift
@@ -101,9 +116,6 @@ func (c *checker) checkFiringTime(event *observation, firedAt interval) {
 		add("P2 fired_after_deadline", "after the slot's end")
 	case event.Status == duty.Fired && event.subscriber != fromStore && c.isDeliveredAfter(event.source, &c.plan.Subscribers[event.subscriber], interval{firedAt.start, slot.end}, event.at):
 		add("P2 fired_after_deadline", "but delivered as fired after the slot's end")
-	}
-	if c.operators[operator].cancellations.covers(firedAt) {
-		add("P4 fired_after_cancellation", "after SIGTERM")
 	}
 }
 

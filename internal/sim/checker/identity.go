@@ -103,17 +103,22 @@ func (c *checker) checkContent(event *observation, stored identityIndex, records
 	}
 }
 
-// isRedelivery reports whether a stream can have sent one record as earlier and as later. After a restart it repeats a
-// slot's firings for a cursor that the store lacks, and a record that was saved ahead can have lost its outcome.
+// isRedelivery reports whether a stream can have sent one record as earlier and as later. A record that was saved ahead
+// can have lost its outcome. Otherwise the subscriber must have resumed with a cursor that the store can lack: the ID of
+// a miss, which need not be stored, or an ID from another disk.
 func (c *checker) isRedelivery(earlier, later *observation) bool {
 	if later.subscriber == fromStore || later.Slot != earlier.Slot {
 		return false
 	}
-	hasRestarted := c.timelines[later.operator].getRunStart(later.at) > earlier.at-c.delays.delivery ||
-		c.plan.Subscribers[later.subscriber].Delay > 0 &&
-			c.timelines[later.operator].getRunStart(later.at) > c.getSlotInterval(later.Slot).start
+	t, between := c.timelines[later.operator], interval{earlier.at, later.at}
+	// A subscriber can read earlier from its buffer after the restart.
+	restarts := interval{c.getFiringTime(earlier).start, later.at}
 	isSameRecord := later.NodeFiredAt == earlier.NodeFiredAt && later.DependentRoot == earlier.DependentRoot
-	return later.Status == duty.Unconfirmed || hasRestarted && isSameRecord
+	followsMiss := slices.ContainsFunc(c.streams[later.subscriber].missTimes[later.Slot], func(at time.Duration) bool {
+		return between.overlaps(interval{at, at})
+	})
+	mayLackCursor := followsMiss && t.getRunStart(later.at) > restarts.start || t.losesRecords(restarts)
+	return later.Status == duty.Unconfirmed || isSameRecord && mayLackCursor
 }
 
 // isUnannouncedStandbyRepeat reports whether a standby attested in a downtime across the epoch's start, under a root

@@ -69,6 +69,8 @@ func TestSlotsAreOwedWhateverTheUpstreamsDo(t *testing.T) {
 		wipe + upstream + "cut_off}": false,
 		// A clock that is three epochs fast has this input.
 		wipe + upstream + "restarted, depth: 96}": false,
+		// The head becomes over two epochs old before the process must have seen it.
+		"{kind: wipe, targets: [0], slot: 115, duration: 1900ms}, {kind: sparse_blocks, slot: 52}": false,
 	} {
 		r := generateRun(t, "warmup=60s", "faults=["+faults+"]")
 		r.findSlotEvent(129).ReceivedAt = r.getTime(130, 1)

@@ -209,16 +209,6 @@ func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal
 	return result
 }
 
-// findSyncEnd returns a lower bound on the time at which a received firing became durable. Its fired_at precedes the
-// sync, and its receipt follows the sync at once unless the stream was interrupted.
-func (q *quorumCheck) findSyncEnd(event *observation) time.Duration {
-	delivery, t := interval{q.getFiringTime(event).start, event.at}, q.timelines[event.operator]
-	if !t.responsive.covers(delivery) || q.streams[t.operator].retries.overlaps(delivery) {
-		return delivery.start
-	}
-	return max(delivery.start, event.at-q.delays.delivery-event.source.stalls.measureOverlap(delivery))
-}
-
 // findExcuse returns why P2 or a dead connection explains a miss although its requirement holds, or "".
 func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, seat int) missClass {
 	event, period := q.events[validator][seat], q.getSlotInterval(q.slot)

@@ -22,6 +22,8 @@ type streamState struct {
 	unknownSlots []duty.Slot
 	// passedAt holds the time at which the subscriber left a slot, if a fault may have deleted records of it by then.
 	passedAt map[duty.Slot]time.Duration
+	// missTimes holds the times at which the subscriber received the misses of each slot.
+	missTimes map[duty.Slot][]time.Duration
 	// retries is when the subscriber may be waiting to read again after a read error.
 	retries intervalSet
 }
@@ -38,7 +40,9 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		return
 	}
 	if stream.source == nil {
-		stream.nextSlot, stream.passedAt = stream.firstSlot, map[duty.Slot]time.Duration{}
+		stream.nextSlot = stream.firstSlot
+		stream.passedAt = map[duty.Slot]time.Duration{}
+		stream.missTimes = map[duty.Slot][]time.Duration{}
 	}
 	if stream.source != source {
 		// A restarted runner subscribes again, at or before its earlier position.
@@ -46,6 +50,9 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	}
 	if event.Kind != duty.SlotEvent {
 		c.report.DutyEvents[formatStatus(event.Status, event.Reason)]++
+		if event.Status == duty.Missed {
+			stream.missTimes[event.Slot] = append(stream.missTimes[event.Slot], event.ReceivedAt)
+		}
 		if event.Slot >= stream.nextSlot {
 			c.addViolation("P1 duty_before_slot_event", subscriber.Operator, event.Slot, "%s received a %s event before the slot event", subscriber.Name, event.Type)
 		}

@@ -47,7 +47,9 @@ type timeline struct {
 	variants map[duty.ValidatorIndex]*timeline
 
 	// running excludes the time in which a process reads its files.
-	running, paused, diskBlocked intervalSet
+	running, paused intervalSet
+	// diskStalled is the part of diskBlocked in which a sync does not return.
+	diskBlocked, diskStalled intervalSet
 	// unlisted is when the validators may be absent from the list, and removed when they certainly are.
 	unlisted, removed intervalSet
 	// upstreamFaults includes the operator's partitions. external covers the faults that another tool applies, which
@@ -141,21 +143,27 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	return t
 }
 
-// getReloadStart returns when a reload that is requested at instant is applied at the latest. Reloads are applied in order, and
-// one that removes a validator waits for a disk that does not sync: up to removalTimeout, or until the
-// slot of a commit in flight has ended.
+// getReloadStart returns when a reload that is requested at instant is applied at the latest. Reloads are applied in
+// order, and one that removes a validator waits up to removalTimeout for a disk that does not sync.
 func (m *model) getReloadStart(t *timeline, instant time.Duration) time.Duration {
 	const removalTimeout = time.Second
-	start := instant
+	start := m.findSyncDeadline(t, instant)
 	for _, fault := range t.faults {
-		requestedAt := fault.startedBy + m.delays.start
-		slotEnd := m.getSlotInterval(m.scenario.GetSlotAt(requestedAt)).end
-		wait := interval{fault.Start, max(requestedAt+removalTimeout, slotEnd) + minActionTime}
+		wait := interval{fault.Start, m.findSyncDeadline(t, fault.startedBy) + m.delays.start + removalTimeout + minActionTime}
 		if fault.Kind == plan.FaultRemoveValidators && fault.startedBy < instant && t.diskBlocked.overlaps(wait) {
 			start = max(start, wait.end)
 		}
 	}
 	return start
+}
+
+// findSyncDeadline returns when a record that is in a stalled sync at instant has fired or missed its deadline, or else
+// instant. Its content is final, so the list of validators need not change before that.
+func (m *model) findSyncDeadline(t *timeline, instant time.Duration) time.Duration {
+	if !t.diskStalled.contains(instant) {
+		return instant
+	}
+	return min(t.diskStalled.findNextEdge(instant), m.getSlotInterval(m.scenario.GetSlotAt(instant)).end) + minActionTime
 }
 
 // isEarlierRelease reports whether release 0.1.0 is the process of run. It runs until the first terminate fault, stores
@@ -170,6 +178,7 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 	t.external.addIf(fault.External, period)
 	t.paused.addIf(traits.PausesProcess, period)
 	t.diskBlocked.addIf(traits.BlocksSync, period)
+	t.diskStalled.addIf(fault.Kind == plan.FaultStalledDisk, period)
 	t.partitioned.addIf(fault.Kind == plan.FaultPartition, period)
 	if fault.External && traits.StopsProcess {
 		t.running = t.running.subtract(intervalSet{{period.start, period.end + m.delays.start}})

@@ -22,9 +22,12 @@ func (c *checker) addFiringTotals(key setKey, observations []*observation) {
 		} else if c.isReceipt(event) {
 			totals.CanonicalFiringCount += len(event.Validators)
 		}
+		// fired_at precedes the sync, so only the delivery shows a sync that ended after the slot.
+		isDeliveredLate := event.subscriber == event.operator && event.Status == duty.Fired &&
+			c.findSyncEnd(event) >= slot.end+c.tolerance
 		if firedAt.end < slot.start {
 			totals.EarlyFiringCount += countDistinctFirings(event, observations)
-		} else if firedAt.start >= slot.end {
+		} else if firedAt.start >= slot.end || isDeliveredLate {
 			totals.LateFiringCount += countDistinctFirings(event, observations)
 		}
 	}

@@ -1,0 +1,91 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
+)
+
+// Each test has the case that an allowance is for, and the nearest one that must fail.
+
+func TestRecordIsRepeatedOnlyAfterACursorThatTheStoreCanLack(t *testing.T) {
+	const stop = ", targets: [0], slot: 131, offset: 1900ms, duration: 50ms}"
+	for _, test := range []struct {
+		name, fault string
+		followsMiss bool
+		expected    []rule
+	}{
+		{"restart", "{kind: kill" + stop, false, []rule{"P2 fired_twice"}},
+		{"miss", "", true, []rule{"P2 fired_twice"}},
+		{"restart after a miss", "{kind: kill" + stop, true, nil},
+		{"standby", "{kind: standby" + stop, false, nil},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			r := generateRun(t, "faults=["+test.fault+"]")
+			if test.followsMiss {
+				missed := history.Outcome{Slot: 131, Type: duty.PayloadAttester, Status: duty.Missed}
+				r.records = append(r.records, &history.Event{ReceivedAt: r.getTime(131, 1890), Kind: duty.DutyEvent, Outcome: missed})
+			}
+			repeated := *r.findDutyEvent(0, duty.Attester, 131)
+			repeated.Status = duty.Expired
+			repeated.ReceivedAt = r.getTime(131, 1990)
+			r.records = append(r.records, &repeated)
+			requireRules(t, r.checkInMemory(), test.expected...)
+		})
+	}
+}
+
+func TestFiringBesideAForkWaitsOnlyForAHealthyUpstream(t *testing.T) {
+	for delay, expected := range map[time.Duration][]rule{4 * time.Second: nil, 4200 * time.Millisecond: {"P5 fired_late"}} {
+		r := generateRun(t, "chain.slot_duration=12s", "upstreams={count: 3, per_operator: 3}",
+			"faults=[{kind: upstream, mode: minority_fork, targets: [1], slot: 110, depth: 70}]")
+		r.shiftFiring(2, duty.Attester, delay)
+		requireRules(t, r.checkInMemory(), expected...)
+	}
+}
+
+func TestRemovalWaitsOnlyForAStalledSync(t *testing.T) {
+	for _, test := range []struct {
+		diskFault string
+		querySlot duty.Slot
+		expected  []rule
+	}{
+		{"stalled_disk", 130, nil},
+		{"stalled_disk", 131, []rule{"P3 wrong_answer"}},
+		{"full_disk", 130, []rule{"P3 wrong_answer"}},
+	} {
+		r := generateRun(t, "chain.slot_duration=12s", "faults=[{kind: "+test.diskFault+", targets: [0], slot: 130}, "+
+			"{kind: remove_validators, targets: [0], slot: 130, offset: 5s, validators: [0]}]")
+		removeRecords(r, func(*history.Query) bool { return true })
+		removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot >= 130 })
+		removeRecords(r, func(s *history.Stored) bool { return s.Operator == 0 && s.Slot >= 130 })
+		// The answer is for validator 0's next attestation, from the list that still has it.
+		query, sentAt := r.addCurrentQuery(128, 0), r.getTime(test.querySlot, 9000)
+		for query.Slot = 128; query.Status != duty.Assigned; {
+			query.Slot++
+			*query = *r.newQuery(0, duty.Attester, 0, r.getTime(query.Slot, 0), sentAt)
+		}
+		query.ScheduledAt, query.SentAt, query.ReceivedAt = sentAt, sentAt, sentAt
+		requireRules(t, r.checkInMemory(), test.expected...)
+	}
+}
+
+func TestDeliveryAfterTheSlotCountsAsALateFiring(t *testing.T) {
+	r := generateRun(t)
+	r.findDutyEvent(0, duty.Proposer, 126).ReceivedAt = r.getTime(127, 1)
+	if count := r.checkInMemory().Totals.LateFiringCount; count != 1 {
+		t.Errorf("%d firings count as late, expected 1", count)
+	}
+}
+
+func TestFiringAfterSIGTERMIsAViolationOnAWrongClockToo(t *testing.T) {
+	r := generateRun(t, "faults=[{kind: clock_step, targets: [0], slot: 131, step: -100ms}]")
+	r.findProcess(history.ProcessTerminated).At = r.getTime(131, 1900)
+	r.findProcess(history.ProcessExited).At = r.getTime(131, 1950)
+	for _, dutyType := range []duty.Type{duty.Proposer, duty.Attester, duty.Aggregator, duty.SyncMessage, duty.SyncContribution} {
+		r.findDutyEvent(0, dutyType, 131).ReceivedAt += 100 * time.Millisecond
+	}
+	requireRules(t, r.checkInMemory(), "P4 fired_after_cancellation")
+}
