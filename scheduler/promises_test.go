@@ -89,10 +89,6 @@ func (f *fixture) assertSafety() {
 	if len(f.config.DutyOffsets) > 0 {
 		result.ViolationCount -= result.ViolationCounts[report.P2]["fired_before_due"]
 	}
-	// The plan lists every validator, so it expects reports of those that the test's list lacks.
-	if f.lossBudget > 0 {
-		result.ViolationCount -= result.ViolationCounts[report.P1]["miss_not_reported"]
-	}
 	if result.ViolationCount > 0 {
 		f.t.Fatalf("violations are %v, expected none; the first is %+v", result.ViolationCounts, result.Violations[0])
 	}

@@ -178,6 +178,19 @@ func TestProposalThatWasLostInAnEarlierEpochIsCountedAsUnknown(t *testing.T) {
 			f.startScheduler()
 			f.sleepUntil(endSlot-1, 0)
 			harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-1-startSlot))
+			for _, slot := range []duty.Slot{endSlot + 4, endSlot + 6} {
+				f.stopScheduler()
+				f.startScheduler()
+				f.sleepUntil(slot, 0)
+			}
+			// The restarts name each lost proposal of the current epoch once, and guess none of an earlier one.
+			for slot, expectedCount := range map[duty.Slot]int{startSlot + 1: 0, endSlot - 3: 1} {
+				line := fmt.Sprintf(`"proposal missed" slot=%d `, slot)
+				if count := strings.Count(recorder.readLogs(), line); count != expectedCount {
+					t.Errorf("%d lines name the proposal of slot %d, expected %d", count, slot, expectedCount)
+				}
+			}
+			f.assertStoredDuties(duty.Proposer, startSlot+1, true)
 		})
 	}
 }

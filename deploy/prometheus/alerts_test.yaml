@@ -248,6 +248,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
             exp_annotations: {summary: "The data directory has less than 1 GiB of free space.", runbook_url: "docs/operations.md#dutydlowdiskspace"}
+  # Prometheus was down for longer than its lookback of 5 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_quorum_margin{job="dutyd-quorum",instance="e",cluster_id="x"}', values: "-1 -1 _x7 -1 -1"}
+    alert_rule_test:
+      - alertname: DutydQuorumLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster_id: x, severity: critical}
+            exp_annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
   # Cluster x has lost its quorum, y its margin, and z has an operator on a fork. The others are healthy but for one sample.
   - interval: 1m
     input_series:

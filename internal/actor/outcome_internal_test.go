@@ -281,7 +281,12 @@ func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterADowntimeAtTheEpochsE
 		h.runUntil(5 * slotDuration)
 		h.killProcess()
 		h.advanceTo(slotsPerEpoch * slotDuration)
+		h.isHeld[GapQueue] = true
 		h.runUntil((slotsPerEpoch + 1) * slotDuration)
+		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch,
+			"4 missed no_record", "5 missed no_record", "6 missed no_record", "7 missed no_record")
+		h.isHeld[GapQueue] = false
+		h.runUntil(h.now + tick)
 		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch, expected)
 		for range 2 {
 			h.killProcess()

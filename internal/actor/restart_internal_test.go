@@ -2,6 +2,7 @@ package actor
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -267,11 +268,15 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 		h.assertStored(readArchive, duty.Proposer, 3, expected...)
 		h.isHeld[StateQueue] = false
 		h.runTasks()
-		if count := 2 + len(attestations); len(h.downtime) != count {
-			t.Errorf("ObserveEarlierEvents received %d records, expected %d", len(h.downtime), count)
-		}
 		h.killProcess()
 		h.runUntil(5 * slotDuration)
+		// Recent proposals are passed again with IsRepublished, because no scrape may have seen their counters.
+		observed := slices.DeleteFunc(h.downtime, func(r record.Record) bool {
+			return r.IsRepublished || r.Header.Slot >= h.getSlot(3)
+		})
+		if count := 2 + len(attestations); len(observed) != count {
+			t.Errorf("ObserveEarlierEvents received %d records of the first downtime, expected %d", len(observed), count)
+		}
 		h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, expected...)
 		h.assertStored(readArchive, duty.Attester, 3, attestations...)
 	}

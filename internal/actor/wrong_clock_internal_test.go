@@ -290,7 +290,8 @@ func (h *host) killAndInheritLead(lead time.Duration) {
 	h.startProcess(0)
 }
 
-func TestRestartDuringTheVoteOfAnAdditionAppliesTheLeadToEachFence(t *testing.T) {
+func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-applies-a-date-lead-to-each-fence", `5 missed history_unknown \[1 2 3\]`)
 	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 	h.script.attesterSlot = 5
 	h.rebootHost()
@@ -300,7 +301,7 @@ func TestRestartDuringTheVoteOfAnAdditionAppliesTheLeadToEachFence(t *testing.T)
 	h.runUntil(h.now + tick)
 	h.killAndInheritLead(3 * slotDuration)
 	h.runUntil(6 * slotDuration)
-	h.assertEvents(duty.Attester, "5 missed history_unknown [1 2 3]")
+	h.assertEvents(duty.Attester, "5 fired [1 2]", "5 missed history_unknown [3]")
 }
 
 // newHostInDateVote attests in slot 0, loses the store, and restarts on a clock that shows slot -2. At the epoch's start on

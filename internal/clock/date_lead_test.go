@@ -104,6 +104,8 @@ func TestRestartDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
 	f.assertDateVote("postponed")
 	f.run(clock.GetMaxHeadAge(&f.spec))
 	f.assertDateVote("unchanged")
+	f.restart(f.reading.Record, startSlot-1, f.reading.Earliest)
+	f.run(answerTimeout+latency, func() { f.assertDateVote("unchanged") })
 }
 
 func TestReloadDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
@@ -115,6 +117,8 @@ func TestReloadDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
 	f.assertDateVote("postponed")
 	f.probe(0, 0, slowError)
 	f.assertDateVote("unchanged")
+	f.ResetUpstreams(2)
+	f.run(answerTimeout+latency, func() { f.assertDateVote("unchanged") })
 }
 
 func TestRestartDuringTheFirstVoteOfABootPostponesTheFences(t *testing.T) {

@@ -533,7 +533,9 @@ func TestFurtherStepDoesNotAcceptAFastClockAgainstTheDateHeaders(t *testing.T) {
 func TestLateMajorityStopsAFastClockThatAFutureBlockHasSupported(t *testing.T) {
 	f := newRebootedFixture(t, 3, fastError, time.Second)
 	f.probe(2, -fastError, fastError)
-	f.run(1400 * millisecond)
+	// Until the majority answers, this is also a right clock beside one healthy upstream, which must not be silenced.
+	f.run(900*millisecond, f.assertExcludesNoTrueTime)
+	f.run(500 * millisecond)
 	f.probe(0, 0, 0)
 	f.run(1400*millisecond, f.assertExcludesNoTrueTime)
 	f.probe(1, 0, 0)

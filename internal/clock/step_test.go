@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 func TestClockThatStaysWithinTheDriftBoundIsAlwaysFollowed(t *testing.T) {
@@ -103,6 +104,17 @@ func TestSuspendNeedsNoAcceptance(t *testing.T) {
 }
 
 func TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndOutlivesIt(t *testing.T) {
+	assertHoldoverOutlivesTheRightUpstream(t, 1)
+}
+
+func TestSingleNewerHeadOutlivesItsUpstream(t *testing.T) {
+	knownbug.ExpectFailure(t, "upstreams-share-a-wrong-step", `interval \[-5m0\.5s, -4m59\.5s\] around true time`)
+	assertHoldoverOutlivesTheRightUpstream(t, 0)
+}
+
+// assertHoldoverOutlivesTheRightUpstream steps the clocks of the host and of a lagging upstream back. The other upstream
+// answers one probe and announces blockCount blocks before it is removed.
+func assertHoldoverOutlivesTheRightUpstream(t *testing.T, blockCount int) {
 	const step = 5 * time.Minute
 	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
 	f.stepWall(-step)
@@ -110,7 +122,7 @@ func TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndOutlivesIt(t *testing.
 	f.run(2 * time.Second)
 	f.probe(1, 0, 0)
 	f.assertHoldover()
-	f.announceBlocks(1, 1, f.assertHoldover)
+	f.announceBlocks(1, blockCount, f.assertHoldover)
 	f.RemoveUpstream(1)
 	f.run(time.Minute)
 	f.probe(0, step, -step)
@@ -227,8 +239,9 @@ func TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock(t *testi
 		f.slew = -slew
 		// The wall clock ends 400 ms fast, which is right, and 800 ms from the kept clock.
 		f.run(time.Duration(float64(2200*time.Millisecond)/slew), func() {
-			if age := f.trueTime.Sub(f.spec.SlotStart(startSlot)); age < time.Hour/2 {
-				f.assertHoldover() // Later, the holdover clock's own rate error explains the difference.
+			// After half an hour, the holdover clock's own rate error explains a wall clock error of up to 1 s.
+			if f.trueTime.Sub(f.spec.SlotStart(startSlot)) < time.Hour/2 || f.sample.Wall.Sub(f.trueTime) > time.Second {
+				f.assertHoldover()
 			}
 		})
 		f.slew = 0

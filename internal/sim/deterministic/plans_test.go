@@ -69,7 +69,7 @@ func TestSeeds(t *testing.T) {
 	var firingCount, requiredCount int
 	missCounts := map[string]int{}
 	outcomes := make([]*Outcome, 48)
-	RunBatch(len(outcomes), func(index int) (*plan.Scenario, error) { return plan.GeneratePrimaryScenario(uint64(index), 200) }, func(index int, outcome *Outcome) bool {
+	RunBatch(len(outcomes), func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }, func(index int, outcome *Outcome) bool {
 		outcomes[index] = outcome
 		return true
 	})
