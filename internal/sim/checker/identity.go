@@ -151,7 +151,7 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 }
 
 // mayHideAbort reports whether a stored firing can have been aborted by a frame that was not durable when its process
-// ended, or when the store was copied or listed. missed holds the operator's misses of the same type and epoch.
+// ended, or when the store was copied or listed, or that was corrupted later. missed holds the operator's misses of the same type and epoch.
 func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 	t, slot := c.timelines[event.operator], c.getSlotInterval(event.Slot)
 	isReported := slices.ContainsFunc(missed, func(miss *observation) bool {
@@ -166,7 +166,11 @@ func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 	isInterrupted := slices.ContainsFunc(t.losses, func(end loss) bool {
 		return isPending(end.at) || isPending(end.keptUntil)
 	})
-	return (isReported || isDelayed) && (isInterrupted || isPending(event.at))
+	// A damaged abort leaves the same readable bytes as any other damaged frame after a delivered record.
+	isCorrupted := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		return fault.Kind == plan.FaultCorrupt && slot.start <= fault.Start && fault.Start < event.at
+	})
+	return (isReported || isDelayed) && (isInterrupted || isCorrupted || isPending(event.at))
 }
 
 // checkSingleOutcome rejects a report, by the store or to subscriber, that a duty missed which subscriber got as fired.
