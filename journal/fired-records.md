@@ -65,6 +65,9 @@ retained one overlaps its slots.
 | Repeat each abort in the next frame | Not built. It survives the simulator's single bit. A disk loses a sector, and both frames of about 200 bytes usually share one. |
 | Read it as `fired` | Ships. The record was saved, which is the definition of fired. It is delivered only as `expired`, its slot has the reason `store_error`, and `dutyd records` ends with an error. |
 
+A model that did not write the store checked the two situations and agrees. The length and type of a damaged frame cannot be trusted, so nothing tells them apart, and the promises
+assume that the disk keeps what a sync wrote. The checker accepts such a record only if its sync was delayed or its abort was reported, and the corruption precedes the listing.
+
 ## Smaller faults
 
 - **A corrupt locked set after a change of the list.** The lock named only the set's digest, which covers the validators, so no fetch could repair it. The lock now also has the dependent root, which

@@ -72,6 +72,17 @@ func TestRemovalWaitsOnlyForAStalledSync(t *testing.T) {
 	}
 }
 
+func TestMissOfADowntimeNeedsNoReportOnceItsRootIsOrphaned(t *testing.T) {
+	const kill = "{kind: kill, targets: [0], slot: 125, duration: 4s}"
+	for faults, isRequired := range map[string]bool{kill: true, kill + ", {kind: reorg, slot: 126, offset: 1s, depth: 70}": false} {
+		r := generateRun(t, "faults=["+faults+"]")
+		r.removeFirings(duty.Attester, 125, 0)
+		if actual := r.hasViolation("miss_not_reported"); actual != isRequired {
+			t.Errorf("with the faults %s, miss_not_reported is reported: %t, expected %t", faults, actual, isRequired)
+		}
+	}
+}
+
 func TestDeliveryAfterTheSlotCountsAsALateFiring(t *testing.T) {
 	r := generateRun(t)
 	r.findDutyEvent(0, duty.Proposer, 126).ReceivedAt = r.getTime(127, 1)

@@ -39,6 +39,10 @@ func (q *quorumCheck) checkReport(counts *tally) {
 	isUnknown := mayLoseRecords || slices.Contains(stream.unknownSlots, q.slot) ||
 		counts.clock.cursorAhead.overlaps(period)
 	isSettled := q.getSettledPeriods(counts.timeline, q.key, q.slot, period).covers(period)
+	// The misses of a downtime are derived from the assignment that is canonical after it.
+	if !counts.running.covers(period) {
+		isSettled = isSettled && q.root.end >= q.findRecoveryEnd(counts.timeline, counts.active, period.end)
+	}
 	if isSettled && !isUnknown && !counts.unlisted.overlaps(period) {
 		q.addViolation("P1 miss_not_reported", counts.operator, q.slot, "no event reports %d %s duties of class %q",
 			counts.missCount, q.key.dutyType, counts.exemption)
