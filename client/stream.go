@@ -22,6 +22,7 @@ const idleTimeout = 10 * time.Second
 // taken for a silent daemon.
 type stream struct {
 	body      io.ReadCloser
+	header    http.Header
 	idleTimer *time.Timer
 	cancel    context.CancelCauseFunc
 }
@@ -42,6 +43,9 @@ func buildEventsTarget(options *duty.SubscribeOptions) string {
 	}
 	if options.OmitDefinitions {
 		query.Set("definitions", "false")
+	}
+	if options.ClusterKeys {
+		query.Set("cluster_keys", "true")
 	}
 	if len(options.Notices) > 0 {
 		var names []string
@@ -70,15 +74,15 @@ func (c *Client) openStream(ctx context.Context, options *duty.SubscribeOptions)
 		}
 	})
 	defer idleTimer.Stop()
-	body, err := c.requestEvents(ctx, options)
+	response, err := c.requestEvents(ctx, options)
 	if err != nil {
 		cancel(err)
 		return nil, err
 	}
-	return &stream{body: body, idleTimer: idleTimer, cancel: cancel}, nil
+	return &stream{body: response.Body, header: response.Header, idleTimer: idleTimer, cancel: cancel}, nil
 }
 
-func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptions) (io.ReadCloser, error) {
+func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptions) (*http.Response, error) {
 	request, err := c.newRequest(ctx, http.MethodGet, buildEventsTarget(options))
 	if err != nil {
 		return nil, err
@@ -95,7 +99,9 @@ func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptio
 		return nil, err
 	}
 	if response.StatusCode == http.StatusNoContent && options.ToSlot != nil { // Nothing is left up to to_slot.
-		return io.NopCloser(strings.NewReader(": end\n")), response.Body.Close()
+		defer response.Body.Close()
+		response.Body = io.NopCloser(strings.NewReader(": end\n"))
+		return response, nil
 	}
 	err = checkStatus(response)
 	if contentType := response.Header.Get("Content-Type"); err == nil && !strings.HasPrefix(contentType, "text/event-stream") {
@@ -105,7 +111,7 @@ func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptio
 		response.Body.Close()
 		return nil, err
 	}
-	return response.Body, nil
+	return response, nil
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {

@@ -1,6 +1,9 @@
 package duty
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // SyncCommitteeIndex is an index into a sync committee.
 type SyncCommitteeIndex uint64
@@ -27,6 +30,19 @@ type Definition struct {
 	SyncCommitteeIndices []SyncCommitteeIndex `json:"validator_sync_committee_indices"`
 }
 
+// Equal reports whether all fields are equal.
+func (d *Definition) Equal(other *Definition) bool {
+	return d.getScalars() == other.getScalars() && d.PublicKey == other.PublicKey &&
+		slices.Equal(d.SyncCommitteeIndices, other.SyncCommitteeIndices)
+}
+
+func (d *Definition) getScalars() [6]uint64 {
+	return [...]uint64{
+		uint64(d.ValidatorIndex), uint64(d.Slot),
+		d.CommitteeIndex, d.CommitteeLength, d.CommitteesAtSlot, d.ValidatorCommitteeIndex,
+	}
+}
+
 // DefinitionSource is the immutable storage behind a DefinitionList.
 type DefinitionSource interface {
 	Len() int
@@ -40,6 +56,20 @@ type DefinitionList struct{ source DefinitionSource }
 // NewDefinitionList returns a view of source.
 func NewDefinitionList(source DefinitionSource) DefinitionList { return DefinitionList{source} }
 
+// WrapDefinitions returns a view of definitions, which must be sorted and must not change afterwards.
+func WrapDefinitions(definitions []Definition) DefinitionList {
+	if len(definitions) == 0 {
+		return DefinitionList{}
+	}
+	return DefinitionList{&definitionSlice{definitions}}
+}
+
+// definitionSlice is used by pointer, so that a DefinitionList is comparable.
+type definitionSlice struct{ definitions []Definition }
+
+func (s *definitionSlice) Len() int                { return len(s.definitions) }
+func (s *definitionSlice) At(index int) Definition { return s.definitions[index] }
+
 // Len returns the number of definitions.
 func (l DefinitionList) Len() int {
 	if l.source == nil {
@@ -50,6 +80,14 @@ func (l DefinitionList) Len() int {
 
 // At returns the definition at index, which must be less than Len.
 func (l DefinitionList) At(index int) Definition { return l.source.At(index) }
+
+// ListClusterKeys returns the value of Event.ClusterKeys for the list, or nil unless it comes from a scheduler.
+func (l DefinitionList) ListClusterKeys() []ClusterKey {
+	if source, hasClusters := l.source.(interface{ ListClusterKeys() []ClusterKey }); hasClusters {
+		return source.ListClusterKeys()
+	}
+	return nil
+}
 
 // Values iterates over the definitions. Use slices.Collect to copy them.
 func (l DefinitionList) Values() iter.Seq[Definition] {

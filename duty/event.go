@@ -60,6 +60,9 @@ type Event struct {
 	Validators []ValidatorIndex `json:"validators"`
 	// Definitions is parallel to Validators and is set in Fired events only.
 	Definitions []Definition `json:"definitions"`
+	// ClusterKeys is parallel to Validators, and holds a digest of each validator's cluster ID. It is set only with
+	// SubscribeOptions.ClusterKeys.
+	ClusterKeys []ClusterKey `json:"cluster_keys"`
 	// BlockRoot is set in a HeadNotice only.
 	BlockRoot Root `json:"block_root"`
 }

@@ -26,6 +26,9 @@ func (e *Event) AppendJSON(buffer []byte) []byte {
 func (e *Event) AppendJSONPrefix(buffer []byte) []byte {
 	buffer = appendDecimal(buffer, `{"slot":"`, uint64(e.Slot))
 	buffer = append(appendDecimal(buffer, `","epoch":"`, uint64(e.Epoch)), '"')
+	if len(e.ClusterKeys) > 0 {
+		buffer = appendDecimals(append(buffer, `,"cluster_keys":[`...), e.ClusterKeys)
+	}
 	if e.Kind.IsNotice() {
 		return e.appendNoticeFields(buffer)
 	}
@@ -72,11 +75,7 @@ func (e *Event) AppendJSONSuffix(buffer []byte) []byte {
 		return append(buffer, '}')
 	}
 	buffer = slices.Grow(buffer, len(e.Validators)*validatorJSONBytes+len(e.Definitions)*definitionJSONBytes)
-	buffer = append(buffer, `,"validators":[`...)
-	for _, validator := range e.Validators {
-		buffer = append(appendDecimal(buffer, `"`, uint64(validator)), `",`...)
-	}
-	buffer = closeArray(buffer)
+	buffer = appendDecimals(append(buffer, `,"validators":[`...), e.Validators)
 	if len(e.Definitions) > 0 {
 		buffer = append(buffer, `,"definitions":[`...)
 		for index := range e.Definitions {
@@ -150,6 +149,8 @@ func (e *Event) decodeField(decoder *jx.Decoder, key []byte) (err error) {
 		err = decodeText(decoder, &e.DependentRoot)
 	case "validators":
 		e.Validators, err = decodeDecimals[ValidatorIndex](decoder, "validator index")
+	case "cluster_keys":
+		e.ClusterKeys, err = decodeDecimals[ClusterKey](decoder, "cluster key")
 	case "definitions":
 		e.Definitions, err = decodeDefinitions(decoder, len(e.Validators))
 	default:

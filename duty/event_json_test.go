@@ -34,6 +34,7 @@ func newCompleteEvent(rowCount int) duty.Event {
 		Late: true, Verified: true, Voided: true, DependentRoot: duty.Root{0xef},
 		Validators:  slices.Repeat([]duty.ValidatorIndex{definition.ValidatorIndex}, rowCount),
 		Definitions: slices.Repeat([]duty.Definition{definition}, rowCount),
+		ClusterKeys: slices.Repeat([]duty.ClusterKey{1 << 63}, rowCount),
 	}
 }
 

@@ -22,6 +22,9 @@ const FarFutureEpoch Epoch = math.MaxUint64
 // ValidatorIndex is a validator's index in the beacon state.
 type ValidatorIndex uint64
 
+// ClusterKey is a stable 64-bit digest of a cluster ID. A validator without a cluster has key 0.
+type ClusterKey uint64
+
 // Root is a 32-byte hash tree root. The zero value means unknown or not applicable.
 type Root [32]byte
 
@@ -49,6 +52,9 @@ func (v ValidatorIndex) MarshalText() ([]byte, error) {
 func (v *ValidatorIndex) UnmarshalText(text []byte) error {
 	return decodeDecimal(v, "validator index", text)
 }
+
+// UnmarshalText decodes a decimal cluster key.
+func (k *ClusterKey) UnmarshalText(text []byte) error { return decodeDecimal(k, "cluster key", text) }
 
 // IsZero reports whether the root is all zeros.
 func (r Root) IsZero() bool { return r == Root{} }

@@ -14,6 +14,14 @@ func appendDecimal(buffer []byte, prefix string, value uint64) []byte {
 	return strconv.AppendUint(append(buffer, prefix...), value, 10)
 }
 
+// appendDecimals appends values to an open array, and closes it.
+func appendDecimals[T ~uint64](buffer []byte, values []T) []byte {
+	for _, value := range values {
+		buffer = append(appendDecimal(buffer, `"`, uint64(value)), `",`...)
+	}
+	return closeArray(buffer)
+}
+
 // closeArray ends an array in which a comma follows each element.
 func closeArray(buffer []byte) []byte {
 	if last := len(buffer) - 1; buffer[last] == ',' {

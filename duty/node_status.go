@@ -30,6 +30,11 @@ type NodeStatus struct {
 	Epochs      []EpochStatus      `json:"epochs"`
 	Subscribers []SubscriberStatus `json:"subscribers"`
 	Store       StoreStatus        `json:"store"`
+
+	// ReplicaID is the header Dutyd-Replica-ID of a daemon that runs a scheduler.
+	ReplicaID string `json:"replica_id,omitempty"`
+	// Replicas is set only by a gateway.
+	Replicas []ReplicaStatus `json:"replicas,omitempty"`
 }
 
 // Block identifies a block.
@@ -54,6 +59,8 @@ const (
 	WarningOldHead      WarningKind = "old_head"      // The newest head is 8 or more slots old.
 	WarningStreamClosed WarningKind = "stream_closed" // An upstream that answers has no event stream.
 	WarningClockSuspect WarningKind = "clock_suspect" // The upstreams or the time sources contradict the wall clock.
+	// WarningNoSpareReplica means that at most two replicas of a gateway are voting.
+	WarningNoSpareReplica WarningKind = "no_spare_replica"
 )
 
 // ValidatorCounts counts the managed validators by their state on the chain.

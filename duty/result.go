@@ -22,7 +22,8 @@ const (
 	Fired Status = "fired"
 	// Expired marks a duty that fired in time but reached this subscriber after the deadline.
 	Expired Status = "expired"
-	// Unconfirmed marks a duty that was saved ahead, and whose outcome is not stored. It never fires again.
+	// Unconfirmed marks a duty that was saved ahead and whose outcome is not stored, or of which a gateway cannot tell
+	// whether it fired. It never fires again.
 	Unconfirmed Status = "unconfirmed"
 )
 
@@ -38,6 +39,7 @@ const (
 	ReasonBeyondLookahead  Reason = "beyond_lookahead"  // The chain has not determined the duties yet.
 	ReasonPruned           Reason = "pruned"            // The epoch is no longer held.
 	ReasonUnknownValidator Reason = "unknown_validator" // This node does not manage the validator.
+	ReasonNoQuorum         Reason = "no_quorum"         // No two replicas of a gateway agree. Also used in events.
 	ReasonInvalidType      Reason = "invalid_type"      // The library was asked for a Type that does not exist.
 )
 

@@ -63,17 +63,11 @@ func (r *SetResult) decodeField(decoder *jx.Decoder, key []byte) (err error) {
 	case "dependent_root":
 		err = decodeText(decoder, &r.DependentRoot)
 	case "definitions":
-		var definitions definitionSlice
-		if definitions, err = decodeDefinitions(decoder, 0); len(definitions) > 0 {
-			r.Definitions = NewDefinitionList(definitions)
-		}
+		var definitions []Definition
+		definitions, err = decodeDefinitions(decoder, 0)
+		r.Definitions = WrapDefinitions(definitions)
 	default:
 		err = decoder.Skip()
 	}
 	return err
 }
-
-type definitionSlice []Definition
-
-func (s definitionSlice) Len() int                { return len(s) }
-func (s definitionSlice) At(index int) Definition { return s[index] }

@@ -16,8 +16,8 @@ var (
 	ErrSubscriptionClosed = errors.New("subscription closed")
 )
 
-// Source is what a signer needs of a scheduler. Both *scheduler.Scheduler and *client.Client implement it, so that a
-// host can embed the scheduler or run the daemon with the same code. Its methods are safe for concurrent use.
+// Source is what a signer needs of a scheduler. *scheduler.Scheduler, *client.Client and *gateway.Gateway implement it,
+// so a host uses one node or three replicas with the same code. Its methods are safe for concurrent use.
 type Source interface {
 	// OpenSubscription returns a subscription that lasts until it is closed. ctx bounds only this call.
 	OpenSubscription(ctx context.Context, options SubscribeOptions) (Subscription, error)
@@ -43,6 +43,9 @@ type SubscribeOptions struct {
 	Cluster string
 	// OmitDefinitions leaves Event.Definitions empty.
 	OmitDefinitions bool
+	// ClusterKeys sets Event.ClusterKeys, by which a gateway filters. It is off because it adds 22 bytes per duty that
+	// a signer does not need. See journal/replicas.md.
+	ClusterKeys bool
 	// Notices selects kinds of notices, such as HeadNotice. There are none by default, because a subscriber may assume
 	// that every event is a slot or duty event. Set it to prepare duties ahead of their firing.
 	// See journal/notices.md.

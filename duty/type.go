@@ -33,6 +33,14 @@ func ParseType(name string) (Type, error) {
 	return Type(index), nil
 }
 
+// Check returns an error that wraps ErrRejected unless t is a duty type.
+func (t Type) Check() error {
+	if t >= TypeCount {
+		return fmt.Errorf("%w: %s is not a duty type", ErrRejected, t)
+	}
+	return nil
+}
+
 func (t Type) String() string {
 	if t >= TypeCount {
 		return fmt.Sprintf("type(%d)", uint8(t))

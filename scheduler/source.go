@@ -28,7 +28,7 @@ func (s *Scheduler) OpenSubscription(ctx context.Context, options SubscribeOptio
 
 // ReadDuty is QueryDuty or QueryDutyByPublicKey for [duty.Source].
 func (s *Scheduler) ReadDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator) (duty.Result, error) {
-	if err := cmp.Or(s.checkAvailable(ctx), checkType(dutyType)); err != nil {
+	if err := cmp.Or(s.checkAvailable(ctx), dutyType.Check()); err != nil {
 		return duty.Result{}, err
 	}
 	return s.queryDuty(dutyType, slot, validator), nil
@@ -36,7 +36,7 @@ func (s *Scheduler) ReadDuty(ctx context.Context, dutyType duty.Type, slot duty.
 
 // ReadDuties is QueryClusterDuties for [duty.Source].
 func (s *Scheduler) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
-	if err := cmp.Or(s.checkAvailable(ctx), checkType(dutyType)); err != nil {
+	if err := cmp.Or(s.checkAvailable(ctx), dutyType.Check()); err != nil {
 		return duty.SetResult{}, err
 	}
 	return s.QueryClusterDuties(dutyType, slot, clusterID), nil
@@ -57,11 +57,4 @@ func (s *Scheduler) checkAvailable(ctx context.Context) error {
 	default:
 		return ctx.Err()
 	}
-}
-
-func checkType(dutyType duty.Type) error {
-	if dutyType >= duty.TypeCount {
-		return fmt.Errorf("%w: %s is not a duty type", duty.ErrRejected, dutyType)
-	}
-	return nil
 }

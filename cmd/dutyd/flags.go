@@ -28,6 +28,10 @@ func addMaxDriftFlag(flags *pflag.FlagSet, maxDrift *time.Duration) {
 	flags.Var(settings.NewDurationValue(maxDrift, scheduler.DefaultMaxDrift), "max-drift", "`DURATION` that bounds the error of this host's wall clock")
 }
 
+func addFaultFileFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "fault-file", "", "JSON `FILE` of clock and disk faults to inject; for tests only")
+}
+
 func addJSONFlag(flags *pflag.FlagSet, isJSON *bool) {
 	flags.BoolVar(isJSON, "json", false, "print JSON")
 }

@@ -45,7 +45,8 @@ of the YAML file in --config, in that order of precedence.`,
 	}
 	root.PersistentFlags().String(configFlag, "", "YAML `FILE` whose keys are flag names; one file serves all commands")
 	root.SetFlagErrorFunc(wrapFlagError)
-	root.AddCommand(newInitCommand(), newRunCommand(), newRecordsCommand(), newBackupCommand(), newVersionCommand(),
+	root.AddCommand(newInitCommand(), newRunCommand(), newGatewayCommand(),
+		newRecordsCommand(), newBackupCommand(), newVersionCommand(),
 		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(), newWatchCommand(), newReloadCommand())
 	return root
 }

@@ -84,7 +84,7 @@ func newTargets(urls, tokenFiles []string) (targets []inspect.Target, err error)
 		if slices.ContainsFunc(targets, func(other inspect.Target) bool { return other.URL == target.URL }) {
 			return nil, fmt.Errorf("URL %d is repeated, which would count one operator twice", index+1)
 		}
-		token, err := readTokenFile(tokenFiles[index])
+		token, err := settings.ReadListedToken(tokenFiles[index])
 		if err != nil {
 			return nil, fmt.Errorf("token of URL %d: %w", index+1, err)
 		}
@@ -94,13 +94,4 @@ func newTargets(urls, tokenFiles []string) (targets []inspect.Target, err error)
 		targets = append(targets, target)
 	}
 	return targets, nil
-}
-
-// readTokenFile expands path, because a shell expands only the first ~ of "--auth-token-files ~/a,~/b".
-func readTokenFile(path string) (string, error) {
-	path, err := settings.ExpandPath(path)
-	if err != nil {
-		return "", err
-	}
-	return settings.ReadToken(path)
 }

@@ -44,9 +44,18 @@ func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), beaconNodesFlag, "comma-separated `URLS` of the upstreams, in order of preference (required)")
 	flags.StringVar(&options.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit data file, or of a directory of them (required)")
 	flags.StringVar(&options.BeaconHeadersFile, "beacon-headers-file", "", "YAML `FILE` of request headers per upstream")
-	flags.StringVar(&options.ListenAddress, listenFlag, defaultListenAddress, "`HOST:PORT` of the HTTP API; a non-loopback address needs --auth-token-file")
-	addAuthTokenFlag(flags, &options.AuthTokenFile)
+	addAPIFlags(flags, options)
 	addSchedulerFlags(flags, &options.Scheduler)
+	addLogFlags(flags, options)
+}
+
+func addAPIFlags(flags *pflag.FlagSet, options *daemon.Options) {
+	flags.StringVar(&options.ListenAddress, listenFlag, defaultListenAddress,
+		"`HOST:PORT` of the HTTP API; a non-loopback address needs --auth-token-file")
+	addAuthTokenFlag(flags, &options.AuthTokenFile)
+}
+
+func addLogFlags(flags *pflag.FlagSet, options *daemon.Options) {
 	flags.Var(settings.NewValue(&options.LogJSON, "text", parseLogFormat), "log-format", "`FORMAT` of the logs on stderr: text or json")
 	flags.Var(settings.NewValue(&options.LogLevel, "info", parseLogLevel), "log-level", "lowest `LEVEL` that is logged: debug, info, warn or error")
 }
@@ -60,7 +69,7 @@ func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {
 	addMaxDriftFlag(flags, &config.MaxDrift)
 	flags.Var(settings.NewStringsValue(&config.TimeSources), "time-sources", "comma-separated `SOURCES` that narrow the clock interval: ntp://HOST[:PORT] or kernel")
 	flags.Var(settings.NewOffsetsValue(config.DutyOffsets), "duty-offsets", "comma-separated `TYPE=DURATION` pairs that override the chain's offsets into the slot")
-	flags.StringVar(&config.FaultFile, "fault-file", "", "JSON `FILE` of clock and disk faults to inject; for tests only")
+	addFaultFileFlag(flags, &config.FaultFile)
 }
 
 func parseLogFormat(text string) (isJSON bool, err error) {

@@ -17,6 +17,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -89,19 +90,14 @@ func runUntilCancelled(ctx context.Context, step func() error) error {
 	}
 }
 
-func (d *daemon) openAPI() error {
-	token, address, err := d.options.readAPISettings()
-	if err != nil {
+func (d *daemon) openAPI() (err error) {
+	if d.listener, err = d.reloader.openListener(); err != nil {
 		return err
 	}
-	if d.listener, err = net.ListenTCP("tcp", address); err != nil {
-		return fmt.Errorf("--listen: %w", markTransient(err))
-	}
-	d.reloader.token.Replace(token)
-	d.reloader.isLoopback = address.IP.IsLoopback()
 	d.api = httpapi.Options{
 		Token: &d.reloader.token, ReadNextToken: d.reloader.readNextToken,
 		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
+		ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
 	}
 	return nil
 }
@@ -154,5 +150,8 @@ func (d *daemon) reportStart() {
 	}
 	if err := notifyReady(); err != nil {
 		d.logger.Error("notify the service manager", "error", err)
+	}
+	if err := store.SaveReplicaID(d.options.Scheduler.DataDir, d.api.ReplicaID); err != nil {
+		d.logger.Warn("the replica ID will change at the next start", "error", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
@@ -26,6 +27,21 @@ type reloader struct {
 	hasFailed atomic.Bool
 	// reloaded holds the last valid settings that a reload has read, or nil.
 	reloaded atomic.Pointer[Options]
+}
+
+// openListener listens on --listen, and installs the first token.
+func (r *reloader) openListener() (net.Listener, error) {
+	token, address, err := r.options.readAPISettings()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", markTransient(err))
+	}
+	r.token.Replace(token)
+	r.isLoopback = address.IP.IsLoopback()
+	return listener, nil
 }
 
 func (r *reloader) getValidatorsPath() string {
@@ -102,8 +118,10 @@ func (r *reloader) readNextToken() (string, error) {
 	return settings.ReadToken(next.AuthTokenFile)
 }
 
-func (r *reloader) reloadFaults() {
-	if err := r.scheduler.current.Load().ReloadFaults(); err != nil {
+func (r *reloader) reloadFaults() { r.logFaultReload(r.scheduler.current.Load().ReloadFaults()) }
+
+func (r *reloader) logFaultReload(err error) {
+	if err != nil {
 		r.logger.Error("reload of the fault file failed", "error", err)
 	}
 }

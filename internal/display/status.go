@@ -15,7 +15,8 @@ const maxSubscriberRows = 10
 
 // FormatStatus returns a summary, followed by tables of upstreams, time sources, duty sets and subscribers.
 func FormatStatus(status duty.NodeStatus) string {
-	return formatTables(listSummaryRows(&status), listUpstreamRows(status.Upstreams), listTimeSourceRows(status.Clock.Sources),
+	return formatTables(listSummaryRows(&status), listReplicaRows(status.Replicas),
+		listUpstreamRows(status.Upstreams), listTimeSourceRows(status.Clock.Sources),
 		listEpochRows(status.Epochs), listSubscriberRows(status.Subscribers))
 }
 
@@ -34,8 +35,10 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		{"Clock", describeClock(&status.Clock)},
 		{"Validators", fmt.Sprintf("%d: %d active, %d pending, %d exited, %d unknown", counts.Total, counts.Active, counts.Pending, counts.Exited, counts.Unknown)},
 		{"Subscribers", strconv.Itoa(len(status.Subscribers))},
-		{"Store", describeStore(&status.Store)},
-		{"Reboot", describeReboot(&status.Store)},
+	}
+	if len(status.Replicas) == 0 { // A gateway has no store.
+		rows = append(rows, []string{"Store", describeStore(&status.Store)})
+		rows = append(rows, []string{"Reboot", describeReboot(&status.Store)})
 	}
 	if !status.Ready && len(status.ReadyTypes) > 0 {
 		rows = slices.Insert(rows, 1, []string{"Ready for", fmt.Sprintf("only %v", status.ReadyTypes)})
@@ -91,6 +94,17 @@ func describeReboot(store *duty.StoreStatus) string {
 		return "costs only the duties of the downtime"
 	}
 	return "costs only the duties of the downtime if dutyd runs again by " + formatTime(store.RebootSafeUntil)
+}
+
+func listReplicaRows(replicas []duty.ReplicaStatus) [][]string {
+	rows := [][]string{{"REPLICA", "STATE", "VOTES", "DISAGREEMENTS", "ABSENCES", "VOTE LAG", "LAG IN SLOTS"}}
+	for _, replica := range replicas {
+		rows = append(rows, []string{
+			replica.URL, string(replica.State), fmt.Sprint(replica.VoteCount), fmt.Sprint(replica.DisagreementCount),
+			fmt.Sprint(replica.AbsenceCount), formatSeconds(replica.VoteLagSeconds), fmt.Sprint(replica.LagSlots),
+		})
+	}
+	return rows
 }
 
 func listUpstreamRows(upstreams []duty.UpstreamStatus) [][]string {

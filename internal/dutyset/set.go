@@ -172,6 +172,18 @@ func (v *View) GetCluster(registry *Registry, rowIndex int) record.ClusterKey {
 	return registry.clusters[v.rows[rowIndex].position]
 }
 
+// ListClusterKeys returns the cluster of each duty, for duty.DefinitionList.
+func (v *View) ListClusterKeys() []duty.ClusterKey {
+	if v.clusters != nil {
+		return v.clusters
+	}
+	keys := make([]duty.ClusterKey, len(v.rows))
+	for rowIndex, r := range v.rows {
+		keys[rowIndex] = v.set.members.clusters[r.position]
+	}
+	return keys
+}
+
 // Filter returns the duties for which keep returns true.
 func (v *View) Filter(keep func(rowIndex int) bool) *View {
 	filtered := &View{set: v.set, slot: v.slot}

@@ -14,11 +14,13 @@ type filter struct {
 	cluster         record.ClusterKey
 	clusterID       string
 	omitDefinitions bool
+	hasClusterKeys  bool
 	notices         []duty.EventKind
 }
 
 func newFilter(options *duty.SubscribeOptions) (filter, error) {
 	result := filter{cluster: record.NewClusterKey(options.Cluster), clusterID: options.Cluster, omitDefinitions: options.OmitDefinitions, notices: slices.Clone(options.Notices)}
+	result.hasClusterKeys = options.ClusterKeys
 	for _, kind := range options.Notices {
 		if err := kind.CheckNotice(); err != nil {
 			return filter{}, err
@@ -59,6 +61,9 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 	}
 	if f.cluster == allClusters {
 		event.Validators, event.Definitions = rows.Validators, definitions
+		if f.hasClusterKeys {
+			event.ClusterKeys = rows.Clusters
+		}
 		return
 	}
 	buffer.validators, buffer.definitions = buffer.validators[:0], buffer.definitions[:0]
@@ -71,6 +76,9 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 	event.Validators = buffer.validators
 	if len(definitions) > 0 {
 		event.Definitions = buffer.definitions
+	}
+	if f.hasClusterKeys {
+		event.ClusterKeys = slices.Repeat([]duty.ClusterKey{f.cluster}, len(event.Validators))
 	}
 }
 

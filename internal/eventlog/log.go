@@ -28,6 +28,8 @@ var ErrParked = errors.New("the cursor is parked")
 // Log is the event log. One goroutine calls Start and Publish. The other methods are safe for concurrent use.
 type Log struct {
 	readClock func() clock.Reading
+	// isPerValidator is true in a gateway's log. See NewPerValidator.
+	isPerValidator bool
 	// chain is that of the next Publish.
 	chain *chain
 	// The first Publish uses these.
@@ -97,6 +99,9 @@ func (l *Log) Publish(records []record.Record) {
 		next = *previous
 	}
 	for index := range records {
+		if l.isPerValidator {
+			next.discardBeforeSkip(&records[index].Header)
+		}
 		next.appendRecord(&records[index])
 	}
 	next.trimSlots(*l.storedID.Load())

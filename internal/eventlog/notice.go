@@ -116,6 +116,9 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 			event.Definitions = append(event.Definitions, definition)
 		}
 	}
+	if c.filter.hasClusterKeys {
+		event.ClusterKeys = result.Definitions.ListClusterKeys()
+	}
 	return event, result.Status == duty.Assigned
 }
 

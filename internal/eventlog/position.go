@@ -16,6 +16,8 @@ type position struct {
 	awaitsFirstSlot bool
 	// lastID is the last event that was delivered or filtered out. It is zero before the slot event.
 	lastID duty.EventID
+	// lastRow is where a per-validator log has last found lastID.
+	lastRow rowPosition
 	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's records.
 	isRequested bool
 	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered, whatever their sequence.

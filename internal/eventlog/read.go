@@ -103,8 +103,8 @@ func (b *batch) findEvent(ctx context.Context) error {
 		if b.events.err != nil && !b.position.isLossReported {
 			return fmt.Errorf("%w: slot %d after event %s: %w", duty.ErrStoreRead, b.position.slot, b.position.lastID, b.events.err)
 		}
-		if next := b.findRecord(); next != nil {
-			return b.generateDutyEvent(next)
+		if found, err := b.generateDutyEvent(); found {
+			return err
 		}
 		if b.position.isBatchOpen && slices.Contains(b.filter.notices, duty.BatchEndNotice) {
 			b.generateBatchEnd()
@@ -185,7 +185,19 @@ func (b *batch) findRecord() *record.Record {
 	return nil
 }
 
-func (b *batch) generateDutyEvent(next *record.Record) error {
+// generateDutyEvent reports whether the slot has another duty event that the filter keeps.
+func (b *batch) generateDutyEvent() (found bool, err error) {
+	if b.log.isPerValidator {
+		return b.generateValidatorEvent()
+	}
+	next := b.findRecord()
+	if next == nil {
+		return false, nil
+	}
+	return true, b.generateRecordEvent(next)
+}
+
+func (b *batch) generateRecordEvent(next *record.Record) error {
 	b.delivery = Delivery{Event: next.Header}
 	event := &b.delivery.Event
 	if next.IsExpired {

@@ -52,19 +52,23 @@ type streamOptions struct {
 }
 
 func parseStreamOptions(request *http.Request) (options streamOptions, err error) {
-	query, err := parseQuery(request, "from_slot", "to_slot", "types", "cluster", "definitions", "subscriber", "lastEventId", "notices")
+	query, err := parseQuery(request, "from_slot", "to_slot", "types", "cluster", "definitions", "subscriber",
+		"lastEventId", "notices", "cluster_keys")
 	if err != nil {
 		return options, err
 	}
-	var errs [8]error
+	var errs [9]error
+	var hasDefinitions bool
 	options.FromSlot, errs[0] = parseSlot(query, "from_slot")
 	options.ToSlot, errs[1] = parseSlot(query, "to_slot")
 	options.Types, errs[2] = parseTypes(query["types"])
 	options.Cluster, errs[3] = parseCluster(query)
-	options.OmitDefinitions, errs[4] = parseOmitDefinitions(query)
+	hasDefinitions, errs[4] = parseBool(query, "definitions", true)
+	options.OmitDefinitions = !hasDefinitions
 	options.Name, errs[5] = parseName(query)
 	options.Cursor, errs[6] = parseCursor(request.Header, query)
 	options.Notices, options.hasHeartbeatEvents, errs[7] = parseNotices(query)
+	options.ClusterKeys, errs[8] = parseBool(query, "cluster_keys", false)
 	options.Name = cmp.Or(options.Name, request.RemoteAddr)
 	return options, cmp.Or(errs[:]...)
 }
@@ -119,15 +123,15 @@ func parseName(query url.Values) (string, error) {
 	return name, err
 }
 
-func parseOmitDefinitions(query url.Values) (bool, error) {
-	if !query.Has("definitions") {
-		return false, nil
+func parseBool(query url.Values, name string, defaultValue bool) (bool, error) {
+	if !query.Has(name) {
+		return defaultValue, nil
 	}
-	include, err := strconv.ParseBool(query.Get("definitions"))
+	value, err := strconv.ParseBool(query.Get(name))
 	if err != nil {
-		return false, fmt.Errorf("parameter definitions is %.40q, expected true or false", query.Get("definitions"))
+		return false, fmt.Errorf("parameter %s is %.40q, expected true or false", name, query.Get(name))
 	}
-	return !include, nil
+	return value, nil
 }
 
 func parseText(query url.Values, name string, maxBytes int) (string, error) {

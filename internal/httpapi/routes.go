@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"bifrost.internal/dutyd/duty"
 )
 
 const (
@@ -54,7 +56,14 @@ func (s *server) newHandler() http.Handler {
 			}
 		})
 	}
-	return mux
+	if s.ReplicaID == "" {
+		return mux
+	}
+	name, values := http.CanonicalHeaderKey(duty.ReplicaIDHeader), []string{s.ReplicaID}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header()[name] = values // Header.Set would allocate for each query.
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *http.Request) error {

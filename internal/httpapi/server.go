@@ -53,6 +53,8 @@ type Scheduler interface {
 // Options configures Serve. Only Scheduler is required.
 type Options struct {
 	Scheduler Scheduler
+	// ReplicaID is sent with every response and in the status. A gateway has none.
+	ReplicaID string
 	// Token must hold a value unless the listener is on a loopback address.
 	Token *Token
 	// ReadNextToken returns the token that Reload would install. It authorizes only POST /v1/reload.

@@ -12,7 +12,11 @@ import (
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) error {
 	var body []byte
 	var err error
-	s.statusWork.RunTask(func() { body, err = json.Marshal(s.Scheduler.GetStatus()) })
+	s.statusWork.RunTask(func() {
+		status := s.Scheduler.GetStatus()
+		status.ReplicaID = s.ReplicaID
+		body, err = json.Marshal(status)
+	})
 	if err != nil {
 		return newError(http.StatusInternalServerError, "encode status: %v", err)
 	}

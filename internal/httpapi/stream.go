@@ -88,6 +88,9 @@ func (s *stream) closeOnError(cause error) {
 
 func (s *stream) writeHeaders() error {
 	headers := streamHeaders
+	if s.server.ReplicaID != "" {
+		headers += duty.ReplicaIDHeader + ": " + s.server.ReplicaID + "\r\n"
+	}
 	if s.isChunked {
 		headers += "Transfer-Encoding: chunked\r\n"
 	}

@@ -133,7 +133,7 @@ func (e *Encoding) GetBytes(build func() []byte) []byte {
 }
 
 // ClusterKey is a stable 64-bit digest of a cluster ID. It lets stored records be filtered without the validator list.
-type ClusterKey uint64
+type ClusterKey = duty.ClusterKey
 
 // NewClusterKey returns the key of clusterID. The empty ID has key 0.
 func NewClusterKey(clusterID string) ClusterKey {

@@ -30,6 +30,16 @@ func ReadToken(path string) (string, error) {
 	return token, nil
 }
 
+// ReadListedToken is ReadToken for an element of a list. It expands path, because a shell expands only the first ~ of
+// "~/a,~/b".
+func ReadListedToken(path string) (string, error) {
+	path, err := ExpandPath(path)
+	if err != nil {
+		return "", err
+	}
+	return ReadToken(path)
+}
+
 // ReadHeaders reads a YAML mapping from upstreams to their request headers, and keys the result by the elements
 // of beaconNodes. The file names an upstream by its URL, by SCHEME://HOST[:PORT] or by HOST[:PORT].
 // An empty path gives no headers.

@@ -77,10 +77,12 @@ func (b *backup) lockOutput() error {
 	return b.output.acquireLock()
 }
 
-// listDataFiles omits the lock file, which is empty.
+// listDataFiles omits the lock file, which is empty, and the replica ID, because a copy is another replica.
 func (d *dataDirectory) listDataFiles() ([]vfs.FileInfo, error) {
 	files, err := d.listFiles()
-	return slices.DeleteFunc(files, func(file vfs.FileInfo) bool { return file.Name == vfs.LockFileName }), err
+	return slices.DeleteFunc(files, func(file vfs.FileInfo) bool {
+		return file.Name == vfs.LockFileName || file.Name == replicaIDFileName
+	}), err
 }
 
 // copyStore repeats passes until the node has neither created nor deleted a file during one. Each file that the copied

@@ -20,11 +20,11 @@ type metrics struct {
 	firingLag, syncDuration, requestDuration                                                                    *prometheus.HistogramVec
 }
 
-func newMetrics(getStatus func() duty.NodeStatus) *metrics {
+func newMetrics(status *statusCollector) *metrics {
 	latencyBuckets := []float64{0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 4}
 	requestBuckets := []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 3, 6, 12, 30}
 
-	m := &metrics{collectors: []prometheus.Collector{newStatusCollector(getStatus)}}
+	m := &metrics{collectors: []prometheus.Collector{status}}
 	m.slots = m.addCounter("dutyd_slots_total", "Published slot events.")
 	m.fired = m.addCounter("dutyd_duties_fired_total", "Duties that fired.", "type")
 	m.late = m.addCounter("dutyd_duties_late_total", "Fired duties that resolved after their due time or fired over 100 ms after it.", "type")

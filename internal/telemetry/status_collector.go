@@ -17,6 +17,7 @@ type statusCollector struct {
 
 type statusGauge struct {
 	descriptor *prometheus.Desc
+	valueType  prometheus.ValueType
 	collect    func(*duty.NodeStatus, emitFunc)
 }
 
@@ -26,6 +27,7 @@ type emitFunc func(value float64, labelValues ...string)
 func newStatusCollector(getStatus func() duty.NodeStatus) *statusCollector {
 	c := &statusCollector{getStatus: getStatus}
 	c.addNodeGauges()
+	c.addStoreGauges()
 	c.addDutyGauges()
 	c.addClockGauges()
 	c.addTimeSourceGauges()
@@ -49,6 +51,9 @@ func (c *statusCollector) addNodeGauges() {
 	c.addGauge("dutyd_subscribers", "Open subscriptions.",
 		func(s *duty.NodeStatus) float64 { return float64(len(s.Subscribers)) })
 	c.addGauge("dutyd_subscriber_max_lag_slots", "Lag of the slowest subscriber. One that requests only past slots has none.", getMaxSubscriberLag)
+}
+
+func (c *statusCollector) addStoreGauges() {
 	c.addGauge("dutyd_store_size_bytes", "Size of the durable records.",
 		func(s *duty.NodeStatus) float64 { return float64(s.Store.SizeBytes) })
 	c.addGauge("dutyd_store_free_bytes", "Free space of the data directory's file system.",
@@ -156,7 +161,7 @@ func (c *statusCollector) addGauge(name, help string, getValue func(*duty.NodeSt
 }
 
 func (c *statusCollector) addGaugeVector(name, help string, collect func(*duty.NodeStatus, emitFunc), labels ...string) {
-	c.gauges = append(c.gauges, statusGauge{prometheus.NewDesc(name, help, labels, nil), collect})
+	c.gauges = append(c.gauges, statusGauge{prometheus.NewDesc(name, help, labels, nil), prometheus.GaugeValue, collect})
 }
 
 // Describe implements prometheus.Collector.
@@ -171,7 +176,7 @@ func (c *statusCollector) Collect(samples chan<- prometheus.Metric) {
 	status := c.getStatus()
 	for _, gauge := range c.gauges {
 		gauge.collect(&status, func(value float64, labelValues ...string) {
-			sample, err := prometheus.NewConstMetric(gauge.descriptor, prometheus.GaugeValue, value, labelValues...)
+			sample, err := prometheus.NewConstMetric(gauge.descriptor, gauge.valueType, value, labelValues...)
 			if err != nil {
 				sample = prometheus.NewInvalidMetric(gauge.descriptor, err)
 			}

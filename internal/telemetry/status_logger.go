@@ -24,7 +24,10 @@ const (
 // notReadyLogDelay keeps a normal start or refetch out of the log.
 const notReadyLogDelay = 2 * time.Second
 
-var warningKinds = []duty.WarningKind{duty.WarningSplit, duty.WarningOldHead, duty.WarningStreamClosed, duty.WarningClockSuspect}
+var warningKinds = []duty.WarningKind{
+	duty.WarningSplit, duty.WarningOldHead, duty.WarningStreamClosed, duty.WarningClockSuspect,
+	duty.WarningNoSpareReplica,
+}
 
 // statusLogger logs the differences between successive statuses.
 type statusLogger struct {

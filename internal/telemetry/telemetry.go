@@ -33,8 +33,12 @@ type Telemetry struct {
 
 // New returns metrics that are not registered. Each scrape calls getStatus once.
 func New(logger *slog.Logger, getStatus func() duty.NodeStatus) *Telemetry {
+	return newTelemetry(logger, newStatusCollector(getStatus))
+}
+
+func newTelemetry(logger *slog.Logger, status *statusCollector) *Telemetry {
 	return &Telemetry{
-		firstSlot: math.MaxUint64, logger: logger, metrics: newMetrics(getStatus), lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
+		firstSlot: math.MaxUint64, logger: logger, metrics: newMetrics(status), lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
 		eventLogger: newEventLogger(logger), statusLogger: newStatusLogger(logger), subscriberLogger: newSubscriberLogger(logger),
 		upstreamLogger: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
 	}

@@ -1,0 +1,47 @@
+package duty
+
+// ReplicaIDHeader is the response header in which a node sends the random ID of its data directory.
+const ReplicaIDHeader = "Dutyd-Replica-ID"
+
+// ReplicaState says whether a gateway can expect a replica's votes, or why it cannot.
+type ReplicaState string
+
+// The states of a replica. A gateway counts the votes that arrive in every state but ReplicaOtherChain.
+const (
+	ReplicaVoting      ReplicaState = "voting"
+	ReplicaConnecting  ReplicaState = "connecting"  // The first status request or event stream has no response yet.
+	ReplicaUnreachable ReplicaState = "unreachable" // Its status request or its event stream fails.
+	ReplicaNotReady    ReplicaState = "not_ready"   // Its own status says that it cannot fire all of its duties.
+	ReplicaDuplicate   ReplicaState = "duplicate"   // An earlier URL has the same replica ID.
+	ReplicaOtherChain  ReplicaState = "other_chain" // It has another genesis or slot duration.
+	ReplicaWrongSlot   ReplicaState = "wrong_slot"  // Its stream is two or more slots behind or ahead of the gateway.
+	ReplicaConflicting ReplicaState = "conflicting" // The others hold a dependent root, and none of them holds its own.
+)
+
+// ReplicaStatus describes one replica of a gateway. The counts are of duties, since the gateway's start.
+type ReplicaStatus struct {
+	URL   string       `json:"url"`
+	ID    string       `json:"id,omitempty"`
+	State ReplicaState `json:"state"`
+	// Problem explains every state but ReplicaVoting.
+	Problem string `json:"problem,omitempty"`
+	// LagSlots is the gateway's slot minus that of the replica's last slot event. It is negative if the replica is ahead.
+	LagSlots int64 `json:"lag_slots"`
+	// VoteLagSeconds is how long after the first equal vote the replica's last vote arrived.
+	VoteLagSeconds float64 `json:"vote_lag_seconds"`
+	VoteCount      uint64  `json:"vote_count,string"`
+	// DisagreementCount counts its votes that no other replica had cast by the slot's end.
+	DisagreementCount uint64 `json:"disagreement_count,string"`
+	// AbsenceCount counts the duties that fired, and for which its vote had not arrived by the slot's end.
+	AbsenceCount uint64 `json:"absence_count,string"`
+}
+
+// CountVotingReplicas returns the number of Replicas in state ReplicaVoting.
+func (s *NodeStatus) CountVotingReplicas() (count int) {
+	for _, replica := range s.Replicas {
+		if replica.State == ReplicaVoting {
+			count++
+		}
+	}
+	return count
+}

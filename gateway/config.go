@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+// maxConnectionCount bounds the connections to one replica, which a replica that hangs would otherwise multiply.
+const maxConnectionCount = 256
+
+// Config configures a Gateway. Only Replicas is required; a zero field takes its default.
+type Config struct {
+	// Replicas holds the base URLs of three nodes, each with its own data directory.
+	Replicas []string
+	// ReplicaTokens holds no bearer token, one for all replicas, or one for each.
+	ReplicaTokens []string
+	// MaxDrift bounds the error of this host's wall clock. The default is 500 ms.
+	MaxDrift time.Duration
+	// FaultFile names a JSON file of clock faults to inject in tests. ReloadFaults reads it again.
+	FaultFile string
+
+	// Logger receives the logs. The default discards them.
+	Logger *slog.Logger
+	// Registerer receives the metrics, while Run is running. The default registers none.
+	Registerer prometheus.Registerer
+	// HTTPClient sends the requests to the replicas. Event streams ignore its Timeout.
+	HTTPClient *http.Client
+}
+
+func (c *Config) validate() error {
+	if len(c.Replicas) != replicas.Count {
+		return fmt.Errorf("replicas has %d URLs, expected %d", len(c.Replicas), replicas.Count)
+	}
+	if c.MaxDrift < 0 {
+		return fmt.Errorf("max-drift %s is negative", c.MaxDrift)
+	}
+	return nil
+}
+
+// expandTokens returns one token for each replica.
+func expandTokens(tokens []string) ([]string, error) {
+	switch len(tokens) {
+	case 0:
+		return make([]string, replicas.Count), nil
+	case 1:
+		return slices.Repeat(tokens, replicas.Count), nil
+	case replicas.Count:
+		return tokens, nil
+	}
+	return nil, fmt.Errorf("the replicas have %d tokens, expected 1 or %d", len(tokens), replicas.Count)
+}
+
+// normalizeURL requires a URL that client.New has accepted.
+func normalizeURL(text string) string {
+	parsed, _ := url.Parse(strings.TrimRight(text, "/"))
+	parsed.Host = strings.ToLower(parsed.Host)
+	return parsed.String()
+}
+
+// newHTTPClient uses no proxy, which would be one machine that all votes depend on.
+func newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount, IdleConnTimeout: time.Minute,
+		DisableCompression: true,
+	}}
+}

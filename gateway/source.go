@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+var _ duty.Source = (*Gateway)(nil)
+
+// OpenSubscription opens a subscription, which the caller must close. It can be called before Run. A cursor in the
+// slot in progress selects only that slot, whose duty events then repeat.
+func (g *Gateway) OpenSubscription(ctx context.Context, options duty.SubscribeOptions) (duty.Subscription, error) {
+	if err := g.checkAvailable(ctx); err != nil {
+		return nil, err
+	}
+	switch cursor, err := g.log.Subscribe(options); {
+	case err == nil:
+		return cursor, nil
+	case errors.Is(err, eventlog.ErrStopped):
+		return nil, err
+	default:
+		return nil, fmt.Errorf("%w: %w", duty.ErrRejected, err)
+	}
+}
+
+// ReadDuty returns the answer on which two replicas agree within 40 ms. Otherwise the duty is unresolved, with reason
+// [duty.ReasonNoQuorum].
+func (g *Gateway) ReadDuty(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
+) (duty.Result, error) {
+	if err := dutyType.Check(); err != nil {
+		return duty.Result{}, err
+	}
+	return mergeAnswers(ctx, g, queryTimeout, func(ctx context.Context, replica *client.Client) (duty.Result, error) {
+		return replica.ReadDuty(ctx, dutyType, slot, validator)
+	}, replicas.MergeResults)
+}
+
+// ReadDuties is ReadDuty for the duties of one cluster, or of all validators if clusterID is empty.
+func (g *Gateway) ReadDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
+) (duty.SetResult, error) {
+	if err := dutyType.Check(); err != nil {
+		return duty.SetResult{}, err
+	}
+	return mergeAnswers(ctx, g, queryTimeout, func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
+		return replica.ReadDuties(ctx, dutyType, slot, clusterID)
+	}, replicas.MergeSetResults)
+}
+
+// ReadStatus is GetStatus for [duty.Source].
+func (g *Gateway) ReadStatus(ctx context.Context) (duty.NodeStatus, error) {
+	if err := g.checkAvailable(ctx); err != nil {
+		return duty.NodeStatus{}, err
+	}
+	return g.GetStatus(), nil
+}
+
+// ListValidators returns the validators that two replicas list, in one cluster or in all if clusterID is empty.
+// The error wraps [duty.ErrUnavailable] if fewer than two answer.
+func (g *Gateway) ListValidators(ctx context.Context, clusterID string) ([]duty.ValidatorStatus, error) {
+	answerCount := 0
+	validators, err := mergeAnswers(ctx, g, listTimeout,
+		func(ctx context.Context, replica *client.Client) ([]duty.ValidatorStatus, error) {
+			return replica.ListValidators(ctx, clusterID)
+		},
+		func(answers []replicas.Answer[[]duty.ValidatorStatus]) ([]duty.ValidatorStatus, bool) {
+			answerCount = len(answers)
+			return replicas.MergeValidators(answers)
+		})
+	if err == nil && answerCount < replicas.QuorumSize {
+		return nil, fmt.Errorf("%w: %d replicas have sent their validators, expected %d",
+			duty.ErrUnavailable, answerCount, replicas.QuorumSize)
+	}
+	return validators, err
+}
+
+func (g *Gateway) checkAvailable(ctx context.Context) error {
+	if g.lifetime.Err() != nil {
+		return eventlog.ErrStopped
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,157 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"net"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/gateway"
+	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/httpapi"
+	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+// GatewayOptions holds the settings of `dutyd gateway`.
+type GatewayOptions struct {
+	// Options holds the settings of the listener and the logs.
+	Options
+	// Gateway is completed with tokens, a logger and a registerer.
+	Gateway           gateway.Config
+	ReplicaTokenFiles []string
+}
+
+type gatewayDaemon struct {
+	options *GatewayOptions
+	// reloader serves only the listener's token.
+	reloader *reloader
+	gateway  *gateway.Gateway
+	listener net.Listener
+}
+
+// RunGateway is Run for a gateway.
+func RunGateway(ctx context.Context, options GatewayOptions) error {
+	limitProcessors()
+	ctx, signals := installSignalHandlers(ctx)
+	logs := startLogWriter(options.LogOutput)
+	defer logs.flushAndStop()
+	logger := newLogger(logs, &options.Options)
+	d := &gatewayDaemon{options: &options, reloader: &reloader{options: &options.Options, logger: logger}}
+	registry := newMetricsRegistry(options.Version, logs, d.reloader)
+	options.Gateway.Logger = logger
+	options.Gateway.Registerer = registry
+	if err := runUntilCancelled(ctx, d.openGateway); err != nil || ctx.Err() != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	api := httpapi.Options{
+		Scheduler: gatewayAPI{d.gateway, groupContext}, Token: &d.reloader.token,
+		Metrics: newMetricsHandler(registry), Logger: logger,
+	}
+	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),
+		"url", "http://"+d.listener.Addr().String(), "replicas", options.Gateway.Replicas)
+	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, api)) })
+	group.Go(func() error { return markTransient(d.gateway.Run(groupContext)) })
+	go handleSignals(groupContext, signals.validators, d.reloadTokens)
+	go handleSignals(groupContext, signals.faults, func() { d.reloader.logFaultReload(d.gateway.ReloadFaults()) })
+	if err := notifyReady(); err != nil {
+		logger.Error("notify the service manager", "error", err)
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	logger.Info("dutyd stopped", "cause", context.Cause(ctx))
+	return nil
+}
+
+func (d *gatewayDaemon) openGateway() (err error) {
+	if d.gateway, err = gateway.New(d.options.Gateway); err != nil {
+		return err
+	}
+	if err := d.loadReplicaTokens(); err != nil {
+		return err
+	}
+	d.listener, err = d.reloader.openListener()
+	return err
+}
+
+func (d *gatewayDaemon) loadReplicaTokens() (err error) {
+	tokens := make([]string, len(d.options.ReplicaTokenFiles))
+	for index, path := range d.options.ReplicaTokenFiles {
+		if tokens[index], err = settings.ReadListedToken(path); err != nil {
+			return fmt.Errorf("--replica-token-files: %w", err)
+		}
+	}
+	if err := d.gateway.SetReplicaTokens(tokens); err != nil {
+		return fmt.Errorf("--replica-token-files: %w", err)
+	}
+	return nil
+}
+
+func (d *gatewayDaemon) reloadTokens() {
+	err := cmp.Or(d.reloader.reloadToken(d.options.AuthTokenFile), d.loadReplicaTokens())
+	d.reloader.hasFailed.Store(err != nil)
+	if err != nil {
+		d.reloader.logger.Error("reload failed, the previous token stays in use", "error", err)
+		return
+	}
+	d.reloader.logger.Info("tokens reloaded")
+}
+
+// gatewayAPI adapts a gateway to httpapi.Scheduler.
+type gatewayAPI struct {
+	*gateway.Gateway
+	ctx context.Context
+}
+
+// queryDuty is unresolved after an error, which means that the gateway is stopping.
+func (a gatewayAPI) queryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+	result, err := a.ReadDuty(a.ctx, dutyType, slot, validator)
+	if err != nil {
+		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
+	}
+	return result
+}
+
+func (a gatewayAPI) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
+	return a.queryDuty(dutyType, slot, duty.Validator{Index: index})
+}
+
+func (a gatewayAPI) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) duty.Result {
+	if publicKey.IsZero() { // In a duty.Validator, the zero key would name index 0.
+		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
+	}
+	return a.queryDuty(dutyType, slot, duty.Validator{PublicKey: publicKey})
+}
+
+func (a gatewayAPI) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResult {
+	return a.QueryClusterDuties(dutyType, slot, "")
+}
+
+func (a gatewayAPI) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
+	result, err := a.ReadDuties(a.ctx, dutyType, slot, cluster)
+	if err != nil {
+		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
+	}
+	return result
+}
+
+func (a gatewayAPI) ListValidators(cluster string) (iter.Seq[duty.ValidatorStatus], error) {
+	validators, err := a.Gateway.ListValidators(a.ctx, cluster)
+	return slices.Values(validators), err
+}
+
+func (a gatewayAPI) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {
+	subscription, err := a.OpenSubscription(context.WithoutCancel(a.ctx), options)
+	if err != nil {
+		return nil, err
+	}
+	return (*scheduler.Subscription)(subscription.(*eventlog.Cursor)), nil
+}

@@ -1,0 +1,134 @@
+package eventlog
+
+import (
+	"math"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// NewPerValidator returns the log of a gateway, whose processes can batch the same duties differently. It differs
+// from a node's log in three ways:
+//
+//   - A fired or expired record is delivered as one event per validator, with the ID of NewDutyID.
+//   - A requested cursor in the head slot selects only that slot, whose duty events then repeat.
+//   - The archive has every ended slot, also one that the publisher has skipped.
+func NewPerValidator(readClock func() clock.Reading) *Log {
+	l := New(readClock)
+	l.isPerValidator = true
+	l.SetFirstCompleteSlot(0)
+	l.MarkStored(duty.EventID{Slot: math.MaxUint64})
+	return l
+}
+
+// NewDutyID returns the ID that every gateway process gives to one validator's duty. It adds 1 to both numbers,
+// because no ID has incarnation 0, and sequence 0 is the slot event.
+func NewDutyID(slot duty.Slot, dutyType duty.Type, validator duty.ValidatorIndex) duty.EventID {
+	return duty.EventID{Slot: slot, Incarnation: uint64(validator) + 1, Sequence: uint32(dutyType) + 1}
+}
+
+// discardBeforeSkip leaves the slots in memory to the archive if header is a slot event that skips a slot.
+func (s *snapshot) discardBeforeSkip(header *duty.Event) {
+	if header.Kind == duty.SlotEvent && header.ID.Slot > s.headSlot+1 {
+		s.headSlot = header.ID.Slot
+		s.headRecords = nil
+		s.endedSlots = nil
+		s.endedBytes = 0
+	}
+}
+
+// rowPosition locates an event among a slot's records. rowIndex is 0 for a record that is one event, and -1 before
+// a record's first event.
+type rowPosition struct{ recordIndex, rowIndex int }
+
+func isSplit(stored *record.Record) bool {
+	return stored.Header.Status == duty.Fired || stored.Header.Status == duty.Expired
+}
+
+// getID returns the zero ID if records has no event at p.
+func (p rowPosition) getID(records []record.Record) duty.EventID {
+	if p.recordIndex >= len(records) || p.rowIndex < 0 {
+		return duty.EventID{}
+	}
+	switch stored := &records[p.recordIndex]; {
+	case !isSplit(stored):
+		return stored.Header.ID
+	case p.rowIndex < stored.Rows.Len():
+		return NewDutyID(stored.Header.Slot, stored.Header.Type, stored.Rows.Validators[p.rowIndex])
+	}
+	return duty.EventID{}
+}
+
+// locateEvent returns the position of id, or that before the first event if records lacks it.
+func locateEvent(records []record.Record, id duty.EventID) rowPosition {
+	for index := range records {
+		found := rowPosition{recordIndex: index}
+		if stored := &records[index]; isSplit(stored) {
+			found.rowIndex, _ = slices.BinarySearch(stored.Rows.Validators, duty.ValidatorIndex(id.Incarnation-1))
+		}
+		if found.getID(records) == id {
+			return found
+		}
+	}
+	return rowPosition{rowIndex: -1}
+}
+
+// findNextRow returns the row index of the record's first event after rowIndex that the filter keeps, or -1.
+func (f *filter) findNextRow(stored *record.Record, rowIndex int) int {
+	switch {
+	case !f.matchesRecord(stored):
+		return -1
+	case !isSplit(stored) && rowIndex >= 0:
+		return -1
+	case !isSplit(stored):
+		return 0
+	case f.cluster != allClusters:
+		return stored.Rows.GetClusterIndex().FindNextRow(f.cluster, rowIndex)
+	case rowIndex+1 < stored.Rows.Len():
+		return rowIndex + 1
+	}
+	return -1
+}
+
+// generateValidatorEvent is generateDutyEvent in a per-validator log.
+func (b *batch) generateValidatorEvent() (found bool, err error) {
+	p, records := &b.position, b.events.records
+	if p.isRequested && p.slot == b.current.headSlot {
+		p.lastID.Sequence = 0
+	}
+	p.isRequested = false
+	// The archive can order a slot differently than the memory did.
+	if p.lastRow.getID(records) != p.lastID {
+		p.lastRow = locateEvent(records, p.lastID)
+	}
+	for next := p.lastRow; next.recordIndex < len(records); next = (rowPosition{next.recordIndex + 1, -1}) {
+		stored := &records[next.recordIndex]
+		next.rowIndex = b.filter.findNextRow(stored, next.rowIndex)
+		if next.rowIndex < 0 {
+			continue
+		}
+		p.lastRow = next
+		if !isSplit(stored) {
+			return true, b.generateRecordEvent(stored)
+		}
+		b.generateRowEvent(stored, next.rowIndex)
+		return true, nil
+	}
+	return false, nil
+}
+
+func (b *batch) generateRowEvent(stored *record.Record, rowIndex int) {
+	b.delivery = Delivery{Event: stored.Header}
+	event, rows, end := &b.delivery.Event, stored.Rows, rowIndex+1
+	event.ID = NewDutyID(event.Slot, event.Type, rows.Validators[rowIndex])
+	event.Validators = rows.Validators[rowIndex:end:end]
+	b.updateStatus()
+	if event.Status == duty.Fired && !b.filter.omitDefinitions {
+		event.Definitions = rows.Definitions[rowIndex:end:end]
+	}
+	if b.filter.hasClusterKeys {
+		event.ClusterKeys = rows.Clusters[rowIndex:end:end]
+	}
+}

@@ -1,0 +1,98 @@
+package replicas
+
+import "bifrost.internal/dutyd/duty"
+
+// Answer is one replica's value.
+type Answer[T any] struct {
+	Voter
+	Value T
+}
+
+// findAgreement returns a value for which two distinct replicas have given equal answers.
+func findAgreement[T any](answers []Answer[T], isEqual func(a, b T) bool) (value T, isAgreed bool) {
+	for index, second := range answers {
+		for _, first := range answers[:index] {
+			if first.isDistinctFrom(second.Voter) && isEqual(first.Value, second.Value) {
+				return first.Value, true
+			}
+		}
+	}
+	return value, false
+}
+
+func isIdentical[T comparable](a, b T) bool { return a == b }
+
+// MergeResults returns the result on which two replicas agree, or else an unresolved one.
+func MergeResults(answers []Answer[duty.Result]) (result duty.Result, isAgreed bool) {
+	result, isAgreed = findAgreement(answers, func(a, b duty.Result) bool {
+		return getOutcome(a.Status, a.Reason, a.DependentRoot) == getOutcome(b.Status, b.Reason, b.DependentRoot) &&
+			a.Definition.Equal(&b.Definition)
+	})
+	if !isAgreed {
+		result = duty.Result{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
+	}
+	return result, isAgreed
+}
+
+// MergeSetResults is MergeResults for a slot's whole set.
+func MergeSetResults(answers []Answer[duty.SetResult]) (result duty.SetResult, isAgreed bool) {
+	result, isAgreed = findAgreement(answers, func(a, b duty.SetResult) bool {
+		return getOutcome(a.Status, a.Reason, a.DependentRoot) == getOutcome(b.Status, b.Reason, b.DependentRoot) &&
+			areListsEqual(a.Definitions, b.Definitions)
+	})
+	if !isAgreed {
+		result = duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
+	}
+	return result, isAgreed
+}
+
+func areListsEqual(a, b duty.DefinitionList) bool {
+	if a.Len() != b.Len() {
+		return false
+	}
+	for index := range a.Len() {
+		first, second := a.At(index), b.At(index)
+		if !first.Equal(&second) {
+			return false
+		}
+	}
+	return true
+}
+
+// MergeValidators returns the validators that two replicas list in the same cluster, in the order of their first
+// listing. isComplete is true if that is every validator of two or more answers.
+func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []duty.ValidatorStatus, isComplete bool) {
+	type validatorName struct {
+		duty.Validator
+		hasIndex bool
+	}
+	type listing struct {
+		Voter
+		status   *duty.ValidatorStatus
+		isAgreed bool
+	}
+	var listings []listing
+	indices := map[validatorName]int{}
+	for _, answer := range answers {
+		for rowIndex := range answer.Value {
+			status := &answer.Value[rowIndex]
+			name := validatorName{duty.Validator{PublicKey: status.PublicKey, Cluster: status.Cluster}, status.Index != nil}
+			if name.hasIndex {
+				name.Index = *status.Index
+			}
+			if index, found := indices[name]; !found {
+				indices[name] = len(listings)
+				listings = append(listings, listing{Voter: answer.Voter, status: status})
+			} else if first := &listings[index]; first.isDistinctFrom(answer.Voter) {
+				first.isAgreed = true
+			}
+		}
+	}
+	validators = make([]duty.ValidatorStatus, 0, len(listings))
+	for _, listed := range listings {
+		if listed.isAgreed {
+			validators = append(validators, *listed.status)
+		}
+	}
+	return validators, len(answers) >= QuorumSize && len(validators) == len(listings)
+}

@@ -1,0 +1,106 @@
+package replicas
+
+import (
+	"cmp"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// SlotHistory is what one replica has delivered for an ended slot: its slot event, then all of its duty events.
+type SlotHistory struct {
+	Voter
+	Events []duty.Event
+}
+
+// GetHistoryOptions returns the subscription that yields a SlotHistory.
+func GetHistoryOptions(slot duty.Slot) duty.SubscribeOptions {
+	return duty.SubscribeOptions{
+		Name: "gateway history", FromSlot: &slot, ToSlot: &slot, OmitDefinitions: true, ClusterKeys: true,
+	}
+}
+
+// hasAllRecords reports whether the replica's store has kept the slot.
+func (h *SlotHistory) hasAllRecords() bool {
+	return len(h.Events) > 0 && h.Events[0].Reason != duty.ReasonNoRecord && h.Events[0].Reason != duty.ReasonStoreError
+}
+
+// RebuildSlot returns the duty events of an ended slot. The error is record.ErrNoRecord unless two replicas have all
+// of its records. Firings precede misses, in an order that does not depend on the order of histories.
+func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) ([]record.Record, error) {
+	var tallies slotTallies
+	var complete replicaSet
+	var completeVoters []Answer[bool]
+	for _, history := range histories {
+		if history.hasAllRecords() {
+			complete.add(history.Index)
+			completeVoters = append(completeVoters, Answer[bool]{Voter: history.Voter})
+		}
+		for _, event := range history.Events {
+			if event.Status == duty.Fired { // The replica's window was still open when it sent the event.
+				event.Status = duty.Expired
+			}
+			if event.Kind == duty.DutyEvent && event.Slot == slot && isWellFormed(&event) {
+				tallies[event.Type].addReport(&report{Voter: history.Voter, Event: event})
+			}
+		}
+	}
+	records := tallies.listRemaining(spec, slot, func(duty.Type) coverage {
+		return coverage{complete: complete, unknown: allReplicas &^ complete}
+	})
+	slices.SortStableFunc(records, func(a, b record.Record) int { return compareRecords(spec, &a, &b) })
+	if _, isKnown := findAgreement(completeVoters, isIdentical); !isKnown {
+		return slices.DeleteFunc(records, func(r record.Record) bool { return r.Rows == nil }), record.ErrNoRecord
+	}
+	return records, nil
+}
+
+// compareRecords follows the usual order of a live slot, so that a cursor from there selects the same remainder.
+func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
+	if a.Header.Status != duty.Expired || b.Header.Status != duty.Expired {
+		return cmp.Compare(a.Header.ID.Sequence, b.Header.ID.Sequence) // It is 0 in an expired record.
+	}
+	return cmp.Or(
+		cmp.Compare(spec.Offset(a.Header.Type, a.Header.Epoch), spec.Offset(b.Header.Type, b.Header.Epoch)),
+		cmp.Compare(a.Header.Type, b.Header.Type),
+		a.Header.FiredAt.Compare(b.Header.FiredAt),
+	)
+}
+
+// IsDecided reports whether the history of a further replica could not change the result of RebuildSlot's firings.
+func IsDecided(records []record.Record, err error) bool {
+	return err == nil && !slices.ContainsFunc(records, func(r record.Record) bool {
+		return r.Header.Status == duty.Unconfirmed
+	})
+}
+
+// slotTallies holds the tally of each type.
+type slotTallies [duty.TypeCount]tally
+
+func (s *slotTallies) listRemaining(
+	spec *duty.ChainSpec, slot duty.Slot, getCoverage func(duty.Type) coverage,
+) (records []record.Record) {
+	header := record.NewHeader(spec, duty.DutyEvent, duty.EventID{Slot: slot})
+	for dutyType := range duty.TypeCount {
+		header.Type = dutyType
+		header.DueAt = header.SlotStart.Add(spec.Offset(dutyType, header.Epoch))
+		if len(s[dutyType].reports) > 0 || dutytable.CanFire(spec, dutyType, slot, 0) {
+			records = append(records, s[dutyType].listRemaining(header, getCoverage(dutyType))...)
+		}
+	}
+	return records
+}
+
+// ArchiveFunc is an eventlog.Archive that calls RebuildSlot.
+type ArchiveFunc func(duty.Slot) ([]record.Record, error)
+
+// ReadSlot calls f.
+func (f ArchiveFunc) ReadSlot(slot duty.Slot) ([]record.Record, error) { return f(slot) }
+
+// NeedsDisk is true, because every read waits for the replicas.
+func (ArchiveFunc) NeedsDisk(duty.Slot) bool { return true }
+
+// GetLogNumber is the same for all slots.
+func (ArchiveFunc) GetLogNumber(duty.Slot) uint64 { return 0 }

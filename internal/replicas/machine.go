@@ -1,0 +1,252 @@
+package replicas
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// Config configures a Machine.
+type Config struct {
+	// Names holds the replicas' URLs, for the status.
+	Names [Count]string
+	// MaxDrift bounds the error of the wall clock that Step receives.
+	MaxDrift time.Duration
+}
+
+// Machine counts the votes of three replicas, and publishes slots on its own clock. It is not safe for concurrent use.
+type Machine struct {
+	config   Config
+	replicas [Count]replica
+	// spec is nil until two replicas have agreed on it.
+	spec *duty.ChainSpec
+	// incarnation identifies this process in the IDs of slot events.
+	incarnation uint64
+	// firstSlot is the first slot whose window this process can see open. nextSlot is the first that is not published.
+	firstSlot, nextSlot duty.Slot
+	// slots holds the head slot, the next one, and the newest of each replica. That bounds the memory on any clock.
+	slots map[duty.Slot]*slotState
+	// head is the last block that two replicas have announced as their head at the same time.
+	head duty.Block
+	// listVersions counts, by type and parity of the epoch, the notices that a replica repeats when its list changes.
+	listVersions [duty.TypeCount][2]int
+
+	// These fields belong to the step in progress.
+	now               clock.Reading
+	effects           Effects
+	hasChangedNotices bool
+}
+
+type slotState struct {
+	tallies slotTallies
+	// unpublished holds the duties that have two votes, until the slot's event is published.
+	unpublished []record.Record
+}
+
+// New returns a machine that knows no replica's status yet.
+func New(config Config) *Machine {
+	m := &Machine{config: config, slots: map[duty.Slot]*slotState{}}
+	for index := range m.replicas {
+		m.replicas[index].Index = index
+	}
+	return m
+}
+
+// Step processes input, which can be nil, at the wall clock time wall.
+func (m *Machine) Step(wall time.Time, input Input) Effects {
+	m.now = ReadClock(wall, m.config.MaxDrift)
+	m.effects = Effects{}
+	m.hasChangedNotices = false
+	if input != nil {
+		input.apply(m)
+	}
+	if m.spec == nil {
+		return m.effects
+	}
+	m.publishFirings()
+	if slot, hasStarted := m.findStartedSlot(); hasStarted {
+		m.startSlot(slot)
+		m.publishFirings()
+	}
+	if m.hasChangedNotices {
+		m.effects.notices = m.buildNotices()
+	}
+	m.effects.WakeAt = m.spec.SlotStart(m.nextSlot).Add(m.config.MaxDrift)
+	if m.hasUnpublishedFirings(m.nextSlot) {
+		m.effects.WakeAt = m.spec.SlotStart(m.nextSlot).Add(-m.config.MaxDrift)
+	}
+	return m.effects
+}
+
+// GetStreamOptions returns the subscription of each connection to a replica. It starts with the slot in progress, so
+// that a vote counts however old it is. ok is false until the chain is known.
+func (m *Machine) GetStreamOptions() (options duty.SubscribeOptions, ok bool) {
+	return duty.SubscribeOptions{
+		Name: "gateway", FromSlot: new(m.getCurrentSlot()), ClusterKeys: true,
+		Notices: []duty.EventKind{duty.EpochNotice, duty.UpcomingNotice, duty.HeadNotice},
+	}, m.spec != nil
+}
+
+func (m *Machine) hasPublishedSlot() bool { return m.nextSlot > m.firstSlot }
+
+// getCurrentSlot returns the last published slot, or the first one before that.
+func (m *Machine) getCurrentSlot() duty.Slot { return max(m.nextSlot, m.firstSlot+1) - 1 }
+
+func (r StatusReport) apply(m *Machine) {
+	m.replicas[r.Index].setStatus(r)
+	m.hasChangedNotices = true
+	if m.spec != nil {
+		return
+	}
+	var chains []Answer[*duty.ChainSpec]
+	for index := range m.replicas {
+		if polled := &m.replicas[index]; polled.status != nil && polled.status.Chain != nil {
+			chains = append(chains, Answer[*duty.ChainSpec]{Voter{index, polled.statusID}, polled.status.Chain})
+		}
+	}
+	if spec, isAgreed := findAgreement(chains, isSameChain); isAgreed {
+		m.spec = spec
+		m.effects.Chain = spec
+		m.incarnation = uint64(m.now.Wall.UnixNano())
+		m.firstSlot = spec.SlotAt(m.now.Latest)
+		m.nextSlot = m.firstSlot
+	}
+}
+
+func isSameChain(a, b *duty.ChainSpec) bool {
+	hasSameGenesis := a.GenesisTime.Equal(b.GenesisTime) && a.GenesisValidatorsRoot == b.GenesisValidatorsRoot
+	return hasSameGenesis && a.SlotDuration == b.SlotDuration && a.SlotsPerEpoch == b.SlotsPerEpoch
+}
+
+func (c Connected) apply(m *Machine) {
+	m.replicas[c.Index].stream = stream{Voter: Voter(c), isOpen: true, slot: m.getCurrentSlot()}
+}
+
+func (d Disconnected) apply(m *Machine) {
+	m.replicas[d.Index].stream = stream{Voter: Voter{Index: d.Index}, err: d.Error}
+	m.hasChangedNotices = true
+}
+
+func (r Received) apply(m *Machine) {
+	sender, event := &m.replicas[r.Index], &r.Event
+	if !event.SlotStart.Equal(m.spec.SlotStart(event.Slot)) || sender.hasOtherChain(m.spec) || !isWellFormed(event) {
+		return
+	}
+	m.hasChangedNotices = event.Kind.IsNotice()
+	switch event.Kind {
+	case duty.SlotEvent:
+		sender.slot = event.Slot
+		sender.hasSentSlot = true
+		m.removeUnusedSlots()
+	case duty.HeadNotice:
+		sender.head = duty.Block{Slot: event.Slot, Root: event.BlockRoot}
+	case duty.EpochNotice:
+		m.addEpochNotice(sender, event)
+	case duty.DutyEvent, duty.UpcomingNotice:
+		m.addReport(sender, &report{Voter: sender.Voter, Event: *event, receivedAt: m.now.Wall})
+	}
+}
+
+func (m *Machine) addReport(sender *replica, added *report) {
+	if !m.isSlotInUse(added.Slot) {
+		return
+	}
+	state := m.getSlotState(added.Slot)
+	counted := &state.tallies[added.Type]
+	if added.Kind == duty.UpcomingNotice {
+		counted.removeUpcoming(added.Index, func(*report) bool { return true })
+	} else if counted.hasReport(added) {
+		return
+	}
+	fired, lag := counted.addReport(added)
+	state.unpublished = append(state.unpublished, fired...)
+	if added.isVote() {
+		sender.voteCount += uint64(len(added.Validators))
+		sender.voteLag = lag
+	}
+}
+
+func (m *Machine) getSlotState(slot duty.Slot) *slotState {
+	if m.slots[slot] == nil {
+		m.slots[slot] = &slotState{}
+	}
+	return m.slots[slot]
+}
+
+// isSlotInUse keeps a replica's newest slot, because this clock can be the wrong one, and be corrected.
+func (m *Machine) isSlotInUse(slot duty.Slot) bool {
+	current := m.getCurrentSlot()
+	isNewest := func(sender replica) bool { return sender.isOpen && (slot == sender.slot || slot == sender.slot+1) }
+	return slot >= current && (slot <= current+1 || slices.ContainsFunc(m.replicas[:], isNewest))
+}
+
+func (m *Machine) removeUnusedSlots() {
+	maps.DeleteFunc(m.slots, func(slot duty.Slot, _ *slotState) bool { return !m.isSlotInUse(slot) })
+}
+
+func (m *Machine) hasUnpublishedFirings(slot duty.Slot) bool {
+	return m.slots[slot] != nil && len(m.slots[slot].unpublished) > 0
+}
+
+// findStartedSlot returns the newest unpublished slot that has started in true time. Two votes prove that earlier than
+// this clock does, because one of them comes from a right clock. The previous slot's window must have closed too.
+func (m *Machine) findStartedSlot() (slot duty.Slot, hasStarted bool) {
+	slot = m.spec.SlotAt(m.now.Latest)
+	proof := m.now.Latest
+	if !m.hasUnpublishedFirings(slot) {
+		slot = m.spec.SlotAt(m.now.Earliest)
+		proof = m.now.Earliest
+	}
+	return slot, slot >= m.nextSlot && !proof.Before(m.spec.GenesisTime)
+}
+
+func (m *Machine) startSlot(slot duty.Slot) {
+	if m.hasPublishedSlot() {
+		m.endSlot(m.getCurrentSlot())
+	}
+	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.incarnation})
+	m.effects.Publish = append(m.effects.Publish, record.Record{Header: header})
+	m.nextSlot = slot + 1
+	m.hasChangedNotices = true
+	m.removeUnusedSlots()
+}
+
+func (m *Machine) publishFirings() {
+	slot := m.getCurrentSlot()
+	if !m.hasPublishedSlot() || !m.hasUnpublishedFirings(slot) {
+		return
+	}
+	for _, fired := range m.slots[slot].unpublished {
+		if !m.now.Latest.Before(fired.Header.SlotEnd) {
+			fired.Header.Status = duty.Expired
+		}
+		m.effects.Publish = append(m.effects.Publish, fired)
+	}
+	m.slots[slot].unpublished = nil
+}
+
+// endSlot publishes the duties that have not fired. It runs as late as possible, because a replica with a slow clock
+// reports its misses up to 2 × MaxDrift after this process's deadline.
+func (m *Machine) endSlot(slot duty.Slot) {
+	tallies := &m.getSlotState(slot).tallies
+	remaining := tallies.listRemaining(m.spec, slot, func(dutyType duty.Type) coverage {
+		known := coverage{isObserved: slot > m.firstSlot}
+		for index := range m.replicas {
+			switch sender := &m.replicas[index]; {
+			case !sender.hasReached(slot):
+				known.unknown.add(index)
+			case sender.knowsDuties(epochKey{m.spec.EpochOf(slot), dutyType}):
+				known.complete.add(index)
+			}
+		}
+		return known
+	})
+	m.effects.Publish = append(m.effects.Publish, remaining...)
+	for index := range m.replicas {
+		m.replicas[index].countDisagreements(tallies)
+	}
+}

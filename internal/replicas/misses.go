@@ -1,0 +1,145 @@
+package replicas
+
+import (
+	"bytes"
+	"cmp"
+	"hash/fnv"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// replicaSet has one bit for each replica index.
+type replicaSet uint8
+
+const allReplicas replicaSet = 1<<Count - 1
+
+func (s *replicaSet) add(index int)  { *s |= 1 << index }
+func (s replicaSet) count() int      { return bits.OnesCount8(uint8(s)) }
+func (s replicaSet) hasQuorum() bool { return s.count() >= QuorumSize }
+
+// coverage says what the reports of one type and slot prove.
+type coverage struct {
+	// complete holds the replicas that have reported every duty that they know to be assigned.
+	complete replicaSet
+	// unknown holds the replicas that can have cast a vote that the reports lack.
+	unknown replicaSet
+	// isObserved is true if this process has run for the whole slot, so that what it has not delivered is missed.
+	isObserved bool
+}
+
+// outcome is what the duties of one record, or two equal answers, have in common.
+type outcome struct {
+	status duty.Status
+	reason duty.Reason
+	root   duty.Root
+}
+
+func getOutcome(status duty.Status, reason duty.Reason, root duty.Root) outcome {
+	return outcome{status, reason, root}
+}
+
+// evidence collects the reports of one duty that lacks two votes.
+type evidence struct {
+	named, possibleVotes replicaSet
+	reasons              []Answer[duty.Reason]
+}
+
+func (e *evidence) addReport(added *report) {
+	e.named.add(added.Index)
+	isUnknown := added.Reason == duty.ReasonHistoryUnknown || added.Reason == duty.ReasonNoRecord
+	if added.isVote() || added.Status == duty.Unconfirmed || isUnknown {
+		e.possibleVotes.add(added.Index)
+	}
+	if added.Status == duty.Missed {
+		e.reasons = append(e.reasons, Answer[duty.Reason]{added.Voter, added.Reason})
+	}
+}
+
+func (e *evidence) getOutcome(known coverage, root duty.Root) outcome {
+	reason, _ := findAgreement(e.reasons, isIdentical)
+	result := outcome{duty.Missed, cmp.Or(reason, duty.ReasonNoQuorum), root}
+	if !known.isObserved && (e.possibleVotes | known.unknown).hasQuorum() {
+		result.status = duty.Unconfirmed
+	}
+	return result
+}
+
+type dutyKey struct {
+	validator duty.ValidatorIndex
+	cluster   record.ClusterKey
+	root      duty.Root
+}
+
+// collectEvidence also returns the evidence of the reports without validators, which are of unknown duties.
+func (t *tally) collectEvidence() (duties map[dutyKey]*evidence, unnamed evidence) {
+	duties = map[dutyKey]*evidence{}
+	for _, added := range t.reports {
+		if len(added.Validators) == 0 {
+			unnamed.addReport(added)
+		}
+		for rowIndex, validator := range added.Validators {
+			if t.isAgreed(validator) {
+				continue
+			}
+			key := dutyKey{validator, added.ClusterKeys[rowIndex], added.DependentRoot}
+			if duties[key] == nil {
+				duties[key] = &evidence{}
+			}
+			duties[key].addReport(added)
+		}
+	}
+	return duties, unnamed
+}
+
+// listRemaining ends the count. It returns a record for every duty that addReport has not returned, unless two
+// complete replicas lack that duty: it is then an error of the third. header holds the slot and the type.
+func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record {
+	records := t.listExpired()
+	duties, unnamed := t.collectEvidence()
+	known.complete &^= unnamed.named
+	known.unknown |= unnamed.possibleVotes
+	recordIndices := map[outcome]int{}
+	for _, key := range slices.SortedFunc(maps.Keys(duties), compareDutyKeys) {
+		if (known.complete &^ duties[key].named).hasQuorum() {
+			continue
+		}
+		result := duties[key].getOutcome(known, key.root)
+		if _, found := recordIndices[result]; !found {
+			recordIndices[result] = len(records)
+			records = append(records, newMiss(header, result, &record.Rows{}))
+		}
+		rows := records[recordIndices[result]].Rows
+		rows.Validators = append(rows.Validators, key.validator)
+		rows.Clusters = append(rows.Clusters, key.cluster)
+	}
+	if unnamed.named.hasQuorum() || (known.complete == 0 && len(t.agreed) == 0) {
+		records = append(records, newMiss(header, unnamed.getOutcome(known, duty.Root{}), nil))
+	}
+	return records
+}
+
+func compareDutyKeys(a, b dutyKey) int {
+	return cmp.Or(
+		cmp.Compare(a.validator, b.validator), bytes.Compare(a.root[:], b.root[:]), cmp.Compare(a.cluster, b.cluster))
+}
+
+// newMiss returns a record whose ID is a digest of result. Its sequence follows those of eventlog.NewDutyID, so that a
+// signer that skips known IDs never skips a firing for a miss of another process.
+func newMiss(header duty.Event, result outcome, rows *record.Rows) record.Record {
+	const firstSequence, firstSequenceWithoutRows = 100, 200
+	digest := fnv.New64a()
+	digest.Write(append([]byte(string(result.status)+string(result.reason)), result.root[:]...))
+	header.ID.Incarnation = digest.Sum64()>>16 + 1
+	header.ID.Sequence = firstSequence + uint32(header.Type)
+	if rows == nil {
+		header.ID.Sequence = firstSequenceWithoutRows + uint32(header.Type)
+	}
+	header.Status = result.status
+	header.Reason = result.reason
+	header.DependentRoot = result.root
+	return record.Record{Header: header, Rows: rows}
+}

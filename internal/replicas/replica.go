@@ -1,0 +1,87 @@
+package replicas
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// replica is what a Machine knows of one URL.
+type replica struct {
+	stream
+	// status is nil unless the last status request has succeeded.
+	status                *duty.NodeStatus
+	statusID, statusError string
+	// chain is from the last status that had one.
+	chain *duty.ChainSpec
+
+	voteCount, disagreementCount, absenceCount uint64
+	voteLag                                    time.Duration
+}
+
+// stream is the state of one connection.
+type stream struct {
+	Voter
+	isOpen bool
+	err    string
+	// slot is that of the last slot event if hasSentSlot is true, and otherwise the requested one.
+	slot        duty.Slot
+	hasSentSlot bool
+	head        duty.Block
+	// epochs holds the last notice of each type and epoch.
+	epochs map[epochKey]outcome
+}
+
+type epochKey struct {
+	epoch    duty.Epoch
+	dutyType duty.Type
+}
+
+func (r *replica) setStatus(report StatusReport) {
+	r.status = report.Status
+	r.statusError = report.Error
+	if report.Status == nil {
+		return
+	}
+	r.statusID = report.ID
+	if report.Status.Chain != nil {
+		r.chain = report.Status.Chain
+	}
+}
+
+func (r *replica) hasOtherChain(spec *duty.ChainSpec) bool {
+	return r.chain != nil && spec != nil && !isSameChain(r.chain, spec)
+}
+
+// isReachable is false for a replica that is paused or cut off, whose stream stays open and silent.
+func (r *replica) isReachable() bool { return r.isOpen && r.status != nil }
+
+func (r *replica) hasReached(slot duty.Slot) bool {
+	return r.isReachable() && r.hasSentSlot && r.slot >= slot
+}
+
+// knowsDuties is true for unverified duties too, because those fire through an outage of the upstreams.
+func (r *replica) knowsDuties(key epochKey) bool {
+	notice, found := r.epochs[key]
+	return !found || notice.status == duty.Resolved || notice.reason == duty.ReasonUnverified
+}
+
+// countDisagreements compares the replica's votes of an ended slot with the duties that had two.
+func (r *replica) countDisagreements(tallies *slotTallies) {
+	for dutyType := range tallies {
+		matchedCount := 0
+		for _, vote := range tallies[dutyType].reports {
+			if vote.Index != r.Index {
+				continue
+			}
+			for _, isMatched := range vote.isMatched {
+				if isMatched {
+					matchedCount++
+				} else {
+					r.disagreementCount++
+				}
+			}
+		}
+		r.absenceCount += uint64(max(len(tallies[dutyType].agreed)-matchedCount, 0))
+	}
+}

@@ -1,0 +1,136 @@
+package replicas
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// GetStatus describes the gateway at the wall clock time wall, without its subscribers. The validators, upstreams and
+// epochs are those of the first voting replica, or of the first that answers.
+func (m *Machine) GetStatus(wall time.Time) duty.NodeStatus {
+	status := duty.NodeStatus{Chain: m.spec, Head: m.head}
+	status.Upstreams = []duty.UpstreamStatus{}
+	status.Epochs = []duty.EpochStatus{}
+	status.Clock.UncertaintySeconds = m.config.MaxDrift.Seconds()
+	status.Clock.MarginSeconds = m.config.MaxDrift.Seconds()
+	SetTime(&status, wall, m.config.MaxDrift)
+	var voting, answering *duty.NodeStatus
+	for index := range m.replicas {
+		described := m.describeReplica(&m.replicas[index])
+		status.Replicas = append(status.Replicas, described)
+		answering = cmp.Or(answering, m.replicas[index].status)
+		if described.State == duty.ReplicaVoting {
+			voting = cmp.Or(voting, m.replicas[index].status)
+		}
+	}
+	if source := cmp.Or(voting, answering); source != nil {
+		status.Validators = source.Validators
+		status.SnapshotVersion = source.SnapshotVersion
+		status.DisabledTypes = source.DisabledTypes
+		status.Upstreams = append(status.Upstreams, source.Upstreams...)
+		status.Epochs = append(status.Epochs, source.Epochs...)
+	}
+	m.setReadiness(&status)
+	return status
+}
+
+// SetTime sets the fields of a gateway's status that follow from the wall clock.
+func SetTime(status *duty.NodeStatus, wall time.Time, maxDrift time.Duration) {
+	now := ReadClock(wall, maxDrift)
+	status.Clock.Wall = wall
+	status.Clock.Estimate = wall
+	status.Clock.Earliest = now.Earliest
+	status.Clock.Latest = now.Latest
+	status.Clock.Confirmed = true
+	if status.Chain != nil {
+		status.Slot = status.Chain.SlotAt(wall)
+		status.Epoch = status.Chain.EpochOf(status.Slot)
+	}
+}
+
+func (m *Machine) setReadiness(status *duty.NodeStatus) {
+	var problems []string
+	var readyCounts [duty.TypeCount]int
+	for index, described := range status.Replicas {
+		if described.State != duty.ReplicaVoting {
+			problems = append(problems, fmt.Sprintf("%s is %s: %s", described.URL, described.State, described.Problem))
+		}
+		if described.State == duty.ReplicaVoting || described.State == duty.ReplicaNotReady {
+			for _, dutyType := range m.replicas[index].status.ReadyTypes {
+				readyCounts[dutyType]++
+			}
+		}
+	}
+	for dutyType, count := range readyCounts {
+		if count >= QuorumSize {
+			status.ReadyTypes = append(status.ReadyTypes, duty.Type(dutyType))
+		}
+	}
+	votingCount := status.CountVotingReplicas()
+	summary := fmt.Sprintf("%d of %d replicas are voting; %s", votingCount, Count, strings.Join(problems, "; "))
+	status.Ready = votingCount >= QuorumSize
+	if !status.Ready {
+		status.NotReadyReasons = []string{string(duty.ReasonNoQuorum) + ": " + summary}
+	}
+	if votingCount < Count && m.spec != nil {
+		status.Warnings = []duty.Warning{{Kind: duty.WarningNoSpareReplica, Message: summary}}
+	}
+}
+
+func (m *Machine) describeReplica(r *replica) duty.ReplicaStatus {
+	status := duty.ReplicaStatus{
+		URL: m.config.Names[r.Index], ID: r.statusID, VoteLagSeconds: r.voteLag.Seconds(),
+		VoteCount: r.voteCount, DisagreementCount: r.disagreementCount, AbsenceCount: r.absenceCount,
+	}
+	if r.isOpen {
+		status.LagSlots = int64(m.getCurrentSlot() - r.slot)
+	}
+	status.State, status.Problem = m.findState(r, status.LagSlots)
+	return status
+}
+
+func (m *Machine) findState(r *replica, lagSlots int64) (state duty.ReplicaState, problem string) {
+	const maxLagSlots = 1
+	sameIDIndex := slices.IndexFunc(m.replicas[:r.Index], func(earlier replica) bool {
+		return earlier.status != nil && earlier.statusID == r.statusID
+	})
+	switch {
+	case r.statusError != "":
+		return duty.ReplicaUnreachable, r.statusError
+	case r.status == nil:
+		return duty.ReplicaConnecting, "it has not sent its status yet"
+	case sameIDIndex >= 0:
+		return duty.ReplicaDuplicate, fmt.Sprintf("%s has the same replica ID", m.config.Names[sameIDIndex])
+	case r.hasOtherChain(m.spec):
+		return duty.ReplicaOtherChain, "its genesis or slot duration differs from that of the others"
+	case r.err != "":
+		return duty.ReplicaUnreachable, r.err
+	case !r.isOpen && r.status.Ready:
+		return duty.ReplicaConnecting, "its event stream opens once two replicas agree on the chain"
+	case max(lagSlots, -lagSlots) > maxLagSlots:
+		return duty.ReplicaWrongSlot, fmt.Sprintf("it is in slot %d, and the gateway in slot %d",
+			r.status.Slot, m.getCurrentSlot())
+	case m.hasConflictingRoot(r):
+		return duty.ReplicaConflicting, "no other replica has the dependent root of its attestations"
+	case !r.status.Ready:
+		return duty.ReplicaNotReady, strings.Join(r.status.NotReadyReasons, ", ")
+	}
+	return duty.ReplicaVoting, ""
+}
+
+func (m *Machine) hasConflictingRoot(r *replica) bool {
+	if m.spec == nil {
+		return false
+	}
+	key := epochKey{m.spec.EpochOf(m.getCurrentSlot()), duty.Attester}
+	others := collectAnswers(m, func(other *replica) (outcome, bool) {
+		return other.epochs[key], other != r && other.epochs[key].status == duty.Resolved
+	})
+	isShared := slices.ContainsFunc(others, func(other Answer[outcome]) bool { return other.Value == r.epochs[key] })
+	return r.epochs[key].status == duty.Resolved && len(others) > 0 && !isShared
+}

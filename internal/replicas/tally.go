@@ -1,0 +1,158 @@
+package replicas
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// report is a duty event or an upcoming notice of one replica.
+type report struct {
+	Voter
+	duty.Event
+	receivedAt time.Time
+	// isMatched is parallel to Validators in a vote, and is true where a distinct replica has cast the same vote.
+	isMatched []bool
+}
+
+func (r *report) isVote() bool { return r.Status == duty.Fired || r.Status == duty.Expired }
+
+// isWellFormed reports whether the event's slices are parallel and sorted. Only a fired event needs definitions.
+func isWellFormed(event *duty.Event) bool {
+	rowCount := len(event.Validators)
+	hasDefinitions := len(event.Definitions) == rowCount
+	if len(event.ClusterKeys) != rowCount || !slices.IsSorted(event.Validators) {
+		return false
+	}
+	return hasDefinitions || (len(event.Definitions) == 0 && event.Status != duty.Fired)
+}
+
+// visitCommonRows calls visit with the indices of each duty that both reports have, if their replicas are distinct.
+// An expired event has no definitions, so it matches any.
+func visitCommonRows(first, second *report, visit func(firstIndex, secondIndex int)) {
+	if !first.isDistinctFrom(second.Voter) || first.DependentRoot != second.DependentRoot {
+		return
+	}
+	lacksDefinitions := len(first.Definitions) == 0 || len(second.Definitions) == 0
+	firstIndex := 0
+	for secondIndex, validator := range second.Validators {
+		for firstIndex < len(first.Validators) && first.Validators[firstIndex] < validator {
+			firstIndex++
+		}
+		switch {
+		case firstIndex == len(first.Validators):
+			return
+		case first.Validators[firstIndex] != validator:
+		case first.ClusterKeys[firstIndex] != second.ClusterKeys[secondIndex]:
+		case lacksDefinitions || first.Definitions[firstIndex].Equal(&second.Definitions[secondIndex]):
+			visit(firstIndex, secondIndex)
+		}
+	}
+}
+
+// selectRows returns the report's rows at rowIndices, which are increasing. It shares the slices if that is all.
+func (r *report) selectRows(rowIndices []int) *record.Rows {
+	return &record.Rows{
+		Validators:  selectElements(r.Validators, rowIndices),
+		Clusters:    selectElements(r.ClusterKeys, rowIndices),
+		Definitions: selectElements(r.Definitions, rowIndices),
+	}
+}
+
+func selectElements[T any](elements []T, indices []int) []T {
+	if len(elements) == 0 || len(indices) == len(elements) {
+		return elements
+	}
+	selected := make([]T, len(indices))
+	for position, index := range indices {
+		selected[position] = elements[index]
+	}
+	return selected
+}
+
+// tally counts the votes for the duties of one type and slot.
+type tally struct {
+	reports []*report
+	// agreed holds the validators whose duty has been returned in a record.
+	agreed map[duty.ValidatorIndex]struct{}
+}
+
+// hasReport reports whether the replica has sent the duty event before, as it does after each reconnection.
+func (t *tally) hasReport(added *report) bool {
+	return slices.ContainsFunc(t.reports, func(known *report) bool {
+		return known.Voter == added.Voter && known.Event.ID == added.Event.ID && known.isVote() == added.isVote()
+	})
+}
+
+// addReport returns the duties that get their second fired vote, and the time since the first equal vote.
+func (t *tally) addReport(added *report) (fired []record.Record, lag time.Duration) {
+	if added.isVote() {
+		added.isMatched = make([]bool, len(added.Validators))
+	}
+	for _, earlier := range t.reports {
+		if !added.isVote() || !earlier.isVote() {
+			continue
+		}
+		visitCommonRows(earlier, added, func(earlierIndex, addedIndex int) {
+			earlier.isMatched[earlierIndex] = true
+			added.isMatched[addedIndex] = true
+			lag = max(lag, added.receivedAt.Sub(earlier.receivedAt))
+		})
+		if earlier.Status == duty.Fired && added.Status == duty.Fired {
+			fired = t.appendAgreed(fired, earlier, added, duty.Fired)
+		}
+	}
+	t.reports = append(t.reports, added)
+	return fired, lag
+}
+
+// appendAgreed appends a record of the duties that both votes have, and that no earlier record has had.
+func (t *tally) appendAgreed(records []record.Record, first, second *report, status duty.Status) []record.Record {
+	if t.agreed == nil {
+		t.agreed = make(map[duty.ValidatorIndex]struct{}, len(second.Validators))
+	}
+	var rowIndices []int
+	visitCommonRows(first, second, func(_, rowIndex int) {
+		if validator := second.Validators[rowIndex]; !t.isAgreed(validator) {
+			t.agreed[validator] = struct{}{}
+			rowIndices = append(rowIndices, rowIndex)
+		}
+	})
+	if len(rowIndices) == 0 {
+		return records
+	}
+	header := duty.Event{
+		ID: duty.EventID{Slot: second.Slot}, Kind: duty.DutyEvent, Slot: second.Slot, Epoch: second.Epoch,
+		Type: second.Type, Status: status, DependentRoot: second.DependentRoot,
+		SlotStart: second.SlotStart, SlotEnd: second.SlotEnd, DueAt: second.DueAt, FiredAt: second.FiredAt,
+		Late: first.Late || second.Late, Verified: first.Verified || second.Verified,
+	}
+	return append(records, record.Record{Header: header, Rows: second.selectRows(rowIndices)})
+}
+
+func (t *tally) isAgreed(validator duty.ValidatorIndex) bool {
+	_, found := t.agreed[validator]
+	return found
+}
+
+// listExpired returns the duties that have two votes only if expired events count.
+func (t *tally) listExpired() (expired []record.Record) {
+	for index, second := range t.reports {
+		for _, first := range t.reports[:index] {
+			hasExpiredVote := first.Status == duty.Expired || second.Status == duty.Expired
+			if hasExpiredVote && first.isVote() && second.isVote() {
+				expired = t.appendAgreed(expired, first, second, duty.Expired)
+			}
+		}
+	}
+	return expired
+}
+
+// removeUpcoming removes a replica's upcoming notice if isOutdated returns true for it.
+func (t *tally) removeUpcoming(index int, isOutdated func(*report) bool) {
+	t.reports = slices.DeleteFunc(t.reports, func(known *report) bool {
+		return known.Index == index && known.Kind == duty.UpcomingNotice && isOutdated(known)
+	})
+}
