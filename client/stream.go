@@ -74,7 +74,7 @@ func (c *Client) openStream(ctx context.Context, options *duty.SubscribeOptions)
 		}
 	})
 	defer idleTimer.Stop()
-	response, err := c.requestEvents(ctx, options)
+	response, err := c.requestEvents(ctx, options) //nolint:bodyclose // stream.Close closes it.
 	if err != nil {
 		cancel(err)
 		return nil, err

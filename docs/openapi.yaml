@@ -2,7 +2,9 @@ openapi: 3.0.3
 info:
   title: dutyd
   version: "1"
-  description: The HTTP API of the dutyd duty scheduler. http-api.md explains its behaviour and limits.
+  description: >-
+    The HTTP API of the dutyd duty scheduler. http-api.md explains its behaviour and limits. A node sends the header
+    Dutyd-Replica-ID with every response. A gateway serves every route but /v1/reload, as replicas.md describes.
 servers:
   - url: http://127.0.0.1:3700
 security:
@@ -74,6 +76,11 @@ paths:
           description: Whether `fired` events carry definitions.
           example: false
           schema: {type: boolean, default: true}
+        - name: cluster_keys
+          in: query
+          description: Whether duty events and a node's `upcoming` notices carry `cluster_keys`, by which a gateway filters.
+          example: true
+          schema: {type: boolean, default: false}
         - name: subscriber
           in: query
           description: A name for the status and logs. The default is the client's address.
@@ -201,9 +208,10 @@ components:
     PublicKey: {type: string, pattern: "^0x[0-9a-fA-F]{96}$"}
     Time: {type: string, format: date-time}
     Nanoseconds: {type: integer, format: int64}
+    ClusterKeys: {type: array, description: A digest of each validator's cluster ID., items: {$ref: "#/components/schemas/Decimal"}}
     DutyType: {type: string, enum: [proposer, attester, aggregator, sync_message, sync_contribution, payload_attester]}
     QueryStatus: {type: string, enum: [assigned, unresolved, not_assigned]}
-    QueryReason: {type: string, enum: [starting, fetching, reorg, unverified, beyond_lookahead, pruned, unknown_validator]}
+    QueryReason: {type: string, enum: [starting, fetching, reorg, unverified, beyond_lookahead, pruned, unknown_validator, no_quorum]}
     Error:
       type: object
       required: [code, message]
@@ -294,6 +302,7 @@ components:
         dependent_root: {$ref: "#/components/schemas/Root"}
         block_root: {$ref: "#/components/schemas/Root"}
         validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+        cluster_keys: {$ref: "#/components/schemas/ClusterKeys"}
         definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     HeartbeatMessage:
       type: object
@@ -342,6 +351,7 @@ components:
         clock_latest: {$ref: "#/components/schemas/Time"}
         dependent_root: {$ref: "#/components/schemas/Root"}
         validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+        cluster_keys: {$ref: "#/components/schemas/ClusterKeys"}
         definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     ValidatorList:
       type: array
@@ -376,7 +386,7 @@ components:
       items:
         type: object
         properties:
-          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect]}
+          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect, no_spare_replica]}
           message: {type: string}
     NodeStatus:
       type: object
@@ -407,6 +417,21 @@ components:
         epochs: {type: array, nullable: true, items: {$ref: "#/components/schemas/EpochStatus"}}
         subscribers: {type: array, nullable: true, items: {$ref: "#/components/schemas/SubscriberStatus"}}
         store: {$ref: "#/components/schemas/StoreStatus"}
+        replica_id: {type: string, description: The header Dutyd-Replica-ID. A gateway has none.}
+        replicas: {type: array, description: Only a gateway has it., items: {$ref: "#/components/schemas/ReplicaStatus"}}
+    ReplicaStatus:
+      type: object
+      required: [url, state, lag_slots, vote_lag_seconds, vote_count, disagreement_count, absence_count]
+      properties:
+        url: {type: string}
+        id: {type: string}
+        state: {type: string, enum: [voting, connecting, unreachable, not_ready, duplicate, other_chain, wrong_slot, conflicting]}
+        problem: {type: string}
+        lag_slots: {type: integer, description: Negative if the replica is ahead of the gateway.}
+        vote_lag_seconds: {type: number, description: Time from the first equal vote until the replica's last vote.}
+        vote_count: {$ref: "#/components/schemas/Decimal"}
+        disagreement_count: {$ref: "#/components/schemas/Decimal"}
+        absence_count: {$ref: "#/components/schemas/Decimal"}
     ChainSpec:
       type: object
       properties:

@@ -13,9 +13,6 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-// responseTimeout bounds a status request, and the wait for the header of a stream.
-const responseTimeout = 2 * time.Second
-
 var errNoReplicaID = errors.New("it sends no " + duty.ReplicaIDHeader + ", expected dutyd run of release 0.4.0 or later")
 
 // replica is one URL of Config.Replicas.
@@ -37,7 +34,7 @@ func (r *replica) setToken(token string) error {
 // pollStatus reports the replica's status until Run stops. It polls faster while the replica cannot vote.
 func (g *Gateway) pollStatus(target *replica) {
 	for g.lifetime.Err() == nil {
-		ctx, cancel := context.WithTimeout(g.lifetime, responseTimeout)
+		ctx, cancel := context.WithTimeout(g.lifetime, replicas.ResponseTimeout)
 		status, err := target.client.Load().GetStatus(ctx)
 		cancel()
 		if err == nil && status.ReplicaID == "" {
@@ -73,7 +70,9 @@ func (g *Gateway) followStream(target *replica) {
 func (g *Gateway) forwardEvents(target *replica) error {
 	ctx, cancel := context.WithCancelCause(g.lifetime)
 	defer cancel(nil)
-	timeout := time.AfterFunc(responseTimeout, func() { cancel(fmt.Errorf("no response within %s", responseTimeout)) })
+	timeout := time.AfterFunc(replicas.ResponseTimeout, func() {
+		cancel(fmt.Errorf("no response within %s", replicas.ResponseTimeout))
+	})
 	connection, err := target.client.Load().Connect(ctx, *g.streamOptions.Load())
 	timeout.Stop()
 	if err != nil {

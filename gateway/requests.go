@@ -86,12 +86,12 @@ func mergeAnswers[T any](
 	return merged, err
 }
 
-// rebuildSlot is the event log's archive. A replica with a slow clock ends a slot 2 × MaxDrift after this process.
+// rebuildSlot is the event log's archive.
 func (g *Gateway) rebuildSlot(slot duty.Slot) (records []record.Record, rebuildErr error) {
 	spec := g.status.Load().Chain
 	rebuildErr = record.ErrNoRecord
 	err := askReplicas(g.lifetime, g, request[[]duty.Event]{
-		timeout: 2*g.config.MaxDrift + responseTimeout,
+		timeout: replicas.GetHistoryTimeout(g.config.MaxDrift),
 		send: func(ctx context.Context, replica *client.Client) ([]duty.Event, error) {
 			return fetchHistory(ctx, replica, slot)
 		},

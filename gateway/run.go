@@ -40,7 +40,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	for {
 		input, _ := host.ReceiveInput(ctx, timer, g.inputs)
 		if ctx.Err() != nil {
-			return nil //nolint:nilerr // Cancellation is the normal end.
+			return nil
 		}
 		if wakeAt := g.stepMachine(input); !wakeAt.IsZero() {
 			timer.Reset(wakeAt.Sub(g.clock.Now().Wall))
@@ -62,10 +62,11 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	for _, published := range effects.Publish {
 		published.Header.ClockEarliest = status.Clock.Earliest
 		published.Header.ClockLatest = status.Clock.Latest
-		if published.Header.Status == duty.Expired { // No subscriber of this process can act on it.
+		switch published.Header.Status {
+		case duty.Expired: // No subscriber of this process can act on it.
 			published.Header.Status = duty.Missed
 			published.Header.Reason = duty.ReasonDeadline
-		} else if published.Header.Status == duty.Fired {
+		case duty.Fired:
 			published.Lag = wall.Sub(published.Header.DueAt)
 		}
 		g.telemetry.ObserveEvent(published)

@@ -12,7 +12,15 @@ import (
 )
 
 func TestFlagReferenceMatchesTheRunCommand(t *testing.T) {
-	command, _, err := newRootCommand().Find([]string{"run"})
+	checkFlagReference(t, "run", "../../docs/configuration.md")
+}
+
+func TestFlagReferenceMatchesTheGatewayCommand(t *testing.T) {
+	checkFlagReference(t, "gateway", "../../docs/replicas.md")
+}
+
+func checkFlagReference(t *testing.T, commandName, path string) {
+	command, _, err := newRootCommand().Find([]string{commandName})
 	require.NoError(t, err)
 	var reference strings.Builder
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
@@ -22,5 +30,5 @@ func TestFlagReferenceMatchesTheRunCommand(t *testing.T) {
 		}
 		fmt.Fprintf(&reference, "- `--%s`: %s\n", strings.TrimSpace(flag.Name+" "+valueName), usage)
 	})
-	harness.CheckGeneratedSection(t, "../../docs/configuration.md", reference.String())
+	harness.CheckGeneratedSection(t, path, reference.String())
 }

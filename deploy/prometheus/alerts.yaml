@@ -51,6 +51,17 @@ groups:
         for: 8m
         labels: {severity: critical}
         annotations: {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/operations.md#dutydnotready"}
+      # Only a gateway has this warning. A restart of one replica ends within the minute.
+      - alert: DutydNoSpareReplica
+        expr: max without (kind) (dutyd_warning{kind="no_spare_replica"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway cannot lose another replica.", runbook_url: "docs/operations.md#dutydnosparereplica"}
+      - alert: DutydNoReplicaQuorum
+        expr: dutyd_ready == 0 and ignoring (kind) dutyd_warning{kind="no_spare_replica"} == 1
+        for: 12s
+        labels: {severity: critical}
+        annotations: {summary: "Fewer than two replicas of the gateway are voting.", runbook_url: "docs/operations.md#dutydnoreplicaquorum"}
       # A process counts its downtime's misses, and can fire, before its first scrape. increase() misses those counts, so
       # the rules also read the counters of the processes in this series.
       - record: dutyd:process:recent

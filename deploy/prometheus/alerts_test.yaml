@@ -367,3 +367,27 @@ tests:
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, reason: deadline}
             exp_annotations: *DutydMissedDuty
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="no_spare_replica"}', values: "0x7 1x2"}
+      - {series: 'dutyd_warning{job="dutyd",instance="restarted",kind="no_spare_replica"}', values: "0x9 1"}
+    alert_rule_test:
+      - alertname: DutydNoSpareReplica
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: {summary: "The gateway cannot lose another replica.", runbook_url: "docs/operations.md#dutydnosparereplica"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="bad"}', values: "1x7 0x2"}
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="no_spare_replica"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="two replicas"}', values: "1x10"}
+      - {series: 'dutyd_warning{job="dutyd",instance="two replicas",kind="no_spare_replica"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="fenced node"}', values: "0x10"}
+      - {series: 'dutyd_warning{job="dutyd",instance="fenced node",kind="no_spare_replica"}', values: "0x10"}
+    alert_rule_test:
+      - alertname: DutydNoReplicaQuorum
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: critical}
+            exp_annotations: {summary: "Fewer than two replicas of the gateway are voting.", runbook_url: "docs/operations.md#dutydnoreplicaquorum"}

@@ -45,6 +45,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	logger := newLogger(logs, &options.Options)
 	d := &gatewayDaemon{options: &options, reloader: &reloader{options: &options.Options, logger: logger}}
 	registry := newMetricsRegistry(options.Version, logs, d.reloader)
+	LockMemory(logger)
 	options.Gateway.Logger = logger
 	options.Gateway.Registerer = registry
 	if err := runUntilCancelled(ctx, d.openGateway); err != nil || ctx.Err() != nil {

@@ -3,10 +3,12 @@ package daemon
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -15,6 +17,21 @@ import (
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
+
+// newGatewayGatherer returns the metrics that only a gateway has.
+func newGatewayGatherer(t *testing.T) prometheus.GathererFunc {
+	registry := prometheus.NewRegistry()
+	_, err := telemetry.NewGateway(slog.New(slog.DiscardHandler), func() duty.NodeStatus {
+		return duty.NodeStatus{Replicas: []duty.ReplicaStatus{{URL: "replica"}}}
+	}).Register(registry)
+	require.NoError(t, err)
+	return func() ([]*dto.MetricFamily, error) {
+		families, err := registry.Gather()
+		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
+			return !strings.HasPrefix(family.GetName(), "dutyd_gateway_")
+		}), err
+	}
+}
 
 func TestManualListsEveryMetric(t *testing.T) {
 	registry := newMetricsRegistry("version", &logWriter{}, &reloader{})
@@ -31,7 +48,7 @@ func TestManualListsEveryMetric(t *testing.T) {
 	_, err := observer.Register(registry)
 	require.NoError(t, err)
 	observer.ObserveRequest("upstream", exchange.Request{}, exchange.Response{}, 0)
-	families, err := registry.Gather()
+	families, err := prometheus.Gatherers{registry, newGatewayGatherer(t)}.Gather()
 	require.NoError(t, err)
 
 	var reference string

@@ -20,6 +20,8 @@ const (
 	PollInterval = time.Second
 	// RetryDelay separates a failed status request or stream from the next attempt.
 	RetryDelay = 100 * time.Millisecond
+	// ResponseTimeout bounds a status request, and the wait for the header of a stream.
+	ResponseTimeout = 2 * time.Second
 )
 
 // Voter identifies the source of an event or an answer.

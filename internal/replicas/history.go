@@ -3,6 +3,7 @@ package replicas
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
@@ -21,6 +22,9 @@ func GetHistoryOptions(slot duty.Slot) duty.SubscribeOptions {
 		Name: "gateway history", FromSlot: &slot, ToSlot: &slot, OmitDefinitions: true, ClusterKeys: true,
 	}
 }
+
+// GetHistoryTimeout bounds that subscription. A replica with a slow clock ends a slot 2 × maxDrift after the gateway.
+func GetHistoryTimeout(maxDrift time.Duration) time.Duration { return 2*maxDrift + ResponseTimeout }
 
 // hasAllRecords reports whether the replica's store has kept the slot.
 func (h *SlotHistory) hasAllRecords() bool {

@@ -45,7 +45,8 @@ func TestEachAlertIsTestedAndLinksToItsRunbookItem(t *testing.T) {
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	binary, directory, arguments := buildDaemon(t), t.TempDir(), []string{"verify"}
-	for _, name := range []string{"dutyd.service", "dutyd-time-sync.service", "dutyd-quorum.service"} {
+	names := []string{"dutyd.service", "dutyd-time-sync.service", "dutyd-quorum.service", "dutyd-gateway.service"}
+	for _, name := range names {
 		unit := strings.ReplaceAll(readRepositoryFile(t, "deploy/systemd/"+name), "/usr/local/bin/dutyd", binary)
 		arguments = append(arguments, harness.WriteFile(t, directory, name, unit))
 	}
