@@ -69,6 +69,9 @@ func buildCheckpointsBody(s nodeState) object {
 
 func buildEventBody(chain *Chain, event upstream.Event) object {
 	epoch := chain.GetEpoch(event.Slot)
+	if event.Topic == upstream.PayloadTopic {
+		return object{"slot": event.Slot, "block_root": event.Block}
+	}
 	if event.Topic == upstream.ChainReorgTopic {
 		return object{
 			"slot": event.Slot, "epoch": epoch, "depth": strconv.FormatUint(event.Depth, 10), "execution_optimistic": event.IsOptimistic,

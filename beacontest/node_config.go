@@ -36,7 +36,7 @@ type NodeConfig struct {
 	// ZeroSyncDistance reports a sync distance of 0 while the node is not syncing, as Teku and Lodestar do.
 	// Otherwise it is the current slot minus the head's slot, as in Lighthouse and Prysm.
 	ZeroSyncDistance bool `json:"zero_sync_distance" yaml:"zero_sync_distance,omitempty"`
-	// V1Only removes the v2 proposer endpoint and the head_v2 topic.
+	// V1Only removes the v2 proposer endpoint and the topics head_v2 and execution_payload_available.
 	V1Only bool `json:"v1_only" yaml:"v1_only,omitempty"`
 	// OmitsDate removes the Date header.
 	OmitsDate bool `json:"omits_date" yaml:"omits_date,omitempty"`

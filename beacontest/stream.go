@@ -79,8 +79,12 @@ func (s *stream) validateTopics() error {
 	if len(s.topics) == 0 {
 		return newStatusError(http.StatusBadRequest, "query parameter topics is missing")
 	}
+	knownTopics := []upstream.Topic{upstream.HeadTopic, upstream.ChainReorgTopic}
+	if !s.node.config.V1Only {
+		knownTopics = append(knownTopics, upstream.HeadV2Topic, upstream.PayloadTopic)
+	}
 	for _, topic := range s.topics {
-		if topic != upstream.HeadTopic && topic != upstream.ChainReorgTopic && (topic != upstream.HeadV2Topic || s.node.config.V1Only) {
+		if !slices.Contains(knownTopics, topic) {
 			return newStatusError(http.StatusBadRequest, "unknown topic %.40q", topic)
 		}
 	}
@@ -130,6 +134,9 @@ func (s *stream) announceHead(oldHead Block) {
 		}
 		s.addEvent(upstream.HeadTopic, event)
 		s.addEvent(upstream.HeadV2Topic, event)
+		if epoch >= chain.config.GloasEpoch {
+			s.addEvent(upstream.PayloadTopic, upstream.Event{Slot: head.Slot, Block: head.Root})
+		}
 	}
 	if reorg.Depth > 0 && s.node.config.SendsHeadFirst {
 		s.addEvent(upstream.ChainReorgTopic, reorg)

@@ -36,7 +36,8 @@ func (c *Client) getElapsedTime(event *duty.Event) time.Duration {
 
 // isStaleNotice reports whether the event announces a slot that has certainly started.
 func (c *Client) isStaleNotice(event *duty.Event) bool {
-	return event.Kind == duty.UpcomingNotice && c.getElapsedTime(event) >= 0
+	isOfFutureSlot := event.Kind == duty.UpcomingNotice || event.Kind == duty.ProposerPreferencesNotice
+	return isOfFutureSlot && c.getElapsedTime(event) >= 0
 }
 
 // findDeadline reports whether true time is certainly inside the event's slot, and until when that holds on this host's clock.

@@ -91,7 +91,7 @@ paths:
           description: Further events, which have no ID. `heartbeat` replaces the heartbeat comment.
           explode: false
           example: [heartbeat]
-          schema: {type: array, items: {type: string, enum: [heartbeat, epoch, upcoming, head, batch_end]}}
+          schema: {type: array, items: {type: string, enum: [heartbeat, epoch, upcoming, head, batch_end, payload, proposer_preferences]}}
         - name: lastEventId
           in: query
           description: The same as the header `Last-Event-ID`, which takes precedence.
@@ -265,6 +265,8 @@ components:
           upcoming: "#/components/schemas/NoticeMessage"
           head: "#/components/schemas/NoticeMessage"
           batch_end: "#/components/schemas/NoticeMessage"
+          payload: "#/components/schemas/NoticeMessage"
+          proposer_preferences: "#/components/schemas/NoticeMessage"
           heartbeat: "#/components/schemas/HeartbeatMessage"
           read_error: "#/components/schemas/ReadErrorMessage"
     SlotMessage:
@@ -285,14 +287,14 @@ components:
       type: object
       required: [event, data]
       properties:
-        event: {type: string, enum: [epoch, upcoming, head, batch_end]}
+        event: {type: string, enum: [epoch, upcoming, head, batch_end, payload, proposer_preferences]}
         data: {$ref: "#/components/schemas/Notice"}
     Notice:
       type: object
-      description: Never a permission to sign.
+      description: Never a permission to sign a duty.
       required: [notice, slot, epoch, slot_start]
       properties:
-        notice: {type: string, enum: [epoch, upcoming, head, batch_end]}
+        notice: {type: string, enum: [epoch, upcoming, head, batch_end, payload, proposer_preferences]}
         slot: {$ref: "#/components/schemas/Decimal"}
         epoch: {$ref: "#/components/schemas/Decimal"}
         slot_start: {$ref: "#/components/schemas/Time"}

@@ -63,7 +63,7 @@ type Event struct {
 	// ClusterKeys is parallel to Validators, and holds a digest of each validator's cluster ID. It is set only with
 	// SubscribeOptions.ClusterKeys.
 	ClusterKeys []ClusterKey `json:"cluster_keys"`
-	// BlockRoot is set in a HeadNotice only.
+	// BlockRoot is set in a HeadNotice and a PayloadNotice only.
 	BlockRoot Root `json:"block_root"`
 }
 

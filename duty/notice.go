@@ -6,9 +6,9 @@ import (
 )
 
 // The kinds of notices, which a subscription selects in SubscribeOptions.Notices. A notice is an Event without an ID.
-// It is not stored or replayed, never has status Fired, and is no permission to sign.
+// It is not stored or replayed, never has status Fired, and is no permission to sign a duty.
 //
-// EpochNotice, UpcomingNotice and HeadNotice describe the current state. A subscriber receives them when it subscribes
+// All notices but BatchEndNotice describe the current state. A subscriber receives them when it subscribes
 // and after each change, but only while no slot or duty event is pending, so a slow subscriber skips intermediate states.
 // Over HTTP, socket buffers can still hold earlier epoch and head notices, which the present ones follow.
 const (
@@ -19,6 +19,12 @@ const (
 	UpcomingNotice EventKind = "upcoming"
 	// HeadNotice names the newest block of the upstreams that won the vote, in Slot and BlockRoot.
 	HeadNotice EventKind = "head"
+	// PayloadNotice says that an upstream has the execution payload of the block that HeadNotice names, from Gloas on.
+	PayloadNotice EventKind = "payload"
+	// ProposerPreferencesNotice names the proposer of Slot, a future slot of this or the next epoch from Gloas on, with
+	// status Assigned. The proposer can now sign its preferences with DependentRoot, which is not slashable. A
+	// subscription receives it once, and again after each change of that root.
+	ProposerPreferencesNotice EventKind = "proposer_preferences"
 	// BatchEndNotice follows the fired events of Slot that were due at one instant. Duties that resolve late form
 	// another batch, and a subscriber that is behind receives one notice for several batches.
 	BatchEndNotice EventKind = "batch_end"
@@ -27,7 +33,9 @@ const (
 // Resolved is the status of an EpochNotice whose duties can be queried.
 const Resolved Status = "resolved"
 
-var noticeKinds = []EventKind{EpochNotice, UpcomingNotice, HeadNotice, BatchEndNotice}
+var noticeKinds = []EventKind{
+	EpochNotice, UpcomingNotice, HeadNotice, BatchEndNotice, PayloadNotice, ProposerPreferencesNotice,
+}
 
 // IsNotice reports whether the kind is that of a notice.
 func (k EventKind) IsNotice() bool { return slices.Contains(noticeKinds, k) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/internal/actor"
@@ -29,9 +30,11 @@ type driver struct {
 	queues       [actor.QueueCount]chan actor.Task
 	stopLogQueue func()
 	// pool is the one in use. Scheduler.upstreams is the first, and owns the HTTP client.
-	pool          *upstreamPool
+	pool          atomic.Pointer[upstreamPool]
 	cancelRequest map[uint64]context.CancelFunc
 	cancelStream  map[int]context.CancelFunc
+	// payloads belongs to the goroutine of reportObservations.
+	payloads *payloadStreams
 }
 
 func runDriver(ctx context.Context, s *Scheduler) error {
@@ -43,9 +46,10 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 	}
 	defer timer.Close()
 	d := &driver{
-		Scheduler: s, ctx: ctx, timer: timer, pool: s.upstreams,
+		Scheduler: s, ctx: ctx, timer: timer, payloads: &payloadStreams{},
 		cancelRequest: map[uint64]context.CancelFunc{}, cancelStream: map[int]context.CancelFunc{},
 	}
+	d.pool.Store(s.upstreams)
 	d.stopLogQueue = s.logQueue.Start()
 	for queue := range d.queues {
 		d.queues[queue] = make(chan actor.Task, actor.MaxQueueLength)
@@ -99,7 +103,7 @@ func (d *driver) processInputs() error {
 		case *upstreamPool:
 			input = d.replacePool(received)
 		case upstreamInput:
-			if input = received.input; received.pool != d.pool {
+			if input = received.input; received.pool != d.pool.Load() {
 				continue
 			}
 		}

@@ -14,6 +14,8 @@ const maxUpcomingLead = time.Second
 // duties become upcoming. It is nil without a subscriber, so that notices then cost no wake-up.
 func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan time.Time {
 	spec := status.Chain
+	isGloasNear := spec != nil && status.Epoch+1 >= spec.GloasForkEpoch
+	d.updatePayloadStreams(isGloasNear && d.log.HasPayloadSubscribers())
 	if spec == nil || !d.log.HasNoticeSubscribers() {
 		d.log.SetNotices(nil, nil, nil) // A later subscriber must not receive the state of an earlier time.
 		return nil
@@ -21,6 +23,9 @@ func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan 
 	var notices []eventlog.Notice
 	if head := status.Head; !head.Root.IsZero() {
 		notices = append(notices, eventlog.Notice{Kind: duty.HeadNotice, Slot: head.Slot, Root: head.Root})
+		if d.payloads.hasBlock(head.Root) {
+			notices = append(notices, eventlog.Notice{Kind: duty.PayloadNotice, Slot: head.Slot, Root: head.Root})
+		}
 	}
 	for _, epoch := range status.Epochs {
 		notice := eventlog.Notice{Kind: duty.EpochNotice, Slot: spec.FirstSlot(epoch.Epoch), Type: epoch.Type, Status: duty.Unresolved, Reason: epoch.Reason}
@@ -40,6 +45,13 @@ func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan 
 	if leadTime.Before(spec.GenesisTime) {
 		d.log.SetNotices(spec, notices, d.QueryClusterDuties)
 		return time.After(spec.GenesisTime.Sub(leadTime))
+	}
+	if isGloasNear {
+		// The notice changes in each slot, so a query that was unresolved at its delivery is repeated.
+		notices = append(notices, eventlog.Notice{
+			Kind: duty.ProposerPreferencesNotice, Type: duty.Proposer, SnapshotVersion: status.SnapshotVersion,
+			Slot: max(status.Slot+1, spec.FirstSlot(spec.GloasForkEpoch)), EndSlot: spec.FirstSlot(status.Epoch + 2),
+		})
 	}
 	for dutyType := range duty.TypeCount {
 		result := d.QueryDuties(dutyType, slot)

@@ -54,6 +54,6 @@ func (d *driver) replacePool(pool *upstreamPool) core.Input {
 	for index := range d.cancelStream {
 		d.CloseStream(index)
 	}
-	d.pool = pool
+	d.pool.Store(pool)
 	return core.ReplaceUpstreams{Names: pool.names}
 }

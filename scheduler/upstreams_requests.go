@@ -28,7 +28,7 @@ func startRequestTimer(parent context.Context) (ctx context.Context, timer *time
 func (d *driver) SendRequest(request exchange.Request) {
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.cancelRequest[request.ID] = cancel
-	pool := d.pool
+	pool := d.pool.Load()
 	d.workers.Go(func() { d.executeRequest(ctx, pool, request) })
 }
 
@@ -74,7 +74,7 @@ func (d *driver) CancelRequest(requestID uint64) {
 func (d *driver) OpenStream(subscription exchange.Subscription) {
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.cancelStream[subscription.Upstream] = cancel
-	pool := d.pool
+	pool := d.pool.Load()
 	d.workers.Go(func() {
 		defer cancel()
 		timedCtx, timer, release := startRequestTimer(ctx)

@@ -72,12 +72,15 @@ const (
 	HeadTopic       Topic = "head"
 	HeadV2Topic     Topic = "head_v2"
 	ChainReorgTopic Topic = "chain_reorg"
+	// PayloadTopic has a stream of its own, and only while a subscriber has selected duty.PayloadNotice.
+	PayloadTopic Topic = "execution_payload_available"
 )
 
 // Event is one event of the stream.
 type Event struct {
 	Topic Topic
-	// Slot and Block describe the new head. In chain_reorg, Block is new_head_block.
+	// Slot and Block describe the new head. In chain_reorg, Block is new_head_block. In PayloadTopic, they
+	// describe the block whose payload is available.
 	Slot  duty.Slot
 	Block duty.Root
 	// IsOptimistic is execution_optimistic.

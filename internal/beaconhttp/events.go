@@ -98,8 +98,9 @@ func listEventMembers(event *upstream.Event) map[upstream.Topic][]member {
 		return []member{slot, isOptimistic, newTextMember("block", &event.Block), newTextMember(previousRootName, &event.PreviousRoot), newTextMember(currentRootName, &event.CurrentRoot)}
 	}
 	return map[upstream.Topic][]member{
-		upstream.HeadTopic:   listHeadMembers("previous_duty_dependent_root", "current_duty_dependent_root"),
-		upstream.HeadV2Topic: {newObjectMember("data", listHeadMembers("current_epoch_dependent_root", "next_epoch_dependent_root")...)},
+		upstream.HeadTopic:    listHeadMembers("previous_duty_dependent_root", "current_duty_dependent_root"),
+		upstream.HeadV2Topic:  {newObjectMember("data", listHeadMembers("current_epoch_dependent_root", "next_epoch_dependent_root")...)},
+		upstream.PayloadTopic: {slot, newTextMember("block_root", &event.Block)},
 		upstream.ChainReorgTopic: {
 			slot, isOptimistic, newTextMember("new_head_block", &event.Block), makeOptional(newTextMember("old_head_block", &event.OldHead)), newIntegerMember("depth", &event.Depth),
 		},

@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -13,11 +14,14 @@ type Notice struct {
 	Type   duty.Type
 	Status duty.Status
 	Reason duty.Reason
-	// Root is the block root in a head notice, and otherwise the dependent root.
+	// EndSlot is set for proposer preferences, where one Notice stands for the proposals of slots [Slot, EndSlot).
+	EndSlot duty.Slot
+	// Root is the block root in a head or payload notice, and otherwise the dependent root.
 	Root duty.Root
 	// DutyCount and ListVersion are not delivered. They change when a validator joins or leaves a resolved set or a cluster.
 	DutyCount, ListVersion int
-	// SnapshotVersion is not delivered either. It is set during an addition's fence, when clusters resolve at different times.
+	// SnapshotVersion is not delivered either. It is set for proposer preferences, and during an addition's fence, when
+	// clusters resolve at different times.
 	SnapshotVersion uint64
 }
 
@@ -40,6 +44,9 @@ type noticeEntry struct {
 
 // HasNoticeSubscribers reports whether any open cursor has selected a notice.
 func (l *Log) HasNoticeSubscribers() bool { return l.notifier.noticeCursorCount.Load() > 0 }
+
+// HasPayloadSubscribers reports whether any open cursor has selected duty.PayloadNotice.
+func (l *Log) HasPayloadSubscribers() bool { return l.notifier.payloadCursorCount.Load() > 0 }
 
 // SetNotices replaces the present notices, and wakes their subscribers if one is new. queryDuties supplies the duties
 // of an upcoming notice when it is delivered, so that they are never stale. One goroutine, not the actor, calls it.
@@ -75,6 +82,9 @@ func (c *Cursor) deliverNotice(consume func(*Delivery) bool) bool {
 		}
 		if event, isKept := c.buildNotice(list, entry.Notice); isKept {
 			c.noticeSequence = entry.sequence
+			if entry.Kind == duty.ProposerPreferencesNotice {
+				c.noticeSequence-- // The entry can have further proposals.
+			}
 			consume(&Delivery{Event: event})
 			return true
 		}
@@ -87,9 +97,9 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 	if !slices.Contains(c.filter.notices, notice.Kind) {
 		return event, false
 	}
-	event = duty.Event{Kind: notice.Kind, Slot: notice.Slot, Epoch: list.spec.EpochOf(notice.Slot), SlotStart: list.spec.SlotStart(notice.Slot)}
+	event = newNoticeEvent(list.spec, notice.Kind, notice.Slot)
 	switch {
-	case notice.Kind == duty.HeadNotice:
+	case notice.Kind == duty.HeadNotice || notice.Kind == duty.PayloadNotice:
 		event.BlockRoot = notice.Root
 		return event, true
 	case !c.filter.matchesType(notice.Type):
@@ -104,11 +114,40 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 			}
 		}
 		return event, true
+	case notice.Kind == duty.ProposerPreferencesNotice:
+		return c.findNewProposal(list, notice)
 	}
+	return c.buildAssignment(list, notice)
+}
+
+func newNoticeEvent(spec *duty.ChainSpec, kind duty.EventKind, slot duty.Slot) duty.Event {
+	return duty.Event{Kind: kind, Slot: slot, Epoch: spec.EpochOf(slot), SlotStart: spec.SlotStart(slot)}
+}
+
+// findNewProposal returns the first proposal in the notice's slots that the cursor has not delivered under its present
+// dependent root.
+func (c *Cursor) findNewProposal(list *noticeList, notice Notice) (event duty.Event, isFound bool) {
+	if c.preferenceRoots == nil {
+		c.preferenceRoots = map[duty.Slot]duty.Root{}
+	}
+	maps.DeleteFunc(c.preferenceRoots, func(slot duty.Slot, _ duty.Root) bool { return slot < notice.Slot })
+	for ; notice.Slot < notice.EndSlot; notice.Slot++ {
+		event, isAssigned := c.buildAssignment(list, notice)
+		if isAssigned && c.preferenceRoots[notice.Slot] != event.DependentRoot {
+			c.preferenceRoots[notice.Slot] = event.DependentRoot
+			return event, true
+		}
+	}
+	return event, false
+}
+
+// buildAssignment queries the duties of the notice's type and slot.
+func (c *Cursor) buildAssignment(list *noticeList, notice Notice) (event duty.Event, isAssigned bool) {
 	if current := c.log.snapshot.Load(); current != nil && notice.Slot <= current.headSlot {
 		return event, false // The slot's event has been published, so its duties are no longer upcoming.
 	}
 	result := list.queryDuties(notice.Type, notice.Slot, c.filter.clusterID)
+	event = newNoticeEvent(list.spec, notice.Kind, notice.Slot)
 	event.Type, event.Status, event.DependentRoot = notice.Type, result.Status, result.DependentRoot
 	for definition := range result.Definitions.Values() {
 		event.Validators = append(event.Validators, definition.ValidatorIndex)
@@ -125,6 +164,5 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 // generateBatchEnd requires that the cursor has read all events of its slot. Publish appends a commit's events at
 // once, so none of the batch can follow.
 func (b *batch) generateBatchEnd() {
-	slot, spec := b.position.slot, b.current.spec
-	b.delivery = Delivery{Event: duty.Event{Kind: duty.BatchEndNotice, Slot: slot, Epoch: spec.EpochOf(slot), SlotStart: spec.SlotStart(slot)}}
+	b.delivery = Delivery{Event: newNoticeEvent(b.current.spec, duty.BatchEndNotice, b.position.slot)}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -24,8 +25,8 @@ type notifier struct {
 	snapshot   *atomic.Pointer[snapshot]
 	signal     chan struct{}
 	dispatcher sync.WaitGroup
-	// noticeCursorCount counts the cursors that have selected a notice.
-	noticeCursorCount atomic.Int64
+	// noticeCursorCount counts the cursors that have selected a notice, and payloadCursorCount a payload notice.
+	noticeCursorCount, payloadCursorCount atomic.Int64
 
 	mutex                    sync.Mutex
 	isDispatching, isStopped bool
@@ -63,8 +64,15 @@ func (n *notifier) addCursor(cursor *Cursor) {
 	}
 	cursor.wait.index, cursor.wait.element = len(n.cursors), n.byCluster[key].PushBack(cursor)
 	n.cursors = append(n.cursors, cursor)
+	n.countNoticeCursor(cursor, 1)
+}
+
+func (n *notifier) countNoticeCursor(cursor *Cursor, delta int64) {
 	if len(cursor.filter.notices) > 0 {
-		n.noticeCursorCount.Add(1)
+		n.noticeCursorCount.Add(delta)
+	}
+	if slices.Contains(cursor.filter.notices, duty.PayloadNotice) {
+		n.payloadCursorCount.Add(delta)
 	}
 }
 
@@ -83,9 +91,7 @@ func (n *notifier) removeCursor(cursor *Cursor) {
 	if n.byCluster[key].Len() == 0 {
 		delete(n.byCluster, key)
 	}
-	if len(cursor.filter.notices) > 0 {
-		n.noticeCursorCount.Add(-1)
-	}
+	n.countNoticeCursor(cursor, -1)
 	n.wakeCursor(cursor)
 	if len(n.cursors) == 0 {
 		n.signalDispatcher()
