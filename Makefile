@@ -101,8 +101,8 @@ test-signer: $(TSC)
 	$(TSC) --project examples/signer
 	node --test examples/signer/signer.test.js
 
-# The first run installs Lodestar (340 MB), which needs Node.js 20 with headers, Python and g++.
-LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
+# The first run installs Lodestar (410 MB), which needs Node.js 24.
+LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-2.2.0
 # Lodestar reads each LODESTAR_ variable as a flag, and refuses unknown ones.
 unexport LODESTAR_DIR
 install-lodestar:
@@ -110,7 +110,7 @@ install-lodestar:
 test-lodestar: build install-lodestar $(TSC)
 	ln -sfn "$(abspath $(LODESTAR_DIR))/node_modules" test/lodestar/node_modules
 	$(TSC) --project test/lodestar
-	go test -tags lodestar -count 1 -timeout 24m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
+	go test -tags lodestar -count 1 -timeout 24m -parallel 8 -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
 
 test-deploy:
 	go test -tags deploy -count 1 ./test/deploy

@@ -38,8 +38,9 @@ type combinerRecord struct {
 }
 
 func TestFourSignersDriveTheChainToFinality(t *testing.T) {
+	t.Parallel()
 	ctx, startCtx, cancel := newRunContexts(t, lastSlot)
-	node := startBeaconNode(t, cancel)
+	node := startBeaconNode(t, cancel, gloasEpoch)
 	publicKeys := slices.Collect(maps.Values(node.waitForPublicKeys(startCtx, t)))
 	validatorsPath := harness.WriteFile(t, t.TempDir(), "validators.txt", strings.Join(publicKeys, "\n"))
 	combinerPort := getPort(harness.FindFreeAddress(t))
@@ -78,7 +79,8 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 	node.waitForSlot(ctx, t, lastSlot+2)
 	records := parseCombinerRecords(t, combiner.ReadOutput())
 	checkNoRepeats(t, records)
-	blockSlots, attestationCounts := node.listBlockSlots(ctx, t), map[int]int{}
+	checkPreferences(t, records)
+	blockRoots, attestationCounts := node.fetchBlockRoots(ctx, t), map[int]int{}
 	for _, record := range records {
 		if record.Kind == "signature" && record.Type == "attester" {
 			attestationCounts[record.Slot]++
@@ -86,7 +88,7 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 	}
 	var emptySlots []int
 	for slot := firstSlot; slot <= lastSlot; slot++ {
-		hasBlock := slices.Contains(blockSlots, slot)
+		_, hasBlock := blockRoots[slot]
 		if !hasBlock {
 			emptySlots = append(emptySlots, slot)
 		}
@@ -121,6 +123,9 @@ func checkNoRepeats(t *testing.T, records []combinerRecord) {
 	t.Helper()
 	counts := map[combinerRecord]int{}
 	for _, record := range records {
+		if record.Type == "proposer_preferences" {
+			continue // They are not slashable, and each connection to dutyd announces them again.
+		}
 		identity, maxCount := record, 1
 		if record.Type == "attester" {
 			identity.Slot -= record.Slot % slotsPerEpoch

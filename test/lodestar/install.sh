@@ -1,21 +1,14 @@
 #!/bin/sh
-# Installs Lodestar 1.5.1 into the directory $1, unless it is already there.
-# Needs Node.js 20 with headers, Python, make and g++.
+# Installs Lodestar 2.2.0 into the directory $1, unless it is already there.
 set -eu
 
-mkdir -p "$1"
-cd "$1"
-[ -e installed ] && exit 0
+node_version=$(node --version 2>/dev/null || echo none)
+if [ "${node_version%%.*}" != v24 ]; then
+	echo "Lodestar 2.2.0 needs Node.js 24 on PATH, but the version of node is $node_version. One way to get it:" >&2
+	echo "  micromamba create -p DIR -c conda-forge nodejs=24 && export PATH=DIR/bin:\$PATH" >&2
+	exit 1
+fi
 
-# Lodestar's version ranges now resolve to incompatible releases, so they are pinned.
-echo '{"private": true}' >package.json
-npm pkg set overrides.mortice=3.0.6 overrides.@multiformats/multiaddr@12=12.1.14
-for name in api beacon-node config db fork-choice light-client params reqresp state-transition types utils validator; do
-	npm pkg set "overrides.@lodestar/$name=1.5.1"
-done
-npm install --ignore-scripts --no-audit --no-fund --loglevel=error @chainsafe/lodestar@1.5.1
-
-# With nodedir, node-gyp uses the installed headers instead of downloading them.
-node_directory=$(node -p 'path.resolve(process.execPath, "../..")')
-JOBS=max npm_config_nodedir=$node_directory npm_config_build_from_source=true npm rebuild bcrypto snappy
-touch installed
+[ -e "$1/installed" ] && exit 0
+npm install --prefix "$1" --ignore-scripts --no-audit --no-fund --loglevel=error @chainsafe/lodestar@2.2.0
+touch "$1/installed"

@@ -24,16 +24,23 @@ import (
 )
 
 const (
-	slotCount    = 3 * slotsPerEpoch
+	// The chain has a Fulu epoch after the first, the fork's epoch, and a Gloas epoch after that.
+	gloasEpoch   = 2
+	slotCount    = 4 * slotsPerEpoch
 	startTimeout = 3 * time.Minute
 )
 
 var (
-	lodestarPath = flag.String("lodestar", "lodestar", "absolute path of the Lodestar 1.5.1 executable")
+	lodestarPath = flag.String("lodestar", "lodestar", "absolute path of the Lodestar 2.2.0 executable")
 	dutydPath    = flag.String("dutyd", "../../bin/dutyd", "path of the dutyd executable")
 
-	// typesByEndpoint lists every duty type of an Altair chain.
-	typesByEndpoint = map[string][]string{"proposer": {"proposer"}, "attester": {"attester", "aggregator"}, "sync": {"sync_message", "sync_contribution"}}
+	// typesByEndpoint lists every duty type.
+	typesByEndpoint = map[string][]string{
+		"proposer": {"proposer"},
+		"attester": {"attester", "aggregator"},
+		"sync":     {"sync_message", "sync_contribution"},
+		"ptc":      {"payload_attester"},
+	}
 )
 
 type event struct {
@@ -51,15 +58,19 @@ func (counts dutyCounts) addDuty(dutyType string, slot int, object dutyObject) {
 }
 
 func TestFiredDutiesEqualListedDuties(t *testing.T) {
+	t.Parallel()
 	ctx, startCtx, cancel := newRunContexts(t, slotCount)
-	node := startBeaconNode(t, cancel, "--startValidators", fmt.Sprintf("0..%d", validatorCount-1))
+	node := startBeaconNode(t, cancel, gloasEpoch, "--startValidators", fmt.Sprintf("0..%d", validatorCount-1))
 	validatorsPath, indices := writeValidatorList(t, node.waitForPublicKeys(startCtx, t))
 	dataDirectory := t.TempDir()
-	daemonURL := startDaemon(t, dataDirectory, cancel, "--beacon-nodes", node.url, "--validators", validatorsPath)
+	// A payload attestation is due 500 ms before its slot ends, so the default of max-drift leaves it no window.
+	daemonURL := startDaemon(t, dataDirectory, cancel,
+		"--beacon-nodes", node.url, "--validators", validatorsPath, "--max-drift", "250ms")
 	waitUntil(startCtx, t, func() error { return fetchJSON(startCtx, daemonURL+"/readyz", nil, new(any)) })
 
 	firstSlot := node.getCurrentSlot() + 2
 	t.Logf("following slots %d to %d", firstSlot, firstSlot+slotCount-1)
+	checkPayloadNotices := recordPayloadNotices(ctx, t, daemonURL, node)
 	var received []event
 	var subscriber errgroup.Group
 	subscriber.Go(func() (err error) {
@@ -69,6 +80,7 @@ func TestFiredDutiesEqualListedDuties(t *testing.T) {
 	subscriber.Go(func() error { return checkHeadEvents(ctx, daemonURL, node, firstSlot) })
 	expected := listExpectedDuties(ctx, t, node, indices, firstSlot)
 	require.NoError(t, subscriber.Wait())
+	checkPayloadNotices()
 	compareDuties(t, "event stream", received, expected)
 	compareDuties(t, "records", readRecords(t, dataDirectory, firstSlot), expected)
 }

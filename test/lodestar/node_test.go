@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -33,23 +35,44 @@ type dutyObject map[string]any
 type beaconNode struct {
 	url         string
 	genesisTime time.Time
+	gloasEpoch  int
 }
 
-func startBeaconNode(t *testing.T, cancel context.CancelCauseFunc, extraArguments ...string) beaconNode {
+// listChainArguments returns the flags that a node and a validator client of one chain share. Fulu starts at genesis.
+func listChainArguments(gloasEpoch int) []string {
+	return []string{
+		"--params.SLOT_DURATION_MS", fmt.Sprint(slotDuration.Milliseconds()),
+		"--params.SECONDS_PER_SLOT", fmt.Sprint(slotDuration.Seconds()),
+		"--params.GLOAS_FORK_EPOCH", strconv.Itoa(gloasEpoch),
+	}
+}
+
+// newLodestarCommand runs in an empty directory, because a node writes genesis.ssz there and reuses it.
+func newLodestarCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.Command(*lodestarPath, arguments...)
+	command.Dir = t.TempDir()
+	command.Env = append(os.Environ(), "LODESTAR_PRESET=mainnet")
+	return command
+}
+
+func startBeaconNode(
+	t *testing.T, cancel context.CancelCauseFunc, gloasEpoch int, extraArguments ...string,
+) beaconNode {
 	t.Helper()
 	port := getPort(harness.FindFreeAddress(t))
-	node := beaconNode{url: "http://127.0.0.1:" + port, genesisTime: time.Now().Add(genesisDelay).Truncate(time.Second)}
-	command := exec.Command(*lodestarPath, "dev", "--dataDir", t.TempDir(),
-		"--genesisTime", strconv.FormatInt(node.genesisTime.Unix(), 10),
-		"--genesisValidators", strconv.Itoa(validatorCount),
-		"--params.SECONDS_PER_SLOT", fmt.Sprint(slotDuration.Seconds()), "--params.ALTAIR_FORK_EPOCH", "0",
-		"--rest.address", "127.0.0.1", "--rest.port", port, "--server", node.url,
-		"--listenAddress", "127.0.0.1", "--port", getPort(harness.FindFreeAddress(t)), "--targetPeers", "0",
-		// Version 1.5.1 binds the discovery port and polls an execution client even on a chain that needs neither.
-		"--discv5", "false", "--discoveryPort", getPort(harness.FindFreeUDPAddress(t)), "--execution.urls", "http://"+harness.FindFreeAddress(t))
-	command.Args = append(command.Args, extraArguments...)
-	command.Dir = t.TempDir() // Lodestar writes genesis.ssz into its working directory.
-	command.Env = append(os.Environ(), "LODESTAR_PRESET=mainnet")
+	genesisTime := time.Now().Add(genesisDelay).Truncate(time.Second)
+	node := beaconNode{url: "http://127.0.0.1:" + port, genesisTime: genesisTime, gloasEpoch: gloasEpoch}
+	arguments := slices.Concat([]string{
+		"dev", "--dataDir", "node",
+		"--genesisTime", strconv.FormatInt(genesisTime.Unix(), 10), "--genesisValidators", strconv.Itoa(validatorCount),
+		"--rest.address", "127.0.0.1", "--rest.port", port, "--rest.namespace", "all", "--server", node.url,
+		"--listenAddress", "127.0.0.1", "--port", getPort(harness.FindFreeAddress(t)),
+		"--targetPeers", "0", "--discv5", "false", "--quic", "false",
+	}, listChainArguments(gloasEpoch), extraArguments)
+	command := newLodestarCommand(t, arguments...)
+	preloadPath, err := filepath.Abs("empty_blobs.js")
+	require.NoError(t, err)
+	command.Env = append(command.Env, fmt.Sprintf("NODE_OPTIONS=--import=%q", preloadPath))
 	startMonitoredProcess(t, command, cancel)
 	return node
 }
@@ -88,7 +111,11 @@ func (n beaconNode) waitForPublicKeys(ctx context.Context, t *testing.T) map[str
 func (n beaconNode) fetchDuties(ctx context.Context, t *testing.T, epoch int, indices []string) map[string][]dutyObject {
 	t.Helper()
 	duties := map[string][]dutyObject{}
-	for endpoint, body := range map[string][]string{"proposer": nil, "attester": indices, "sync": indices} {
+	bodies := map[string][]string{"proposer": nil, "attester": indices, "sync": indices}
+	if epoch >= n.gloasEpoch {
+		bodies["ptc"] = indices
+	}
+	for endpoint, body := range bodies {
 		var response struct{ Data []dutyObject }
 		require.NoError(t, fetchJSON(ctx, fmt.Sprintf("%s/eth/v1/validator/duties/%s/%d", n.url, endpoint, epoch), body, &response))
 		duties[endpoint] = response.Data
@@ -96,12 +123,14 @@ func (n beaconNode) fetchDuties(ctx context.Context, t *testing.T, epoch int, in
 	return duties
 }
 
-// listBlockSlots returns the slots of the head block and its ancestors, down to genesis.
-func (n beaconNode) listBlockSlots(ctx context.Context, t *testing.T) (slots []int) {
+// fetchBlockRoots returns the roots of the head block and its ancestors by slot, down to genesis.
+func (n beaconNode) fetchBlockRoots(ctx context.Context, t *testing.T) map[int]string {
 	t.Helper()
+	roots := map[int]string{}
 	for blockID := "head"; ; {
 		var response struct {
 			Data struct {
+				Root   string
 				Header struct {
 					Message struct {
 						Slot       int    `json:"slot,string"`
@@ -112,9 +141,11 @@ func (n beaconNode) listBlockSlots(ctx context.Context, t *testing.T) (slots []i
 		}
 		require.NoError(t, fetchJSON(ctx, n.url+"/eth/v1/beacon/headers/"+blockID, nil, &response))
 		block := response.Data.Header.Message
-		if slots, blockID = append(slots, block.Slot), block.ParentRoot; block.Slot <= 1 {
-			return slots
+		roots[block.Slot] = response.Data.Root
+		if block.Slot <= 1 {
+			return roots
 		}
+		blockID = block.ParentRoot
 	}
 }
 

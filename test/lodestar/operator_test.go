@@ -3,6 +3,7 @@
 package lodestar
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -22,6 +24,8 @@ type operator struct {
 	runtimeDirectory                 string
 	clockOffset                      time.Duration
 	daemon, signer                   *harness.Process
+	token, combinerURL               string
+	stopPreferences                  func()
 }
 
 // startOperator starts a signer that posts its shares to combinerURL, and a dutyd with an empty store.
@@ -29,10 +33,11 @@ func startOperator(t *testing.T, clockOffset time.Duration, beaconURL, validator
 	t.Helper()
 	directory, address := t.TempDir(), harness.FindFreeAddress(t)
 	o := &operator{t: t, clockOffset: clockOffset, runtimeDirectory: filepath.Join(directory, "runtime")}
+	o.token, o.combinerURL = "token-of-the-operator-at-"+address, combinerURL
 	directories := []string{"--data-dir", filepath.Join(directory, "data"), "--runtime-dir", o.runtimeDirectory}
 	harness.RunCommand(t, "", *dutydPath, append([]string{"init"}, directories...)...)
 
-	tokenPath := harness.WriteFile(t, directory, "token", "token-of-the-operator-at-"+address+"\n")
+	tokenPath := harness.WriteFile(t, directory, "token", o.token+"\n")
 	faultPath := harness.WriteFile(t, directory, "faults.json", fmt.Sprintf(`{"clock_offset_ms": %d}`, clockOffset.Milliseconds()))
 	o.daemonArguments = slices.Concat([]string{
 		"run", "--listen", address, "--auth-token-file", tokenPath, "--fault-file", faultPath, "--beacon-nodes", beaconURL, "--validators", validatorsPath,
@@ -49,13 +54,15 @@ func startOperator(t *testing.T, clockOffset time.Duration, beaconURL, validator
 func (o *operator) powerOn() {
 	o.startSigner()
 	o.daemon = harness.StartProcess(o.t, exec.Command(*dutydPath, o.daemonArguments...))
-	o.daemon.WaitForURL()
+	o.stopPreferences = followNotices(o.t, o.daemon.WaitForURL(), o.token, duty.ProposerPreferencesNotice,
+		func(ctx context.Context, notice duty.Event) { postShare(ctx, o.t, o.combinerURL, notice) })
 }
 
 // powerOff kills both processes and deletes the runtime directory, which a reboot empties.
 func (o *operator) powerOff() {
 	o.daemon.Kill()
 	o.signer.Kill()
+	o.stopPreferences()
 	require.NoError(o.t, os.RemoveAll(o.runtimeDirectory))
 }
 

@@ -1,39 +1,34 @@
-import { BitArray } from "@chainsafe/ssz";
-import { ApiError, getClient } from "@lodestar/api";
-import { chainConfigFromJson, createIBeaconConfig, createIChainForkConfig } from "@lodestar/config";
+import { getClient } from "@lodestar/api";
+import { chainConfigFromJson, createBeaconConfig, createChainForkConfig } from "@lodestar/config";
 import * as params from "@lodestar/params";
 import { computeEpochAtSlot, computeSigningRoot, interopSecretKey } from "@lodestar/state-transition";
-import { ssz } from "@lodestar/types";
+import * as types from "@lodestar/types";
+import { fromHex } from "@lodestar/utils";
 
-/** @typedef {(slot: number, definition: Record<string, string>) => Promise<void>} Publisher */
+const { ssz } = types;
 
-/**
- * @template Body
- * @param {Promise<{ ok: true, response: Body } | { ok: false, error: { code: number, message?: string } }>} request
- * @returns {Promise<Body>}
- */
-async function readBody(request) {
-  const result = await request;
-  if (!result.ok) throw new ApiError(result.error.message ?? "", result.error.code, "");
-  return result.response;
-}
+/** @typedef {Record<string, string>} Definition */
+/** @typedef {(slot: number, definition: Definition, dependentRoot: string) => Promise<void>} Publisher */
+/** @typedef {import("../../examples/signer/events.js").DutyEvent} DutyEvent */
+/** @typedef {DutyEvent & { dependent_root: string, notice?: string }} Share A fired duty event or a notice. */
 
 /**
- * Returns a function that signs an event's duties with the interop keys and publishes them to an Altair node.
+ * Returns a function that prepares a share's duties. Its result signs them with the interop keys, and publishes them to
+ * a Fulu or Gloas node.
  * @param {string} baseUrl
- * @returns {Promise<(event: import("../../examples/signer/events.js").DutyEvent) => Promise<void>>}
+ * @returns {Promise<(event: Share) => () => Promise<void>>}
  */
 export async function connectValidatorClient(baseUrl) {
-  const specClient = getClient({ baseUrl }, { config: createIChainForkConfig({}) });
-  const [spec, genesis] = await Promise.all([readBody(specClient.config.getSpec()), readBody(specClient.beacon.getGenesis())]);
-  const config = createIBeaconConfig(chainConfigFromJson(spec.data), genesis.data.genesisValidatorsRoot);
+  const specClient = getClient({ baseUrl }, { config: createChainForkConfig({}) });
+  const [spec, genesis] = await Promise.all([specClient.config.getSpec(), specClient.beacon.getGenesis()]);
+  const config = createBeaconConfig(chainConfigFromJson(spec.value()), genesis.value().genesisValidatorsRoot);
   const api = getClient({ baseUrl }, { config });
   /** @type {Map<string, Uint8Array>} The root of the attestation data, by slot and committee index. */
   const dataRoots = new Map();
 
   /**
    * @template Value
-   * @param {Record<string, string>} definition
+   * @param {Definition} definition
    * @param {number} slot
    * @param {Uint8Array} domainType
    * @param {import("@chainsafe/ssz").Type<Value>} type
@@ -41,24 +36,57 @@ export async function connectValidatorClient(baseUrl) {
    * @returns {Uint8Array}
    */
   function signValue(definition, slot, domainType, type, value) {
-    return interopSecretKey(Number(definition.validator_index)).sign(computeSigningRoot(type, value, config.getDomain(slot, domainType))).toBytes();
+    const signingRoot = computeSigningRoot(type, value, config.getDomain(slot, domainType));
+    return interopSecretKey(Number(definition.validator_index)).sign(signingRoot).toBytes();
   }
 
-  /** @type {Publisher} */
-  async function publishBlock(slot, definition) {
+  /**
+   * @param {number} slot
+   * @param {Definition} definition
+   * @param {{ block: types.BeaconBlock }} contents Before Gloas, it also has the blobs.
+   * @returns {Promise<void>}
+   */
+  async function publishBlock(slot, definition, { block, ...blobs }) {
+    const type = config.getForkTypes(slot).BeaconBlock;
+    const signature = signValue(definition, slot, params.DOMAIN_BEACON_PROPOSER, type, block);
+    const signedBlock = { message: block, signature };
+    const signedBlockContents = /** @type {types.SignedBlockContents} */ ({ ...blobs, signedBlock });
+    (await api.beacon.publishBlockV2({ signedBlockContents })).assertOk();
+  }
+
+  /**
+   * @param {number} slot
+   * @param {Definition} definition
+   * @returns {Promise<() => Promise<void>>} A function that publishes the block.
+   */
+  async function produceBlock(slot, definition) {
     const randaoReveal = signValue(definition, slot, params.DOMAIN_RANDAO, ssz.Epoch, computeEpochAtSlot(slot));
-    const { data: message } = await readBody(api.validator.produceBlockV2(slot, randaoReveal, ""));
-    const signature = signValue(definition, slot, params.DOMAIN_BEACON_PROPOSER, config.getForkTypes(slot).BeaconBlock, message);
-    await readBody(api.beacon.publishBlock({ message, signature }));
+    if (!params.isForkPostGloas(config.getForkName(slot))) {
+      const response = await api.validator.produceBlockV3({ slot, randaoReveal });
+      return () => publishBlock(slot, definition, /** @type {types.BlockContents} */ (response.value()));
+    }
+    // From Gloas, the proposer builds the payload itself and publishes it after the block.
+    const builderConfig = { minBid: 0n, builderBoostFactor: 0n, builders: [] };
+    const response = await api.validator.produceBlockV4({ slot, randaoReveal, includePayload: true, builderConfig });
+    const contents = /** @type {types.BlockContents<params.ForkName.gloas>} */ (response.value());
+    const { block, executionPayloadEnvelope: message, kzgProofs, blobs } = contents;
+    const type = ssz.gloas.ExecutionPayloadEnvelope;
+    return async () => {
+      await publishBlock(slot, definition, { block });
+      const signature = signValue(definition, slot, params.DOMAIN_BEACON_BUILDER, type, message);
+      const signedEnvelopeOrContents = { signedExecutionPayloadEnvelope: { message, signature }, kzgProofs, blobs };
+      (await api.beacon.publishExecutionPayloadEnvelope({ signedEnvelopeOrContents })).assertOk();
+    };
   }
 
   /** @type {Publisher} */
   async function publishAttestation(slot, definition) {
-    const { data } = await readBody(api.validator.produceAttestationData(Number(definition.committee_index), slot));
-    dataRoots.set(`${slot}/${definition.committee_index}`, ssz.phase0.AttestationData.hashTreeRoot(data));
-    const aggregationBits = BitArray.fromSingleBit(Number(definition.committee_length), Number(definition.validator_committee_index));
+    const committeeIndex = Number(definition.committee_index);
+    const data = (await api.validator.produceAttestationData({ committeeIndex, slot })).value();
+    dataRoots.set(`${slot}/${committeeIndex}`, ssz.phase0.AttestationData.hashTreeRoot(data));
     const signature = signValue(definition, slot, params.DOMAIN_BEACON_ATTESTER, ssz.phase0.AttestationData, data);
-    await readBody(api.beacon.submitPoolAttestations([{ aggregationBits, data, signature }]));
+    const attestation = { committeeIndex, attesterIndex: Number(definition.validator_index), data, signature };
+    (await api.beacon.submitPoolAttestationsV2({ signedAttestations: [attestation] })).assertOk();
   }
 
   /**
@@ -66,20 +94,51 @@ export async function connectValidatorClient(baseUrl) {
    * @type {Publisher}
    */
   async function publishAggregate(slot, definition) {
-    const dataRoot = dataRoots.get(`${slot}/${definition.committee_index}`);
-    if (!dataRoot || definition.validator_committee_index !== "0") return;
+    const committeeIndex = Number(definition.committee_index);
+    const attestationDataRoot = dataRoots.get(`${slot}/${committeeIndex}`);
+    if (!attestationDataRoot || definition.validator_committee_index !== "0") return;
+    const response = await api.validator.getAggregatedAttestationV2({ attestationDataRoot, slot, committeeIndex });
     const message = {
       aggregatorIndex: Number(definition.validator_index),
-      aggregate: (await readBody(api.validator.getAggregatedAttestation(dataRoot, slot))).data,
+      aggregate: response.value(),
       selectionProof: signValue(definition, slot, params.DOMAIN_SELECTION_PROOF, ssz.Slot, slot),
     };
-    const signature = signValue(definition, slot, params.DOMAIN_AGGREGATE_AND_PROOF, ssz.phase0.AggregateAndProof, message);
-    await readBody(api.validator.publishAggregateAndProofs([{ message, signature }]));
+    const type = config.getForkTypes(slot).AggregateAndProof;
+    const signature = signValue(definition, slot, params.DOMAIN_AGGREGATE_AND_PROOF, type, message);
+    const signedAggregateAndProofs = [{ message, signature }];
+    (await api.validator.publishAggregateAndProofsV2({ signedAggregateAndProofs })).assertOk();
+  }
+
+  /** @type {Publisher} */
+  async function publishPreferences(slot, definition, dependentRoot) {
+    const type = ssz.gloas.ProposerPreferences;
+    const message = {
+      dependentRoot: fromHex(dependentRoot),
+      proposalSlot: slot,
+      validatorIndex: Number(definition.validator_index),
+      feeRecipient: new Uint8Array(20),
+      targetGasLimit: 30_000_000n,
+    };
+    const signature = signValue(definition, slot, params.DOMAIN_PROPOSER_PREFERENCES, type, message);
+    (await api.validator.submitProposerPreferences({ signedProposerPreferences: [{ message, signature }] })).assertOk();
   }
 
   /** @type {Record<string, Publisher>} */
-  const publishers = { proposer: publishBlock, attester: publishAttestation, aggregator: publishAggregate };
-  return async ({ type, slot, definitions = [] }) => {
-    await Promise.all(definitions.map((definition) => publishers[type](Number(slot), definition)));
+  const publishers = {
+    attester: publishAttestation,
+    aggregator: publishAggregate,
+    proposer_preferences: publishPreferences,
+  };
+  return ({ notice, type, slot, definitions = [], dependent_root: root }) => {
+    const kind = notice ?? type;
+    if (kind === "proposer") {
+      // Production takes 500 ms, so it starts at the first share, as at the leader of a consensus round.
+      const production = produceBlock(Number(slot), definitions[0]);
+      production.catch(() => {}); // The publication throws it.
+      return async () => (await production)();
+    }
+    return async () => {
+      await Promise.all(definitions.map((definition) => publishers[kind](Number(slot), definition, root)));
+    };
   };
 }
