@@ -48,6 +48,7 @@ func (d *driver) reportObservations() {
 		case <-d.observations.wakeup:
 		case <-d.ctx.Done():
 		}
+		d.viewChange.wakeReaders()
 		status, registry := d.getMachineStatus(), d.actor.GetSnapshot().Registry
 		if reported != nil && !registry.HasSameMembers(reported) {
 			listVersion++

@@ -41,6 +41,9 @@ type Scheduler struct {
 	actor *actor.Actor
 	// status is stored by the goroutine that steps the actor.
 	status atomic.Pointer[duty.NodeStatus]
+	// upstreamView is stored with status, and viewChange follows it off the actor.
+	upstreamView atomic.Pointer[upstreamView]
+	viewChange   changeSignal
 	// fences is nil while no fence bars a duty.
 	fences atomic.Pointer[[]firing.FenceStatus]
 

@@ -45,6 +45,10 @@ func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 	flags.StringVar(&options.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit data file, or of a directory of them (required)")
 	flags.StringVar(&options.BeaconHeadersFile, "beacon-headers-file", "", "YAML `FILE` of request headers per upstream")
 	addAPIFlags(flags, options)
+	flags.StringVar(&options.BeaconAPIAddress, "beacon-api-listen", "",
+		"`HOST:PORT` at which to serve the standard Beacon API to a validator client; the access rules of --listen apply")
+	flags.BoolVar(&options.HasBeaconAPIGate, "beacon-api-gate", false,
+		"hold that client's requests for blocks, attestation data, aggregates and contributions until their duty has fired")
 	addSchedulerFlags(flags, &options.Scheduler)
 	addLogFlags(flags, options)
 }

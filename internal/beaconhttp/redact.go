@@ -60,9 +60,13 @@ func listSecrets(baseURL *url.URL, headers http.Header) secretList {
 
 // redactText truncates text to maxMessageBytes and replaces each run of secret fragments.
 func (secrets secretList) redactText(text string) string {
+	return secrets.redactPrefix(text, maxMessageBytes)
+}
+
+func (secrets secretList) redactPrefix(text string, maxBytes int) string {
 	var redacted strings.Builder
 	secretEnd := -1
-	for offset := range min(len(text), maxMessageBytes) {
+	for offset := range min(len(text), maxBytes) {
 		if length := secrets.matchPrefix(text[offset:]); length > 0 {
 			if offset > secretEnd {
 				redacted.WriteString("[redacted]")

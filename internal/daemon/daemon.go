@@ -33,6 +33,9 @@ type Options struct {
 	BeaconHeadersFile string
 	AuthTokenFile     string
 	ListenAddress     string
+	// BeaconAPIAddress is empty unless the Beacon API is served.
+	BeaconAPIAddress string
+	HasBeaconAPIGate bool
 
 	LogOutput io.Writer
 	LogJSON   bool
@@ -59,6 +62,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, d.api)) })
 	group.Go(func() error { return d.runScheduler(groupContext, signals) })
+	if d.beaconListener != nil {
+		group.Go(func() error { return d.serveBeaconAPI(groupContext) })
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -76,6 +82,8 @@ type daemon struct {
 	reloads   *reloadQueue
 	listener  net.Listener
 	api       httpapi.Options
+	// beaconListener is nil without Options.BeaconAPIAddress.
+	beaconListener net.Listener
 }
 
 // runUntilCancelled returns nil without waiting for a step of the start-up once ctx is cancelled.
@@ -99,7 +107,7 @@ func (d *daemon) openAPI() (err error) {
 		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
 		ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
 	}
-	return nil
+	return d.openBeaconAPI()
 }
 
 func (d *daemon) createScheduler() (err error) {

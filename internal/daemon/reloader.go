@@ -21,8 +21,11 @@ type reloader struct {
 	scheduler *startingScheduler
 	logger    *slog.Logger
 	token     httpapi.Token
-	// isLoopback is true if the listener of this process needs no token.
+	// isLoopback is true if the listener of the HTTP API needs no token.
 	isLoopback bool
+	// isBeaconAPIPublic is true if the listener of the Beacon API needs one.
+	isBeaconAPIPublic bool
+	hadTokenAtStart   bool
 	// hasFailed is true from a failed reload until a successful one.
 	hasFailed atomic.Bool
 	// reloaded holds the last valid settings that a reload has read, or nil.
@@ -40,6 +43,7 @@ func (r *reloader) openListener() (net.Listener, error) {
 		return nil, fmt.Errorf("--listen: %w", markTransient(err))
 	}
 	r.token.Replace(token)
+	r.hadTokenAtStart = token != ""
 	r.isLoopback = address.IP.IsLoopback()
 	return listener, nil
 }
@@ -103,6 +107,9 @@ func (r *reloader) reloadToken(path string) error {
 	}
 	if token == "" && !r.isLoopback {
 		return fmt.Errorf("it is not set, but this process listens on %q, which needs a token", r.options.ListenAddress)
+	}
+	if token == "" && r.isBeaconAPIPublic {
+		return fmt.Errorf("it is not set, but the Beacon API on %q needs a token", r.options.BeaconAPIAddress)
 	}
 	if r.token.Replace(token) {
 		r.logger.Info("auth token replaced, and its event streams ended", "path", path)

@@ -22,6 +22,9 @@ func (o *Options) FormatRestartSettings() map[string]string {
 		"time-sources": fmt.Sprint(config.TimeSources),
 		"duty-offsets": fmt.Sprint(config.DutyOffsets),
 		"fault-file":   config.FaultFile,
+
+		"beacon-api-listen": o.BeaconAPIAddress,
+		"beacon-api-gate":   fmt.Sprint(o.HasBeaconAPIGate),
 	}
 }
 

@@ -25,7 +25,8 @@ func (o *Options) readAPISettings() (token string, address *net.TCPAddr, err err
 	if !address.IP.IsLoopback() && token == "" {
 		return "", nil, fmt.Errorf("--listen: %q is not a loopback address and needs --auth-token-file", o.ListenAddress)
 	}
-	return token, address, nil
+	_, err = o.resolveBeaconAPIAddress(token != "")
+	return token, address, err
 }
 
 func resolveListenAddress(text string) (*net.TCPAddr, error) {
@@ -54,7 +55,8 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 	if _, err := scheduler.New(o.Scheduler); err != nil {
 		return err
 	}
-	if o.AuthTokenFile != running.AuthTokenFile || o.ListenAddress != running.ListenAddress {
+	hasSameBeaconAPI := o.BeaconAPIAddress == running.BeaconAPIAddress && o.HasBeaconAPIGate == running.HasBeaconAPIGate
+	if o.AuthTokenFile != running.AuthTokenFile || o.ListenAddress != running.ListenAddress || !hasSameBeaconAPI {
 		if _, _, err := o.readAPISettings(); err != nil {
 			return err
 		}

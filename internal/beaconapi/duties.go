@@ -1,0 +1,199 @@
+package beaconapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-faster/jx"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+)
+
+// maxInterimRequests bounds the forwarded requests for listed validators. The others wait for their turn or for the
+// scheduler's set, so that after a reorg hundreds of clients do not delay the one request that serves them all.
+const maxInterimRequests = 4
+
+var errUnconfirmedRoot = newError(http.StatusServiceUnavailable,
+	"no beacon node has served these duties under the dependent root that the vote confirms")
+
+// dutyEndpoint is one of the Beacon API's duty routes.
+type dutyEndpoint struct {
+	dutyType duty.Type
+	// namesOwnBoundary is true if a response of epoch e names R(e), whichever root its duties depend on.
+	namesOwnBoundary bool
+}
+
+// dutyEndpoints is keyed by the method, and the path between /eth/ and the epoch.
+var dutyEndpoints = map[string]dutyEndpoint{
+	"GET v1/validator/duties/proposer":  {dutyType: duty.Proposer, namesOwnBoundary: true},
+	"GET v2/validator/duties/proposer":  {dutyType: duty.Proposer},
+	"POST v1/validator/duties/attester": {dutyType: duty.Attester},
+	"POST v1/validator/duties/sync":     {dutyType: duty.SyncMessage},
+	"POST v1/validator/duties/ptc":      {dutyType: duty.PayloadAttester},
+}
+
+func findDutyEndpoint(c *call) (dutyEndpoint, bool) {
+	endpoint, found := dutyEndpoints[c.method+" "+strings.Join(c.segments[:len(c.segments)-1], "/")]
+	return endpoint, found
+}
+
+// dutyQuery is a parsed duty request.
+type dutyQuery struct {
+	dutyEndpoint
+	epoch   duty.Epoch
+	indices []duty.ValidatorIndex
+}
+
+// serveDuties answers from the snapshot or from an upstream, whichever has the duties first.
+func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request, c *call, endpoint dutyEndpoint) error {
+	ctx := request.Context()
+	query, err := h.parseDutyQuery(ctx, c, endpoint)
+	if err != nil {
+		return err
+	}
+	forwardContext, cancelForward := context.WithCancel(ctx)
+	defer cancelForward()
+	var forwarded chan attempt
+	for {
+		view := h.Node.GetView()
+		var answer *dutyAnswer
+		h.work.RunTask(func() { answer = query.findAnswer(&view) })
+		if answer != nil {
+			cancelForward()
+			h.writeDuties(writer, answer)
+			return nil
+		}
+		if forwarded == nil {
+			forwarded = make(chan attempt, 1)
+			c.isInterim = query.isScheduled(&view)
+			go func() { forwarded <- h.forwardDuties(forwardContext, c, query) }()
+		}
+		select {
+		case <-view.Superseded:
+		case result := <-forwarded:
+			h.proxyRequest(writer, request, func() (*reply, error) { return result.reply, result.err })
+			return nil
+		}
+	}
+}
+
+func (h *handler) parseDutyQuery(ctx context.Context, c *call, endpoint dutyEndpoint) (*dutyQuery, error) {
+	query := &dutyQuery{dutyEndpoint: endpoint}
+	if err := query.epoch.UnmarshalText([]byte(c.segments[len(c.segments)-1])); err != nil {
+		return nil, newError(http.StatusBadRequest, "%v", err)
+	}
+	if endpoint.dutyType == duty.Proposer {
+		return query, nil
+	}
+	if strings.HasPrefix(c.header.Get("Content-Type"), sszType) {
+		return nil, newError(http.StatusUnsupportedMediaType, "Content-Type is %s, expected %s", sszType, jsonType)
+	}
+	const indexBytes = 8
+	maxIndexCount := bytes.Count(c.body, []byte{','}) + 1
+	if err := h.reserveMemory(ctx, maxIndexCount*indexBytes); err != nil {
+		return nil, err
+	}
+	query.indices = make([]duty.ValidatorIndex, 0, maxIndexCount)
+	decoder := jx.DecodeBytes(c.body)
+	err := decoder.Arr(func(decoder *jx.Decoder) error {
+		text, err := decoder.Raw()
+		query.indices = append(query.indices, 0)
+		if len(query.indices)%elementsPerYield == 0 {
+			h.work.YieldProcessor()
+		}
+		return cmp.Or(err, decodeInteger(text, &query.indices[len(query.indices)-1]))
+	})
+	switch {
+	case err != nil:
+		return nil, newError(http.StatusBadRequest, "expected a JSON array of validator indices: %.200v", err)
+	case len(query.indices) == 0, !errors.Is(decoder.Skip(), io.EOF):
+		return nil, newError(http.StatusBadRequest, "expected one JSON array of at least one validator index")
+	}
+	return query, nil
+}
+
+// isScheduled reports whether the scheduler fetches all duties of the query.
+func (q *dutyQuery) isScheduled(view *View) bool {
+	return q.epoch-view.GetEpoch() <= 1 && view.Registry.ListsIndices(q.indices)
+}
+
+// findAnswer returns nil unless the snapshot determines the whole response.
+func (q *dutyQuery) findAnswer(view *View) *dutyAnswer {
+	set, _ := view.FindSet(view.Clock.Elapsed, q.dutyType, q.epoch, q.indices)
+	if set == nil || !view.Registry.ListsIndices(q.indices) {
+		return nil
+	}
+	answer := &dutyAnswer{dutyQuery: q, set: set, dependentRoot: set.DependentRoot, isOptimistic: view.isOptimistic()}
+	if q.namesOwnBoundary {
+		answer.dependentRoot = view.findRoot(q.epoch)
+	}
+	if q.dutyType == duty.Proposer && (answer.dependentRoot.IsZero() || set.ListProposers() == nil) {
+		return nil
+	}
+	return answer
+}
+
+// forwardDuties repeats the request while the upstreams' responses lag behind the vote, for up to voteTimeout.
+func (h *handler) forwardDuties(ctx context.Context, c *call, query *dutyQuery) (result attempt) {
+	c.header.Set("Accept", jsonType)
+	c.checkReply = func(ctx context.Context, r *reply) error {
+		view, root := h.Node.GetView(), h.findDependentRoot(r.body)
+		isConfirmed := func(v *View) bool { return v.isOnWinningBranch(r.client) && query.isRootInUse(v, root) }
+		// The response can be ahead of the vote, which then follows with the upstream's next event.
+		if _, ok := h.waitForView(ctx, view.getHedgeDelay(), isConfirmed); !ok {
+			return errUnconfirmedRoot
+		}
+		return nil
+	}
+	for deadline := time.Now().Add(voteTimeout); ; {
+		result.reply, result.err = h.forwardCall(ctx, c)
+		if !errors.Is(result.err, errUnconfirmedRoot) || time.Now().After(deadline) {
+			return result
+		}
+	}
+}
+
+// findDependentRoot returns zero if body names none.
+func (h *handler) findDependentRoot(body []byte) (root duty.Root) {
+	errFound := errors.New("found")
+	reader := yieldingReader{bytes.NewReader(body), h.work}
+	// An invalid body leaves root zero.
+	_ = jx.Decode(reader, pageBytes).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
+		if string(key) != "dependent_root" {
+			return decoder.Skip()
+		}
+		text, err := decoder.StrBytes()
+		return cmp.Or(err, root.UnmarshalText(text), errFound)
+	})
+	return root
+}
+
+// isRootInUse reports whether a response that names root is of the winning branch.
+func (q *dutyQuery) isRootInUse(view *View, root duty.Root) bool {
+	dependency := dutytable.GetDependency(view.Spec, dutytable.GetEndpoint(q.dutyType), q.epoch)
+	firstBoundary, lastBoundary := dutytable.GetPreviousEpoch(view.GetEpoch()), view.GetEpoch()
+	if dependency.IsRootless || dependency.Boundary < firstBoundary {
+		// No vote names the root, but an upstream that holds a later one also holds its ancestors.
+		return !view.findRoot(firstBoundary).IsZero()
+	}
+	boundaries := []duty.Epoch{dependency.Boundary}
+	switch {
+	case q.namesOwnBoundary:
+		boundaries = append(boundaries, q.epoch)
+	case q.dutyType == duty.PayloadAttester: // Servers differ on the root of the Gloas fork epoch.
+		boundaries = append(boundaries, dutytable.GetPreviousEpoch(q.epoch))
+	}
+	return !root.IsZero() && slices.ContainsFunc(boundaries, func(boundary duty.Epoch) bool {
+		// For a boundary that lies ahead, a server names its head or the last boundary's root.
+		inUse := view.findRoot(min(boundary, lastBoundary))
+		return root == inUse || (boundary > lastBoundary && root == view.Head.Root)
+	})
+}

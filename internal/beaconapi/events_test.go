@@ -1,0 +1,186 @@
+package beaconapi_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tmaxmax/go-sse"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// openEvents returns a channel that is closed when the stream ends.
+func (f *fixture) openEvents(topics string) chan sse.Event {
+	received, err := f.openResponse(apiURL+"/eth/v1/events?topics="+topics, "") //nolint:bodyclose // The reader closes it.
+	require.NoError(f.t, err)
+	events := make(chan sse.Event, 100)
+	go func() {
+		defer received.Body.Close()
+		defer close(events)
+		for event, err := range sse.Read(received.Body, nil) {
+			if err == nil {
+				events <- event
+			}
+		}
+	}()
+	return events
+}
+
+func takeEvents(events chan sse.Event) (taken []sse.Event) {
+	for len(events) > 0 {
+		taken = append(taken, <-events)
+	}
+	return taken
+}
+
+// expectCanonicalHeads checks that events has one event for each canonical block of the slots, and no other.
+func (f *fixture) expectCanonicalHeads(events chan sse.Event, firstSlot, lastSlot duty.Slot) {
+	f.t.Helper()
+	var actual, expected []string
+	for _, event := range takeEvents(events) {
+		var head struct{ Block string }
+		require.NoError(f.t, json.Unmarshal([]byte(event.Data), &head))
+		actual = append(actual, event.Type+" "+head.Block)
+	}
+	for slot := firstSlot; slot <= lastSlot; slot++ {
+		expected = append(expected, "head "+f.getChain().GetHead(f.getChain().GetSlotStart(slot+1)).Root.String())
+	}
+	if !slices.Equal(actual, expected) {
+		f.t.Errorf("events are %v, expected %v", actual, expected)
+	}
+}
+
+func TestStreamHasEachWinningHeadOnce(t *testing.T) {
+	for name, injectFault := range map[string]func(*fixture){
+		"healthy": func(*fixture) {},
+		"killed":  func(f *fixture) { f.upstreams[0].server.Close() },
+		"hung":    func(f *fixture) { f.addFault(0, beacontest.Fault{Kind: beacontest.FaultHang}) },
+		"frozen":  func(f *fixture) { f.addFault(0, beacontest.Fault{Kind: beacontest.FaultFrozen}) },
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			f := newFixture(t, 2, nil).startAndSettle()
+			events := f.openEvents("head&topics=chain_reorg")
+			f.sleepUntil(startSlot+4, 0)
+			injectFault(f)
+			f.sleepUntil(startSlot+20, 0)
+			f.expectCanonicalHeads(events, startSlot+2, startSlot+19)
+		})
+	}
+}
+
+func TestStreamOmitsAMinorityForkAndItsReorgs(t *testing.T) {
+	for _, depth := range []uint64{1, 65} {
+		runSubtest(t, fmt.Sprint("depth ", depth), func(t *testing.T) {
+			f := newFixture(t, 3, nil).startAndSettle()
+			events := f.openEvents("head,chain_reorg")
+			start, end := f.getChain().GetSlotStart(startSlot+4), f.getChain().GetSlotStart(startSlot+8)
+			f.addFault(0, beacontest.Fault{Kind: beacontest.FaultMinorityFork, Depth: depth, Start: start, End: end})
+			f.sleepUntil(startSlot+11, 0)
+			f.expectCanonicalHeads(events, startSlot+2, startSlot+10)
+		})
+	}
+}
+
+func TestDutiesAfterAReorgEventAreOfItsBranch(t *testing.T) {
+	for _, kind := range []beacontest.FaultKind{beacontest.FaultSyncingFlag, beacontest.FaultReorgWithoutHead} {
+		runSubtest(t, string(kind), func(t *testing.T) {
+			f := newFixture(t, 2, nil).startAndSettle()
+			f.addFault(0, beacontest.Fault{Kind: kind})
+			f.addFault(1, beacontest.Fault{Kind: kind})
+			events := f.openEvents("chain_reorg")
+			f.sleepUntil(startSlot+2, 5*time.Second)
+			f.injectReorg()
+			select {
+			case <-events:
+				f.expectUpstreamAnswer(getAttesterPath(startEpoch), `["3"]`)
+			case <-time.After(time.Second):
+				t.Error("no chain_reorg event has arrived")
+			}
+			if time.Sleep(slotDuration); len(events) > 0 {
+				t.Errorf("the reorg has the further events %v", takeEvents(events))
+			}
+		})
+	}
+}
+
+// serveTopic makes the upstream send each element of the returned channel as an event of topic.
+func (u *upstream) serveTopic(topic string) chan<- string {
+	payloads := make(chan string, 10)
+	u.override.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		for request.URL.Query().Get("topics") == topic {
+			writer.(http.Flusher).Flush()
+			select {
+			case payload := <-payloads:
+				fmt.Fprintf(writer, "event: %s\ndata: %s\n\n", topic, payload)
+			case <-request.Context().Done():
+				return true
+			}
+		}
+		return false
+	}))
+	return payloads
+}
+
+func TestOtherTopicsPassOnceFromTheWinningBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, nil)
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultMinorityFork})
+		f.startAndSettle()
+		forked, second, third := f.upstreams[0].serveTopic("block"), f.upstreams[1].serveTopic("block"), f.upstreams[2].serveTopic("block")
+		f.upstreams[1].takeRequests("")
+		streams := []chan sse.Event{f.openEvents("block"), f.openEvents("block")}
+		forked <- `{"slot":"1","block":"fork"}`
+		second <- `{"slot":"1","block":"a"}`
+		synctest.Wait()
+		third <- `{"block":"a", "slot":"1"}`
+		third <- `{"block":"b","slot":"2"}`
+		synctest.Wait()
+		expected := []sse.Event{{Type: "block", Data: `{"slot":"1","block":"a"}`}, {Type: "block", Data: `{"block":"b","slot":"2"}`}}
+		for _, events := range streams {
+			if actual := takeEvents(events); !slices.Equal(actual, expected) {
+				t.Errorf("events are %v, expected %v", actual, expected)
+			}
+		}
+		if requests := f.upstreams[1].takeRequests("/events"); len(requests) != 1 {
+			t.Errorf("two clients have opened %d streams of an upstream, expected 1", len(requests))
+		}
+	})
+}
+
+func TestSlowClientIsClosedAndDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndSettle()
+		payloads := f.upstreams[0].serveTopic("attestation")
+		slow, fast := f.openEvents("attestation"), f.openEvents("attestation")
+		const eventCount = 5000
+		for index := range eventCount {
+			payloads <- fmt.Sprint(index)
+			if event := <-fast; event.Data != fmt.Sprint(index) {
+				t.Fatalf("event %d is %v", index, event)
+			}
+		}
+		receivedCount := 0
+		for range slow {
+			receivedCount++
+		}
+		if receivedCount >= eventCount {
+			t.Errorf("the slow client has received all %d events, expected a closed stream", receivedCount)
+		}
+	})
+}
+
+func TestInvalidTopicsAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndSettle()
+		f.expectResponse(f.sendRequest("/eth/v1/events", ""), http.StatusBadRequest, "topics is")
+		f.expectResponse(f.sendRequest("/eth/v1/events?topics=head%0a", ""), http.StatusBadRequest, "topics is")
+		f.expectResponse(f.sendRequest("/eth/v1/events?topics=unknown", ""), http.StatusBadRequest, "refuse the topics")
+	})
+}

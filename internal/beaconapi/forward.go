@@ -1,0 +1,167 @@
+package beaconapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/internal/lowpriority"
+)
+
+const (
+	jsonType = "application/json"
+	sszType  = "application/octet-stream"
+	// maxUpstreamConnections bounds the clients' requests that can queue at an upstream ahead of the scheduler's.
+	maxUpstreamConnections = 64
+	// mergeWindow is the age up to which a request is shared, so that one without an answer does not hold its retries.
+	mergeWindow = time.Second
+)
+
+// call is a client's request, in the form in which it can be sent several times.
+type call struct {
+	route
+	policy
+	method string
+	header http.Header
+	body   []byte
+	// checkReply, if set, can reject a reply with status 200.
+	checkReply func(context.Context, *reply) error
+	// isInterim is true if the scheduler is fetching the same duties.
+	isInterim bool
+}
+
+// reply is an upstream's response without anything that identifies the upstream. It is immutable.
+type reply struct {
+	client     *beaconhttp.Client
+	statusCode int
+	header     http.Header
+	body       []byte
+	// rest is the unread part of the body, or nil.
+	rest io.Reader
+}
+
+func newTransport(maxConnections int) http.RoundTripper {
+	transport := beaconhttp.NewHTTPClient().Transport.(*http.Transport)
+	transport.MaxConnsPerHost = maxConnections
+	transport.MaxIdleConnsPerHost = maxConnections
+	return transport
+}
+
+func (h *handler) readCall(request *http.Request, target route) (*call, error) {
+	body, err := h.readRequestBody(request)
+	return &call{
+		route: target, policy: target.getPolicy(request.Method), method: request.Method, body: body,
+		header: selectHeaders(request.Header, "Accept", "Content-Type", "Content-Encoding"),
+	}, err
+}
+
+// selectHeaders returns the headers in names and those of the Beacon API. Others can hold a credential or an address.
+func selectHeaders(header http.Header, names ...string) http.Header {
+	selected := http.Header{}
+	for name, values := range header {
+		if strings.HasPrefix(name, "Eth-") || slices.Contains(names, name) {
+			selected[name] = values
+		}
+	}
+	return selected
+}
+
+// replyTransport makes a function the upstream of a reverse proxy.
+type replyTransport func() (*reply, error)
+
+// RoundTrip implements http.RoundTripper.
+func (getReply replyTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	r, err := getReply()
+	if err != nil {
+		return nil, err
+	}
+	body := io.NopCloser(bytes.NewReader(r.body))
+	response := &http.Response{StatusCode: r.statusCode, Header: r.header.Clone(), Body: body}
+	if r.rest == nil {
+		response.Header.Set("Content-Length", strconv.Itoa(len(r.body)))
+	} else {
+		response.Body = io.NopCloser(io.MultiReader(response.Body, r.rest))
+	}
+	return response, nil
+}
+
+// proxyRequest writes the result of getReply.
+func (h *handler) proxyRequest(writer http.ResponseWriter, request *http.Request, getReply replyTransport) {
+	proxy := httputil.ReverseProxy{
+		Rewrite:      func(*httputil.ProxyRequest) {}, // Each attempt builds its own request from the call.
+		Transport:    getReply,
+		ErrorHandler: h.writeError,
+		ErrorLog:     slog.NewLogLogger(h.Logger.Handler(), slog.LevelDebug),
+		ModifyResponse: func(response *http.Response) error {
+			response.Header.Set("Cache-Control", "no-store")
+			response.Body = io.NopCloser(yieldingReader{response.Body, h.work})
+			h.metrics.countRequest(outcomeForwarded)
+			return nil
+		},
+	}
+	proxy.ServeHTTP(writer, request)
+}
+
+// yieldingReader gives the copy of a large body a low priority.
+type yieldingReader struct {
+	io.Reader
+	work lowpriority.Queue
+}
+
+func (r yieldingReader) Read(buffer []byte) (int, error) {
+	r.work.YieldProcessor()
+	return r.Reader.Read(buffer)
+}
+
+// forwardCall returns a reply that stays readable until ctx ends.
+func (h *handler) forwardCall(ctx context.Context, c *call) (*reply, error) {
+	if !c.isMerged {
+		return h.sendWithFailover(ctx, c)
+	}
+	// The head is part of the key, so that a client that has been told of a block gets no answer from before it.
+	key := fmt.Sprintf("%s %s?%s %q %x %s", c.method, c.path, c.query.Encode(), c.header, sha256.Sum256(c.body),
+		h.Node.GetView().Head.Root)
+	for ctx.Err() == nil {
+		flight := h.flights.DoChan(key, func() (any, error) {
+			defer time.AfterFunc(mergeWindow, func() { h.flights.Forget(key) }).Stop()
+			r, err := h.sendWithFailover(ctx, c)
+			if err != nil && ctx.Err() != nil {
+				err = errFlightCancelled
+			}
+			return r, err
+		})
+		select {
+		case <-ctx.Done():
+		case result := <-flight:
+			if result.Err == nil {
+				r := result.Val.(*reply)
+				return r, h.reserveSharedReply(ctx, r, result.Shared)
+			} else if !errors.Is(result.Err, errFlightCancelled) {
+				return nil, result.Err
+			}
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// errFlightCancelled means that the client whose request was shared has left, so another one must send it.
+var errFlightCancelled = errors.New("the shared request was cancelled")
+
+// reserveSharedReply counts a shared body again, because it can outlast the request that has read it.
+func (h *handler) reserveSharedReply(ctx context.Context, r *reply, isShared bool) error {
+	if !isShared {
+		return nil
+	}
+	return h.reserveMemory(ctx, len(r.body))
+}

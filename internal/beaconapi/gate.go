@@ -1,0 +1,108 @@
+package beaconapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// gatedResources maps each route that produces something to sign to its duty, whatever the route's version.
+var gatedResources = map[string]duty.Type{
+	"validator/blocks":                      duty.Proposer,
+	"validator/blinded_blocks":              duty.Proposer,
+	"validator/attestation_data":            duty.Attester,
+	"validator/aggregate_attestation":       duty.Aggregator,
+	"validator/sync_committee_contribution": duty.SyncContribution,
+	"validator/payload_attestation_data":    duty.PayloadAttester,
+}
+
+// newRefusal has status 503, which every production route defines and which no client takes for an empty result.
+func newRefusal(dutyType duty.Type, slot duty.Slot, cause string) *apiError {
+	err := newError(http.StatusServiceUnavailable, "the gate refuses the %s duty of slot %d: %s", dutyType, slot, cause)
+	err.outcome = outcomeRefused
+	return err
+}
+
+// parseSlot refuses a second slot, because an upstream could read another one than the gate.
+func parseSlot(c *call) (slot duty.Slot, err error) {
+	texts := slices.Concat(c.segments[3:], c.query["slot"])
+	if len(texts) != 1 {
+		return 0, newError(http.StatusBadRequest, "expected one slot in the path or query, found %d", len(texts))
+	}
+	if err := slot.UnmarshalText([]byte(texts[0])); err != nil {
+		return 0, newError(http.StatusBadRequest, "%v", err)
+	}
+	return slot, nil
+}
+
+// waitForFiring returns nil once a duty of dutyType has fired in the call's slot, unless its deadline has passed.
+// No such request names a validator, so any listed one counts.
+func (h *handler) waitForFiring(ctx context.Context, c *call, dutyType duty.Type) error {
+	slot, err := parseSlot(c)
+	if err != nil {
+		return err
+	}
+	view, hasSpec := h.waitForView(ctx, voteTimeout, func(v *View) bool { return v.Spec != nil })
+	switch {
+	case !hasSpec:
+		return newRefusal(dutyType, slot, "the chain is not known yet")
+	case slot > view.Spec.SlotAt(view.Clock.Estimate)+1:
+		return newRefusal(dutyType, slot, "it is later than the next slot")
+	case slot < view.Spec.SlotAt(view.Clock.Latest):
+		return newRefusal(dutyType, slot, "its deadline has passed")
+	case view.QueryDuties(view.Clock.Elapsed, dutyType, slot, "").Status == duty.NotAssigned:
+		return newRefusal(dutyType, slot, "no validator of --validators has that duty")
+	}
+	ctx, cancel := context.WithTimeout(ctx, view.Spec.SlotStart(slot+1).Sub(view.Clock.Earliest))
+	defer cancel()
+	subscription, err := h.Node.OpenSubscription(ctx, duty.SubscribeOptions{
+		Name: "beacon-api-gate", FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
+	})
+	if err != nil {
+		return newRefusal(dutyType, slot, "the scheduler has stopped")
+	}
+	defer subscription.Close()
+	return h.readOutcome(ctx, subscription, dutyType, slot)
+}
+
+// readOutcome returns nil at the first firing. After a miss it goes on while another validator's duty can still fire.
+func (h *handler) readOutcome(
+	ctx context.Context, subscription duty.Subscription, dutyType duty.Type, slot duty.Slot,
+) error {
+	missed := map[duty.ValidatorIndex]bool{}
+	for {
+		event, err := subscription.Next(ctx)
+		switch {
+		case errors.Is(err, context.Canceled):
+			return err
+		case err != nil:
+			return newRefusal(dutyType, slot, "it has not fired by its deadline")
+		case event.Kind != duty.DutyEvent:
+			continue
+		case event.Status == duty.Fired:
+			return nil
+		}
+		for _, index := range event.Validators {
+			missed[index] = true
+		}
+		if h.areAllMissed(dutyType, slot, missed) {
+			return newRefusal(dutyType, slot, fmt.Sprintf("it is %s, with reason %q", event.Status, event.Reason))
+		}
+	}
+}
+
+// areAllMissed reports whether the slot's duties are resolved, and missed holds all of their validators.
+func (h *handler) areAllMissed(dutyType duty.Type, slot duty.Slot, missed map[duty.ValidatorIndex]bool) bool {
+	view := h.Node.GetView()
+	result := view.QueryDuties(view.Clock.Elapsed, dutyType, slot, "")
+	for definition := range result.Definitions.Values() {
+		if !missed[definition.ValidatorIndex] {
+			return false
+		}
+	}
+	return result.Status != duty.Unresolved
+}

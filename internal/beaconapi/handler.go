@@ -1,0 +1,163 @@
+// Package beaconapi serves the standard Beacon API to validator clients, as docs/beacon-api.md describes. It only reads
+// the scheduler's snapshot, status and event log, so no client can make the actor wait.
+package beaconapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/internal/lowpriority"
+)
+
+// requestTimeout bounds every request but an event stream.
+const requestTimeout = 2 * time.Minute
+
+// Options configures NewHandler. Node and Logger are required.
+type Options struct {
+	Node Node
+	// HasGate holds each production request until its duty has fired.
+	HasGate bool
+	// CheckAccess returns an error, and the status code of the refusal, for a request that must not be served.
+	CheckAccess func(*http.Request) (statusCode int, err error)
+	// Transport replaces the handler's own connections to the upstreams.
+	Transport  http.RoundTripper
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+type handler struct {
+	Options
+	metrics metrics
+	// Event streams have their own transport, so that they do not count against maxUpstreamConnections.
+	requestTransport, streamTransport http.RoundTripper
+	// work runs whatever takes time in proportion to the number or the size of the requests.
+	work lowpriority.Queue
+	// memory counts the bytes of the buffered bodies.
+	memory *semaphore.Weighted
+	// interimRequests admits the forwarded requests for duties that the scheduler is fetching too.
+	interimRequests *semaphore.Weighted
+	flights         singleflight.Group
+	feeds           feedTable
+	// lastProducer is the upstream whose block a client has received last.
+	lastProducer atomic.Pointer[beaconhttp.Client]
+}
+
+// NewHandler returns the handler of all routes. It runs goroutines only for requests.
+func NewHandler(options Options) (http.Handler, error) {
+	if options.CheckAccess == nil {
+		options.CheckAccess = func(*http.Request) (int, error) { return http.StatusOK, nil }
+	}
+	h := &handler{
+		Options:          options,
+		metrics:          newMetrics(),
+		requestTransport: cmp.Or(options.Transport, newTransport(maxUpstreamConnections)),
+		streamTransport:  cmp.Or(options.Transport, newTransport(maxFeedCount)),
+		// One processor stays free for the actor, unless there is no other.
+		work:            lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
+		memory:          semaphore.NewWeighted(maxBufferedBytes),
+		interimRequests: semaphore.NewWeighted(maxInterimRequests),
+		feeds:           feedTable{feeds: map[string]*feed{}},
+	}
+	return h, h.metrics.registerCollectors(options.Registerer)
+}
+
+// ServeHTTP implements http.Handler.
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.work.YieldProcessor()
+	if err := h.serveRequest(writer, request); err != nil {
+		h.writeError(writer, request, err)
+	}
+}
+
+// serveRequest returns an error only if it has written nothing.
+func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request) error {
+	if statusCode, err := h.CheckAccess(request); err != nil {
+		return newError(statusCode, "%v", err)
+	}
+	target, err := parseRoute(request)
+	if err != nil {
+		return err
+	}
+	if target.getResource() == "events" {
+		return h.serveEvents(writer, request, target)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+	defer cancel()
+	request = request.WithContext(ctx)
+	c, err := h.readCall(request, target)
+	if err != nil {
+		return err
+	}
+	if endpoint, isDutyRoute := findDutyEndpoint(c); isDutyRoute {
+		return h.serveDuties(writer, request, c, endpoint)
+	}
+	if h.HasGate && c.submitsSingleAttestations() {
+		return h.serveAttestations(writer, request, c)
+	}
+	if dutyType, isGated := gatedResources[target.getResource()]; isGated && h.HasGate {
+		if err := h.waitForFiring(ctx, c, dutyType); err != nil {
+			return err
+		}
+	}
+	h.proxyRequest(writer, request, func() (*reply, error) { return h.forwardCall(ctx, c) })
+	return nil
+}
+
+// apiError is the Beacon API's error document.
+type apiError struct {
+	Code     int            `json:"code"`
+	Message  string         `json:"message"`
+	Failures []indexedError `json:"failures,omitempty"`
+	outcome  outcome
+}
+
+func newError(statusCode int, format string, arguments ...any) *apiError {
+	err := &apiError{Code: statusCode, Message: "dutyd: " + fmt.Sprintf(format, arguments...), outcome: outcomeInvalid}
+	if statusCode >= http.StatusInternalServerError {
+		err.outcome = outcomeFailed
+	}
+	return err
+}
+
+func (e *apiError) Error() string { return e.Message }
+
+// writeError quotes only an apiError, because the text of any other can name an upstream.
+func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	document, isAPIError := errors.AsType[*apiError](err)
+	switch {
+	case isAPIError:
+	case errors.Is(request.Context().Err(), context.Canceled):
+		document = newError(http.StatusServiceUnavailable, "the request was cancelled")
+		document.outcome = outcomeCancelled
+	case errors.Is(err, context.DeadlineExceeded):
+		document = newError(http.StatusGatewayTimeout, "no beacon node has answered within %s", requestTimeout)
+	default:
+		document = newError(http.StatusBadGateway, "the request has failed on every usable beacon node")
+	}
+	h.metrics.countRequest(document.outcome)
+	if document.Code == http.StatusUnauthorized {
+		writer.Header().Set("WWW-Authenticate", `Bearer realm="dutyd"`)
+	}
+	setResponseHeaders(writer.Header(), jsonType)
+	writer.WriteHeader(document.Code)
+	_ = json.NewEncoder(writer).Encode(document) // An error means that the client has disconnected.
+}
+
+// setResponseHeaders forbids caching, because a reorg can make any answer stale.
+func setResponseHeaders(header http.Header, contentType string) {
+	header.Set("Content-Type", contentType)
+	header.Set("Cache-Control", "no-store")
+}

@@ -1,0 +1,112 @@
+package beaconapi
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/quorum"
+)
+
+// voteTimeout is how long a request waits for the vote. It is the time in which a healthy upstream answers a probe.
+const voteTimeout = 3 * time.Second
+
+// Node is what the handler needs of a scheduler. Its methods are safe for concurrent use.
+type Node interface {
+	// GetView does not wait for the actor.
+	GetView() View
+	OpenSubscription(context.Context, duty.SubscribeOptions) (duty.Subscription, error)
+	// ListFiredValidators returns, sorted, the validators whose duty has fired in slot so far.
+	ListFiredValidators(duty.Type, duty.Slot) []duty.ValidatorIndex
+}
+
+// View is the scheduler's state at one instant.
+type View struct {
+	*core.Snapshot
+	// Clock.Elapsed is the time at which to check the leases of Snapshot.
+	Clock clock.Reading
+	Head  duty.Block
+	// Upstreams is in the order of preference.
+	Upstreams []Upstream
+	// Superseded is closed once a later view can differ.
+	Superseded <-chan struct{}
+}
+
+// Upstream is a beacon node and its standing in the vote.
+type Upstream struct {
+	duty.UpstreamStatus
+	Client *beaconhttp.Client
+}
+
+// upstreamRank orders the upstreams by how well they can answer.
+type upstreamRank int
+
+const (
+	rankAtHead    upstreamRank = iota // It is on the winning branch, answers, and has the winning head.
+	rankOnBranch                      // It is on the winning branch, and under quorum.LagLimit slots behind.
+	rankSameChain                     // It has shown this chain.
+	rankUnusable
+)
+
+func (v *View) getRank(upstream *Upstream) upstreamRank {
+	switch {
+	case upstream.State == duty.UpstreamOtherChain, upstream.DependentRoot.IsZero():
+		return rankUnusable
+	case !upstream.OnWinningBranch, upstream.HeadSlot+quorum.LagLimit <= v.Head.Slot:
+		return rankSameChain
+	case upstream.State != duty.UpstreamVoting, upstream.HeadSlot < v.Head.Slot:
+		return rankOnBranch
+	}
+	return rankAtHead
+}
+
+// listUpstreams returns the upstreams of lastRank or better, by rank and then by preference.
+func (v *View) listUpstreams(lastRank upstreamRank) (upstreams []*Upstream) {
+	for rank := rankAtHead; rank <= lastRank; rank++ {
+		for index := range v.Upstreams {
+			if upstream := &v.Upstreams[index]; v.getRank(upstream) == rank {
+				upstreams = append(upstreams, upstream)
+			}
+		}
+	}
+	return upstreams
+}
+
+func (v *View) isOnWinningBranch(client *beaconhttp.Client) bool {
+	return slices.ContainsFunc(v.Upstreams, func(u Upstream) bool { return u.Client == client && u.OnWinningBranch })
+}
+
+// isOptimistic reports whether every upstream of the winning branch has an unverified head.
+func (v *View) isOptimistic() bool {
+	upstreams := v.listUpstreams(rankOnBranch)
+	isVerified := func(u *Upstream) bool { return u.State != duty.UpstreamSyncing }
+	return len(upstreams) > 0 && !slices.ContainsFunc(upstreams, isVerified)
+}
+
+// findRoot returns R(boundary) while it is verified, and otherwise zero.
+func (v *View) findRoot(boundary duty.Epoch) duty.Root { return v.FindRoot(v.Clock.Elapsed, boundary) }
+
+// getHedgeDelay returns how long an upstream has a request to itself: 1 s of a 12 s slot. It requires a spec.
+func (v *View) getHedgeDelay() time.Duration { return v.Spec.SlotDuration / 12 }
+
+// waitForView returns the first view that isExpected accepts, or false after timeout or the end of ctx.
+func (h *handler) waitForView(ctx context.Context, timeout time.Duration, isExpected func(*View) bool) (View, bool) {
+	expired := time.After(timeout)
+	for {
+		view := h.Node.GetView()
+		if isExpected(&view) {
+			return view, true
+		}
+		select {
+		case <-view.Superseded:
+		case <-expired:
+			return view, false
+		case <-ctx.Done():
+			return view, false
+		}
+	}
+}

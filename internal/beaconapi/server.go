@@ -1,0 +1,45 @@
+package beaconapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	maxConnections = 4096
+	// descriptorsPerConnection leaves the store its file descriptors. The HTTP API can use three quarters of them,
+	// and each client of this API can have a connection to every upstream.
+	descriptorsPerConnection = 16
+	readTimeout              = 30 * time.Second
+)
+
+// Serve answers requests until ctx is cancelled, and then returns nil. It does not wait for the handlers.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	server := &http.Server{
+		Handler:        handler,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   requestTimeout + readTimeout, // An error can still be written after requestTimeout.
+		IdleTimeout:    requestTimeout,
+		MaxHeaderBytes: 2 * maxTargetBytes,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	listener = netutil.LimitListener(listener, int(min(maxConnections, fileLimit.Cur/descriptorsPerConnection)))
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the Beacon API on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}

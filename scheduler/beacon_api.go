@@ -1,0 +1,102 @@
+package scheduler
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/beaconapi"
+	"bifrost.internal/dutyd/internal/beaconhttp"
+)
+
+// BeaconAPIOptions configures NewBeaconAPIHandler.
+type BeaconAPIOptions struct {
+	// Gate holds a request for a block, attestation data, an aggregate or a contribution until its duty has fired, and
+	// refuses it if that is missed. The client then acts on the scheduler's clock and fences. It is off because a
+	// proposal then waits for MaxDrift, and a validator that is not listed loses duties. Set it if the client is one
+	// operator's signer in a cluster. See journal/beacon-api.md.
+	Gate bool
+	// CheckAccess refuses a request by returning a status code and an error. Without it, every request is served.
+	CheckAccess func(*http.Request) (statusCode int, err error)
+	// Registerer receives the handler's metrics. The default registers none.
+	Registerer prometheus.Registerer
+}
+
+// NewBeaconAPIHandler returns a handler of the standard Beacon API, for an unchanged validator client. It serves duties
+// from the scheduler, and forwards the other routes to those of Config.BeaconNodes that are on the winning branch.
+func (s *Scheduler) NewBeaconAPIHandler(options BeaconAPIOptions) (http.Handler, error) {
+	handlerOptions := beaconapi.Options{
+		Node: beaconAPINode{s}, HasGate: options.Gate, CheckAccess: options.CheckAccess,
+		Logger: s.config.Logger, Registerer: options.Registerer,
+	}
+	if !s.upstreams.ownsClient {
+		handlerOptions.Transport = s.upstreams.httpClient.Transport
+	}
+	return beaconapi.NewHandler(handlerOptions)
+}
+
+// upstreamView holds a pool and the status of the same step, whose upstreams are parallel.
+type upstreamView struct {
+	pool   *upstreamPool
+	status *duty.NodeStatus
+}
+
+// changeSignal wakes any number of readers. Its zero value is ready for use.
+type changeSignal struct{ channel atomic.Pointer[chan struct{}] }
+
+// getChannel returns a channel that the next wakeReaders closes.
+func (s *changeSignal) getChannel() <-chan struct{} {
+	for {
+		if channel := s.channel.Load(); channel != nil {
+			return *channel
+		}
+		s.channel.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+func (s *changeSignal) wakeReaders() {
+	if channel := s.channel.Swap(nil); channel != nil {
+		close(*channel)
+	}
+}
+
+// beaconAPINode implements beaconapi.Node.
+type beaconAPINode struct{ *Scheduler }
+
+// GetView reads the snapshot last, so that it is no older than the head.
+func (n beaconAPINode) GetView() beaconapi.View {
+	view := beaconapi.View{Superseded: n.viewChange.getChannel(), Clock: n.actor.ReadClock()}
+	if current := n.upstreamView.Load(); current != nil {
+		view.Head = current.status.Head
+		for index, status := range current.status.Upstreams {
+			if client, isHTTP := current.pool.clients[index].(*beaconhttp.Client); isHTTP {
+				view.Upstreams = append(view.Upstreams, beaconapi.Upstream{UpstreamStatus: status, Client: client})
+			}
+		}
+	}
+	snapshot, elapsed := n.actor.BeginQuery()
+	view.Snapshot = snapshot.Snapshot
+	view.Clock.Elapsed = elapsed
+	return view
+}
+
+// ListFiredValidators returns fewer validators if the store is unreadable or the scheduler has stopped.
+func (n beaconAPINode) ListFiredValidators(dutyType duty.Type, slot duty.Slot) (validators []duty.ValidatorIndex) {
+	cursor, err := n.log.Subscribe(SubscribeOptions{
+		Name: "beacon-api-gate", FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
+	})
+	if err != nil {
+		return nil
+	}
+	defer cursor.Close()
+	for event, found, _ := cursor.Poll(); found; event, found, _ = cursor.Poll() {
+		if event.Status == duty.Fired || event.Status == duty.Expired {
+			validators = append(validators, event.Validators...)
+		}
+	}
+	slices.Sort(validators)
+	return validators
+}
