@@ -32,14 +32,11 @@ type request[T any] struct {
 func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) error {
 	answers, pendingCount := make(chan *replicas.Answer[T], replicas.Count), 0
 	g.requestMutex.RLock()
-	for index, described := range g.status.Load().Replicas {
-		isExcluded := described.State == duty.ReplicaOtherChain || described.ID == ""
-		if isExcluded || g.lifetime.Err() != nil {
-			continue
+	for _, voter := range replicas.ListVoters(g.status.Load()) {
+		if g.lifetime.Err() == nil {
+			pendingCount++
+			g.requests.Go(func() { answers <- question.fetchAnswer(g, voter) })
 		}
-		pendingCount++
-		voter := replicas.Voter{Index: index, ID: described.ID}
-		g.requests.Go(func() { answers <- question.fetchAnswer(g, voter) })
 	}
 	g.requestMutex.RUnlock()
 	var received []replicas.Answer[T]

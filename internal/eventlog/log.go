@@ -100,7 +100,7 @@ func (l *Log) Publish(records []record.Record) {
 	}
 	for index := range records {
 		if l.isPerValidator {
-			next.discardBeforeSkip(&records[index].Header)
+			next.discardIncompleteSlots(&records[index].Header)
 		}
 		next.appendRecord(&records[index])
 	}

@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 //
 //   - A fired or expired record is delivered as one event per validator, with the ID of NewDutyID.
 //   - A requested cursor in the head slot selects only that slot, whose duty events then repeat.
-//   - The archive has every ended slot, also one that the publisher has skipped.
+//   - The archive has every ended slot. It replaces the slots in memory at a slot event that skips a slot or is Late.
 func NewPerValidator(readClock func() clock.Reading) *Log {
 	l := New(readClock)
 	l.isPerValidator = true
@@ -29,9 +30,9 @@ func NewDutyID(slot duty.Slot, dutyType duty.Type, validator duty.ValidatorIndex
 	return duty.EventID{Slot: slot, Incarnation: uint64(validator) + 1, Sequence: uint32(dutyType) + 1}
 }
 
-// discardBeforeSkip leaves the slots in memory to the archive if header is a slot event that skips a slot.
-func (s *snapshot) discardBeforeSkip(header *duty.Event) {
-	if header.Kind == duty.SlotEvent && header.ID.Slot > s.headSlot+1 {
+// discardIncompleteSlots precedes the appending of header. It keeps the slots in memory consecutive and complete.
+func (s *snapshot) discardIncompleteSlots(header *duty.Event) {
+	if header.Kind == duty.SlotEvent && (header.Late || header.ID.Slot > s.headSlot+1) {
 		s.headSlot = header.ID.Slot
 		s.headRecords = nil
 		s.endedSlots = nil
@@ -62,17 +63,28 @@ func (p rowPosition) getID(records []record.Record) duty.EventID {
 }
 
 // locateEvent returns the position of id, or that before the first event if records lacks it.
-func locateEvent(records []record.Record, id duty.EventID) rowPosition {
+func locateEvent(records []record.Record, id duty.EventID) (located rowPosition, found bool) {
 	for index := range records {
-		found := rowPosition{recordIndex: index}
+		located = rowPosition{recordIndex: index}
 		if stored := &records[index]; isSplit(stored) {
-			found.rowIndex, _ = slices.BinarySearch(stored.Rows.Validators, duty.ValidatorIndex(id.Incarnation-1))
+			located.rowIndex, _ = slices.BinarySearch(stored.Rows.Validators, duty.ValidatorIndex(id.Incarnation-1))
 		}
-		if found.getID(records) == id {
-			return found
+		if located.getID(records) == id {
+			return located, true
 		}
 	}
-	return rowPosition{rowIndex: -1}
+	return rowPosition{rowIndex: -1}, false
+}
+
+// progress holds the events of records up to and including lastRow.
+type progress struct {
+	records []record.Record
+	lastRow rowPosition
+}
+
+func (p *progress) hasEvent(id duty.EventID) bool {
+	located, found := locateEvent(p.records, id)
+	return found && cmp.Or(located.recordIndex-p.lastRow.recordIndex, located.rowIndex-p.lastRow.rowIndex) <= 0
 }
 
 // findNextRow returns the row index of the record's first event after rowIndex that the filter keeps, or -1.
@@ -92,21 +104,30 @@ func (f *filter) findNextRow(stored *record.Record, rowIndex int) int {
 	return -1
 }
 
-// generateValidatorEvent is generateDutyEvent in a per-validator log.
+// generateValidatorEvent is generateDutyEvent in a per-validator log. If the slot has left memory since the last event,
+// it starts again with the archive's records, and omits the events that it has delivered.
 func (b *batch) generateValidatorEvent() (found bool, err error) {
 	p, records := &b.position, b.events.records
+	isInMemory := p.slot >= b.current.getOldestSlot()
 	if p.isRequested && p.slot == b.current.headSlot {
 		p.lastID.Sequence = 0
 	}
 	p.isRequested = false
-	// The archive can order a slot differently than the memory did.
-	if p.lastRow.getID(records) != p.lastID {
-		p.lastRow = locateEvent(records, p.lastID)
+	if !isInMemory && p.fromMemory.hasEvent(p.lastID) {
+		p.lastRow = rowPosition{rowIndex: -1}
+	} else if p.lastRow.getID(records) != p.lastID {
+		p.lastRow, _ = locateEvent(records, p.lastID)
 	}
-	for next := p.lastRow; next.recordIndex < len(records); next = (rowPosition{next.recordIndex + 1, -1}) {
+	for next := p.lastRow; next.recordIndex < len(records); {
 		stored := &records[next.recordIndex]
 		next.rowIndex = b.filter.findNextRow(stored, next.rowIndex)
 		if next.rowIndex < 0 {
+			next.recordIndex++
+			continue
+		}
+		if isInMemory {
+			p.fromMemory = progress{records, next}
+		} else if p.fromMemory.hasEvent(next.getID(records)) {
 			continue
 		}
 		p.lastRow = next

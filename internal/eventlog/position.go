@@ -18,6 +18,8 @@ type position struct {
 	lastID duty.EventID
 	// lastRow is where a per-validator log has last found lastID.
 	lastRow rowPosition
+	// fromMemory is the progress through the slot's records in memory. The archive can order them differently.
+	fromMemory progress
 	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's records.
 	isRequested bool
 	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered, whatever their sequence.

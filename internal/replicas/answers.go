@@ -8,6 +8,21 @@ type Answer[T any] struct {
 	Value T
 }
 
+// ListVoters returns the replicas of a gateway's status to which a query or a history request goes. It omits those
+// that would make each request wait for its timeout.
+func ListVoters(status *duty.NodeStatus) (voters []Voter) {
+	for index, replica := range status.Replicas {
+		switch replica.State {
+		case duty.ReplicaUnreachable, duty.ReplicaWrongSlot, duty.ReplicaOtherChain:
+		default:
+			if replica.ID != "" {
+				voters = append(voters, Voter{index, replica.ID})
+			}
+		}
+	}
+	return voters
+}
+
 // findAgreement returns a value for which two distinct replicas have given equal answers.
 func findAgreement[T any](answers []Answer[T], isEqual func(a, b T) bool) (value T, isAgreed bool) {
 	for index, second := range answers {

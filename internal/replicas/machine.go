@@ -58,6 +58,7 @@ func New(config Config) *Machine {
 
 // Step processes input, which can be nil, at the wall clock time wall.
 func (m *Machine) Step(wall time.Time, input Input) Effects {
+	previous := m.now
 	m.now = ReadClock(wall, m.config.MaxDrift)
 	m.effects = Effects{}
 	m.hasChangedNotices = false
@@ -69,7 +70,7 @@ func (m *Machine) Step(wall time.Time, input Input) Effects {
 	}
 	m.publishFirings()
 	if slot, hasStarted := m.findStartedSlot(); hasStarted {
-		m.startSlot(slot)
+		m.startSlot(slot, m.hasMissedSlotEnd(&previous))
 		m.publishFirings()
 	}
 	if m.hasChangedNotices {
@@ -204,11 +205,20 @@ func (m *Machine) findStartedSlot() (slot duty.Slot, hasStarted bool) {
 	return slot, slot >= m.nextSlot && !proof.Before(m.spec.GenesisTime)
 }
 
-func (m *Machine) startSlot(slot duty.Slot) {
+// hasMissedSlotEnd reports whether the process has been paused from inside the head slot's window until after the next
+// slot's start. The votes of that time are still in its sockets.
+func (m *Machine) hasMissedSlotEnd(previous *clock.Reading) bool {
+	slotEnd := m.spec.SlotStart(m.nextSlot)
+	return previous.Latest.Before(slotEnd) && m.now.Earliest.Sub(slotEnd) > duty.LateThreshold
+}
+
+// startSlot makes the event log rebuild the earlier slots if isLate is true.
+func (m *Machine) startSlot(slot duty.Slot, isLate bool) {
 	if m.hasPublishedSlot() {
 		m.endSlot(m.getCurrentSlot())
 	}
 	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.incarnation})
+	header.Late = isLate
 	m.effects.Publish = append(m.effects.Publish, record.Record{Header: header})
 	m.nextSlot = slot + 1
 	m.hasChangedNotices = true

@@ -61,6 +61,11 @@ func (e *evidence) addReport(added *report) {
 
 func (e *evidence) getOutcome(known coverage, root duty.Root) outcome {
 	reason, _ := findAgreement(e.reasons, isIdentical)
+	// This reason can stand for a duty that has moved to another slot, which no other reason may claim for this one.
+	isReorg := func(given Answer[duty.Reason]) bool { return given.Value == duty.ReasonReorg }
+	if reason == "" && slices.ContainsFunc(e.reasons, isReorg) {
+		reason = duty.ReasonReorg
+	}
 	result := outcome{duty.Missed, cmp.Or(reason, duty.ReasonNoQuorum), root}
 	if !known.isObserved && (e.possibleVotes | known.unknown).hasQuorum() {
 		result.status = duty.Unconfirmed

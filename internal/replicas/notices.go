@@ -38,7 +38,8 @@ func (m *Machine) addEpochNotice(sender *replica, event *duty.Event) {
 	})
 	for _, state := range m.slots {
 		state.tallies[event.Type].removeUpcoming(sender.Index, func(upcoming *report) bool {
-			return upcoming.Epoch == event.Epoch && notice != getOutcome(duty.Resolved, "", upcoming.DependentRoot)
+			hasOtherRoot := notice.status == duty.Resolved && notice.root != upcoming.DependentRoot
+			return upcoming.Epoch == event.Epoch && (hasOtherRoot || notice.reason == duty.ReasonReorg)
 		})
 	}
 }
@@ -99,7 +100,9 @@ func (m *Machine) buildEpochNotice(key epochKey) eventlog.Notice {
 // findUpcoming returns the largest set that two reachable replicas have announced.
 func (m *Machine) findUpcoming(counted *tally) (largest upcomingSet) {
 	isCurrent := func(known *report) bool {
-		return known.Kind == duty.UpcomingNotice && m.replicas[known.Index].isReachable()
+		sender := &m.replicas[known.Index]
+		isUnverified := sender.epochs[epochKey{known.Epoch, known.Type}].reason == duty.ReasonUnverified
+		return known.Kind == duty.UpcomingNotice && sender.isReachable() && !isUnverified
 	}
 	for index, second := range counted.reports {
 		for _, first := range counted.reports[:index] {
