@@ -57,7 +57,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 		Metrics: newMetricsHandler(registry), Logger: logger,
 	}
 	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),
-		"url", "http://"+d.listener.Addr().String(), "replicas", options.Gateway.Replicas)
+		"url", "http://"+d.listener.Addr().String())
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, api)) })
 	group.Go(func() error { return markTransient(d.gateway.Run(groupContext)) })
 	go handleSignals(groupContext, signals.validators, d.reloadTokens)
