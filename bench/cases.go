@@ -54,6 +54,8 @@ func listExclusiveCases() []benchmarkCase {
 		{"sets-1m", 1_000_000, 1, measureSetThroughput},
 		{"burst", 40_000, 1, measureBursts},
 		{"reload-400k", 400_000, 1, measureReloads},
+		{"gateway-client", 120_000, 1, func(w *worker) { measureGateway(w, readWithClient) }},
+		{"gateway-lines", 120_000, 1, func(w *worker) { measureGateway(w, readLines) }},
 		{"survey-4", 4, 1, measureSurvey},
 		{"survey-40k", 40_000, 1, measureSurvey},
 		{"survey-1m", 1_000_000, 1, measureSurvey},
