@@ -22,6 +22,10 @@ type member struct {
 	conflict recentCondition
 }
 
+func (m member) isHealthy() bool { return m.healthySince != infinity }
+
+func (m member) isServing() bool { return m.servingSince != infinity }
+
 // recentCondition is a condition and the last time at which it held.
 type recentCondition struct {
 	isActive bool
@@ -48,7 +52,7 @@ type verdict struct {
 // judgeUpstreams updates the members and returns the verdict at s.now.
 func (s *sweep) judgeUpstreams() (result verdict) {
 	var healthyCount, servingCount, conflictCount int
-	var healthySlot duty.Slot
+	var healthySlot, servingSlot duty.Slot
 	for index, u := range s.upstreams.members {
 		s.updateMember(&s.members[index], u)
 		if current := &s.members[index]; s.hasElapsed(current.healthySince, s.longRecoveryTime) {
@@ -56,10 +60,11 @@ func (s *sweep) judgeUpstreams() (result verdict) {
 			healthySlot = max(healthySlot, current.state.lowestSlot)
 		} else if s.hasElapsed(current.servingSince, s.longRecoveryTime) {
 			servingCount++
+			servingSlot = max(servingSlot, current.state.lowestSlot)
 		}
 	}
 	// A healthy upstream that is lagLimit behind a fork gives the input of outcome 2, with the fork as the healthy one.
-	appearsToLag := false
+	var appearsToLag, servingAppearsToLag bool
 	for index, u := range s.upstreams.members {
 		current := &s.members[index]
 		hasConflict, isValidated := s.findConflict(current, u)
@@ -70,10 +75,12 @@ func (s *sweep) judgeUpstreams() (result verdict) {
 		s.isContested = s.isContested || hasConflict && current.state.highestSlot >= s.firstSlot
 		if s.isRecent(current.conflict) {
 			conflictCount++
-			appearsToLag = appearsToLag || s.leadsByLagLimit(current.state, healthySlot)
+			appearsToLag = appearsToLag || s.leadsByLagLimit(current.state, healthySlot, member.isHealthy)
+			servingAppearsToLag = servingAppearsToLag || s.leadsByLagLimit(current.state, servingSlot, member.isServing)
 		}
 	}
 	s.lag.update(s.now, appearsToLag && healthyCount > 0)
+	s.servingLag.update(s.now, servingAppearsToLag && servingCount > 0)
 	isMajority := func(count int) bool { return 2*count > len(s.members) }
 	// Without a block after the boundary, a healthy majority gives the input of a frozen one beside a healthy upstream.
 	s.majorityLag.update(s.now, s.lag.isActive && healthySlot < s.firstSlot)
@@ -85,7 +92,9 @@ func (s *sweep) judgeUpstreams() (result verdict) {
 	result.meetsOutcome = hasHealthyFirst && len(s.members) == 2 || hasSoleRoot || hasHealthyMajority
 
 	otherWins := isMajority(conflictCount) || s.isRecent(first.conflict) && conflictCount >= healthyCount
-	result.excludesOthers = healthyCount > 0 && !otherWins && !s.isRecent(s.lag) || servingCount > 0 && conflictCount == 0
+	// An upstream that lags by under lagLimit elects nothing against another root, but no outcome disregards it either.
+	hasObjection := healthyCount > 0 || servingCount > 0 && !s.isRecent(s.servingLag)
+	result.excludesOthers = hasObjection && !otherWins && !s.isRecent(s.lag) || servingCount > 0 && conflictCount == 0
 	return result
 }
 
@@ -180,19 +189,19 @@ func (s *sweep) findOtherSlot(state *upstreamState) (slot duty.Slot) {
 	return slot
 }
 
-// leadsByLagLimit reports whether the healthy upstreams, whose head is at healthySlot, can appear lagLimit behind the
-// slot on an operator's clock while an upstream with another root does not.
-func (s *sweep) leadsByLagLimit(state *upstreamState, healthySlot duty.Slot) bool {
+// leadsByLagLimit reports whether the members that isSelected accepts, whose head is at headSlot, can appear lagLimit
+// behind the slot on an operator's clock while an upstream with another root does not.
+func (s *sweep) leadsByLagLimit(state *upstreamState, headSlot duty.Slot, isSelected func(member) bool) bool {
 	for index, u := range s.upstreams.members {
 		// Without a stream, the operator learns of a block only by a request.
-		if s.members[index].healthySince != infinity && !s.hasElapsed(s.getStart(u.announcing), s.lease) {
+		if isSelected(s.members[index]) && !s.hasElapsed(s.getStart(u.announcing), s.lease) {
 			earlier := getSpan(u.states, s.now-s.lease)
 			s.scheduleStep(earlier.end + s.lease)
-			healthySlot = min(healthySlot, earlier.lowestSlot)
+			headSlot = min(headSlot, earlier.lowestSlot)
 		}
 	}
 	maxLead := 2 * s.scenario.Daemon.MaxDrift
 	isBehind := func(slot duty.Slot) bool { return s.hasElapsed(s.truth.GetSlotStart(slot+lagLimit), -maxLead) }
 	otherSlot := s.findOtherSlot(state)
-	return !state.hasOtherGenesis && (healthySlot+lagLimit <= otherSlot || isBehind(healthySlot) && !isBehind(otherSlot))
+	return !state.hasOtherGenesis && (headSlot+lagLimit <= otherSlot || isBehind(headSlot) && !isBehind(otherSlot))
 }

@@ -11,14 +11,15 @@ import (
 )
 
 // Operator 0 fires the aggregations of a fork. Each letter is an upstream: healthy, on the fork, optimistic on the
-// fork, down, or lagging by five slots.
+// fork, down, lagging by five slots, or behind by eight.
 func TestAnotherRootIsWrongUnlessAnOutcomeWouldElectIt(t *testing.T) {
 	modes := map[rune]string{
 		'f': "minority_fork, depth: 70", 'o': "optimistic_fork, depth: 70", 'd': "cut_off", 'l': "lagging",
+		'b': "lagging, delay: 16s",
 	}
 	for upstreams, isWrong := range map[string]bool{
-		"f": false, "fh": false, "df": false, "lf": false, "ffh": false, "fhd": false, "do": false,
-		"hf": true, "oh": true, "lo": true, "fhh": true, "dfh": true, "ooh": true, "hffh": true, "dffh": true,
+		"f": false, "fh": false, "df": false, "fl": false, "bf": false, "ffh": false, "fhd": false, "do": false,
+		"hf": true, "lf": true, "oh": true, "lo": true, "fhh": true, "dfh": true, "ooh": true, "hffh": true, "dffh": true,
 	} {
 		t.Run(upstreams, func(t *testing.T) {
 			t.Parallel()

@@ -95,17 +95,19 @@ type sweep struct {
 	// isContested says that an upstream has shown another root from a head after the boundary.
 	isContested bool
 	// lag is when a fork is lagLimit ahead of the healthy upstreams, and majorityLag when their root is provisional too.
-	lag, majorityLag recentCondition
-	settled, known   knowledge
-	isConfirmed      bool
-	result           settlement
+	// servingLag is the same for the upstreams that have the canonical root and do not keep up.
+	lag, majorityLag, servingLag recentCondition
+	settled, known               knowledge
+	isConfirmed                  bool
+	result                       settlement
 }
 
 func (m *model) computeSettlement(t *timeline, key settlementKey) *settlement {
 	never := recentCondition{lastAt: -infinity}
 	initial := member{servingSince: infinity, healthySince: infinity, justifiedSince: infinity, conflict: never}
 	s := &sweep{
-		model: m, timeline: t, key: key, firstSlot: m.truth.GetFirstSlot(key.boundary), lag: never, majorityLag: never,
+		model: m, timeline: t, key: key, firstSlot: m.truth.GetFirstSlot(key.boundary),
+		lag: never, majorityLag: never, servingLag: never,
 		members: slices.Repeat([]member{initial}, len(t.upstreams.members)), result: settlement{lockedAt: infinity},
 		settled: knowledge{storedAt: infinity}, known: knowledge{storedAt: infinity},
 	}
