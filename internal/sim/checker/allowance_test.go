@@ -83,6 +83,15 @@ func TestMissOfADowntimeNeedsNoReportOnceItsRootIsOrphaned(t *testing.T) {
 	}
 }
 
+func TestLateReorgEventExplainsAnUnresolvedAnswerForThreeRequests(t *testing.T) {
+	for age, expected := range map[time.Duration][]rule{time.Second: nil, 2 * time.Second: {"P3 unresolved_without_cause"}} {
+		r := generateRun(t, "request_bound=500ms")
+		r.records = append(r.records, &history.Notice{ReceivedAt: r.getTime(128, 0) - age, IsEvent: true})
+		r.addCurrentQuery(128, 0).Status = duty.Unresolved
+		requireRules(t, r.checkInMemory(), expected...)
+	}
+}
+
 func TestDeliveryAfterTheSlotCountsAsALateFiring(t *testing.T) {
 	r := generateRun(t)
 	r.findDutyEvent(0, duty.Proposer, 126).ReceivedAt = r.getTime(127, 1)

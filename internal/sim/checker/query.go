@@ -77,9 +77,20 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 		return
 	}
 	summary.UnresolvedCount++
-	if !c.hasUnresolvedCause(use, query, period) {
+	if !c.hasUnresolvedCause(use, query, period) && !c.isBesideReorgEvent(query.Operator, period) {
 		c.addQueryViolation("P3 unresolved_without_cause", query, "no start, reorg or fault explains it; %s", c.describeSettlement(use.timeline, query.Type, query.Slot, period.start))
 	}
+}
+
+// isBesideReorgEvent reports whether the operator can still be checking a chain_reorg event, or the head event before
+// one, during period. An event that a proxy or a lagging upstream sends late gives the input of a new reorg.
+func (c *checker) isBesideReorgEvent(operator int, period interval) bool {
+	recent := interval{period.start - c.shortRecoveryTime, period.end + eventLatency}
+	return slices.ContainsFunc(c.plan.Operators[operator].Upstreams, func(upstream int) bool {
+		return slices.ContainsFunc(c.notices[history.Notice{Operator: operator, Upstream: upstream}], func(event history.Notice) bool {
+			return recent.overlaps(interval{event.ReceivedAt, event.ReceivedAt})
+		})
+	})
 }
 
 // hasUnresolvedCause reports whether the operator can have been unable to confirm a settled set during period. A fault

@@ -34,7 +34,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
 	"optimistic_fork_beside_a_frozen_upstream":              {bugName: "optimistic-fork-beside-a-frozen-upstream", missClass: "unsettled_upstream_fault"},
 	"first_balancer_has_a_frozen_backend":                   {bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules},
-	"proxy_releases_a_reverted_reorg":                       {bugName: "late-reorg-event-ends-the-leases", ruleNames: "P3/unresolved_without_cause"},
 	"first_forks_in_empty_slots_without_a_healthy_majority": {bugName: "fork-beside-empty-slots", missClass: "unsettled_upstream_fault"},
 }
 

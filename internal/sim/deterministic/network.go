@@ -108,6 +108,9 @@ func (p *process) OpenStream(subscription exchange.Subscription) {
 		if epoch := p.chain.GetEpoch(event.Slot); event.Kind == exchange.Head {
 			p.recordNotice(event.Upstream, max(epoch, 1)-1, event.PreviousRoot, true)
 			p.recordNotice(event.Upstream, epoch, event.CurrentRoot, true)
+		} else if event.Kind == exchange.ChainReorg {
+			upstream := p.plan.Operators[p.index].Upstreams[event.Upstream]
+			p.history.Append(&history.Notice{Operator: p.index, Upstream: upstream, ReceivedAt: p.now, IsEvent: true})
 		}
 	}
 	node := p.getNode(subscription.Upstream)

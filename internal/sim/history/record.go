@@ -159,7 +159,8 @@ type Fault struct {
 }
 
 // Notice states that a process received a head event or a duty response which names Root as R(Boundary), the root of
-// the last block before that epoch. Only a driver that carries the upstreams' messages can record it.
+// the last block before that epoch. For a chain_reorg event, both are zero. Only a driver that carries the upstreams'
+// messages can record it.
 type Notice struct {
 	Operator, Upstream int
 	ReceivedAt         time.Duration
