@@ -92,6 +92,23 @@ func TestLateReorgEventExplainsAnUnresolvedAnswerForThreeRequests(t *testing.T) 
 	}
 }
 
+func TestUndeliveredRecordIsFiredOnlyInAListingBeforeItsAbort(t *testing.T) {
+	for _, isListedAgain := range []bool{false, true} {
+		r := generateRun(t, "faults=[{kind: stalled_disk, targets: [0], slot: 126, duration: 3s}]")
+		r.addEarlierListing(0)
+		r.removeRecord(r.findDutyEvent(0, duty.Attester, 126))
+		if !isListedAgain {
+			r.removeRecord(r.findStored(0, duty.Attester, 126))
+		}
+		// The checker reads the listings in the order of their times.
+		last := len(r.records) - 1
+		r.records = append(r.records[last:], r.records[:last]...)
+		if actual := r.hasViolation("stored_not_delivered"); actual != isListedAgain {
+			t.Errorf("with a later listing: %t, stored_not_delivered is reported: %t", isListedAgain, actual)
+		}
+	}
+}
+
 func TestDeliveryAfterTheSlotCountsAsALateFiring(t *testing.T) {
 	r := generateRun(t)
 	r.findDutyEvent(0, duty.Proposer, 126).ReceivedAt = r.getTime(127, 1)

@@ -16,11 +16,12 @@ const fromStore = -1
 // observation is a duty event as one subscriber received it, or as one listing of the store showed it.
 type observation struct {
 	history.Outcome
-	operator int
-	// at is the time of the subscriber's receipt or of the listing.
+	operator   int
 	subscriber int
-	at         time.Duration
-	source     *sourceState
+	// at is the time of the subscriber's receipt or of the listing, and relistedAt that of the last further listing
+	// that showed the record as fired, or zero.
+	at, relistedAt time.Duration
+	source         *sourceState
 	// isOverruled marks a record that was written under another root while its set was settled.
 	isOverruled bool
 	id          duty.EventID
@@ -73,9 +74,9 @@ func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey
 	return observations, c.readSources(func(source *sourceState, record history.Record) error {
 		var loaded observation
 		if event, isEvent := record.(*history.Event); isEvent && event.Kind == duty.DutyEvent {
-			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, source, false, event.ID}
+			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, 0, source, false, event.ID}
 		} else if stored, isStored := record.(*history.Stored); isStored {
-			loaded = observation{stored.Outcome, stored.Operator, fromStore, stored.ReadAt, source, false, stored.ID}
+			loaded = observation{stored.Outcome, stored.Operator, fromStore, stored.ReadAt, 0, source, false, stored.ID}
 		}
 		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); loaded.source != nil && key.epoch >= firstEpoch && key.epoch <= lastEpoch {
 			observations[key] = append(observations[key], new(loaded))
@@ -118,7 +119,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 	earlierReads := map[readKey][]*observation{}
 	voided := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return !event.Voided || event.subscriber != fromStore })
 	// A listing shows each record once, so at most one of its events repeats an earlier read.
-	relistedAt := map[*observation][]time.Duration{}
+	listingTimes := map[*observation][]time.Duration{}
 	return slices.DeleteFunc(observations, func(event *observation) bool {
 		if event.subscriber != fromStore && len(c.sources) == 1 || !event.hasRecord() {
 			return false
@@ -127,7 +128,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		for _, earlier := range earlierReads[key] {
 			isRepeat := earlier.source != event.source && slices.Equal(earlier.Validators, event.Validators)
 			if event.subscriber == fromStore {
-				isRepeat = !slices.Contains(relistedAt[earlier], event.at) && c.isRelistedRecord(earlier, event, voided)
+				isRepeat = !slices.Contains(listingTimes[earlier], event.at) && c.isRelistedRecord(earlier, event, voided)
 			}
 			if !isRepeat {
 				continue
@@ -137,7 +138,10 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 				*earlier = *event
 			}
 			if earlier.NodeFiredAt == event.NodeFiredAt || event.Status == duty.Unconfirmed {
-				relistedAt[earlier] = append(relistedAt[earlier], event.at)
+				listingTimes[earlier] = append(listingTimes[earlier], event.at)
+				if event.isFired() {
+					earlier.relistedAt = max(earlier.relistedAt, event.at)
+				}
 				return true
 			}
 		}

@@ -166,11 +166,12 @@ func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 	isInterrupted := slices.ContainsFunc(t.losses, func(end loss) bool {
 		return isPending(end.at) || isPending(end.keptUntil)
 	})
+	listedAt := max(event.at, event.relistedAt)
 	// A damaged abort leaves the same readable bytes as any other damaged frame after a delivered record.
 	isCorrupted := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
-		return fault.Kind == plan.FaultCorrupt && slot.start <= fault.Start && fault.Start < event.at
+		return fault.Kind == plan.FaultCorrupt && slot.start <= fault.Start && fault.Start < listedAt
 	})
-	return (isReported || isDelayed) && (isInterrupted || isCorrupted || isPending(event.at))
+	return (isReported || isDelayed) && (isInterrupted || isCorrupted || isPending(listedAt))
 }
 
 // checkSingleOutcome rejects a report, by the store or to subscriber, that a duty missed which subscriber got as fired.
