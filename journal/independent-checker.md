@@ -39,15 +39,7 @@ the narrow fence, which `861022f` breaks by design. The totals do not depend on 
 | Firings after their slot | 2,468 | With early firings | 166 |
 | Upstream requests | 35,510,692 | With late firings | 36 |
 
-A seed with wrong time sources can have early firings without failing. To rebuild this baseline:
-
-```sh
-git worktree add --detach ../baseline 861022f && cd ../baseline
-git cherry-pick 13f51dd    # a request kind that this scheduler never sends
-git checkout 2c527fe -- internal/sim/deterministic/{simulation,trace}.go
-git checkout 4df8c0e -- upstream beacontest internal/sim/{bounds,checker,history,plan,report,seeds}
-go run ./internal/sim/seeds run --first 50000001 --count 700 --slots 1000 --totals-file baseline.csv
-```
+A seed with wrong time sources can have early firings without failing. [`experiments/seedbaseline`](../experiments/seedbaseline) rebuilds this baseline with the present checker.
 
 All 41 mutants that the simulation's plans and seeds must catch are caught, and all 21 of real processes.
 

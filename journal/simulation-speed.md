@@ -26,3 +26,18 @@ Eight seeds of 1,000 slots fell from 31.4 to 22.5 CPU seconds. A batch also no l
 The remaining profile is flat: the state machine's step is 47%, the store 15%, the checker 6% and the driver with its nodes under 10%.
 No function has 5% by itself; `time.Time` arithmetic is 10% in all. The speed of 0.1.0 would need steps that skip the parts whose
 inputs have not changed, which is a cache with its own invariants in the code that is being tested.
+
+## A second look, and faster shrinking
+
+With the block tree and the new checker, a seed of 1,000 slots costs about 10 CPU seconds. The state machine's step is 65% of a profile of 16 seeds, allocation 10% and the checker 3%.
+The largest function, the comparison of 32-byte roots, has 6.5% from over 40 callers.
+
+| Variant, run at the same time on seeds 1 to 4 | User + system |
+|-|-|
+| As it is | 39.3 |
+| Profile-guided optimization | 41.5 |
+| The same with `GOAMD64=v3` and without bounds checks | 41.3 |
+| Four times the heap limit | 45.3 |
+
+So a seed stayed as it is. Shrinking ran the whole seed for each candidate, and began its list again after each success. It now first crops the plan to the slots around the
+violation, and resumes the list. Seed 10025 takes 20 CPU seconds. A failure that depends on the exact latencies survives no cropping, and still takes minutes.

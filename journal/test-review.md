@@ -47,4 +47,39 @@ Nothing was run. I did not read most new tests, `alerts_test.yaml`, the adapter'
 
 ## Since this review
 
-The repeat beside a visible fork and `beside_moved_attestation` are [fixed](restart-rules.md), and the mutant names the renamed test. The other findings are open.
+Another model that wrote neither the tests nor the scheduler closed the findings, by running each former assertion again.
+
+| Finding | Result |
+|-|-|
+| 1, 3 | The repeat beside a visible fork and `beside_moved_attestation` are [fixed](restart-rules.md), and the mutant names the renamed test. Seed 6 of `TestOneHealthyUpstreamIsEnough` is a fault of the vote, `late-import-of-a-last-block`. |
+| 2, the minority's future block | The companion test now checks the first 900 ms. After that, a right clock beside one healthy upstream and a hung majority has the same input, and must not be silenced. |
+| 2, the restart during an addition | It asserts the two attestations again, as an expected failure under its former name. |
+| 2, the single head | It is a test again, and fails: once the right upstream is removed, the wrong step is accepted. That is the known issue `upstreams-share-a-wrong-step`. |
+| 4, `isRedelivery` | A record may repeat only after a miss and a restart, or after another disk. |
+| 4, lateness | A firing beside another root may wait 3 s longer, which is a healthy upstream's answer time. |
+| 4, removal | Only a stalled sync delays a reload, until it returns or its slot ends, because the record in it has a final content. Other disk faults get 1 s again. The former rule also lacked that wait for the first removal, and failed a correct run. |
+| 5 | The second restart, the second reload, the restarts after a lost proposal and the blocked queue are back, and pass. While that queue is blocked the slots are unknown, never empty. |
+| 6 | `all_upstreams_switch_chains_briefly` is a plan of 60 slots with the faults of its slot 981, and passed with 20 seeds. `alerts_test.yaml` has a gap of 7 minutes in the samples. |
+| 7, the downtime's observations | They are counted after the second kill again. That process repeats recent proposals on purpose, with `IsRepublished`, and nothing else. |
+| 7, the slew | The holdover is asserted for as long as the wall clock is over 1 s off. Containing true time cannot be asserted: the clock is accepted 0.8 s fast, under `small-clock-error-is-accepted`. |
+| 7, `assertSafety` | The waiver is deleted. No test needed it. |
+| 7, the rollback | It stays refused, because 0.3.0 would misread format 3. |
+| 8 | `TestSeeds` draws all modes. Its seeds keep their other faults. `TestLimits` is unchanged, so only long runs show a rising failure rate. |
+| The key `trust_store` | Deleted. One checker case went with it, because it equalled "reboot without justification". One plan lost the key and "trusted" in its name. |
+
+Seeds 69, 101 and 145 of 200 slots broke the rules on misses. With the scheduler of `861022f` they still do, each beside a wrong answer: the miss names the wrong set that is in use, or
+lacks the duty that an empty committee hid. So the rules were right, and the three pass since the vote's fixes.
+
+`fired_late` sees a lateness that only the sync causes, because it uses the receipt. In seed 1082 the record is aborted, and never delivered. But the total of firings after their slot used `fired_at`, which
+now precedes the sync, and so favoured the new scheduler. It now also counts a delivery as `fired` after the slot.
+
+### What the first review did not cover
+
+| Part | Finding |
+|-|-|
+| `settlement.go`, `outcome.go` | A lagging upstream excluded no fork. [Fixed](checker-comparison.md). |
+| `root.go`, `firing.go` | A wrong clock suspended `fired_after_cancellation`, which does not depend on it. Fixed. The rule on orphans is suspended then too, and stays so: only the total counts such firings. |
+| `timeline.go` | The removal, above. Its 1 s is the scheduler's constant, but the design sets no bound, and a run without one would accept a reload that never ends. |
+| `upstream.go` | An upstream that answers HTTP 429 counts as available, which is stricter than the design. It found a real fault, a finality request that was never repeated, and stays. |
+| `epoch.go` | The first listing excused a record for good. [Fixed](checker-comparison.md). |
+| `6755d18..cb31b29` | The checker only lost an exemption and gained a guard. `TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord` accepts unknown duties after a stop before the prefetch, which follows the rules on records. |
