@@ -9,11 +9,11 @@ import (
 
 // recheckStatus downgrades the status of an event that a socket buffer or a slow consumer has delayed.
 // It leaves the event unchanged if it returns the error of ctx.
-func (c *Client) recheckStatus(ctx context.Context, event *duty.Event) error {
+func (c *Client) recheckStatus(ctx context.Context, event *duty.Event, now time.Time) error {
 	if event.Status != duty.Fired && event.Status != duty.OnTime && event.Status != duty.Late {
 		return nil
 	}
-	deadline, isOpen := c.findDeadline(ctx, event)
+	deadline, isOpen := c.findDeadline(ctx, event, now)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -43,10 +43,10 @@ func (c *Client) isStaleNotice(event *duty.Event) bool {
 // findDeadline reports whether true time is certainly inside the event's slot, and until when that holds on this host's clock.
 // Deadline is exact on the daemon's host, and SlotEnd minus MaxDrift is safe on another. The client cannot tell where it runs,
 // so it takes the earlier one. It reads the daemon's clock if only the later one leaves time to start a duty.
-func (c *Client) findDeadline(ctx context.Context, event *duty.Event) (deadline time.Time, isOpen bool) {
-	now, localDeadline := time.Now(), event.SlotEnd.Add(-c.options.MaxDrift)
+func (c *Client) findDeadline(ctx context.Context, event *duty.Event, now time.Time) (deadline time.Time, isOpen bool) {
+	localDeadline := event.SlotEnd.Add(-c.options.MaxDrift)
 	localMargin, daemonMargin := localDeadline.Sub(now), event.Deadline.Sub(now)
-	if (localMargin > 0) != (daemonMargin > 0) || localMargin < duty.LateThreshold && daemonMargin > 2*duty.LateThreshold {
+	if c.needsDaemonClock(event, now) {
 		deadline, isOpen = c.clock.Load().extrapolateDeadline(event, now)
 		if !isOpen {
 			deadline, isOpen = c.fetchDeadline(ctx, event, max(localMargin, daemonMargin))
@@ -61,6 +61,13 @@ func (c *Client) findDeadline(ctx context.Context, event *duty.Event) (deadline 
 		deadline = localDeadline
 	}
 	return deadline, localMargin > 0 && time.Now().Before(deadline)
+}
+
+// needsDaemonClock reports whether only the later of the two deadlines leaves time to start a duty at now.
+func (c *Client) needsDaemonClock(event *duty.Event, now time.Time) bool {
+	localMargin, daemonMargin := event.SlotEnd.Sub(now)-c.options.MaxDrift, event.Deadline.Sub(now)
+	isLocalMarginShort := localMargin < duty.LateThreshold && daemonMargin > 2*duty.LateThreshold
+	return (localMargin > 0) != (daemonMargin > 0) || isLocalMarginShort
 }
 
 // fetchDeadline converts the end of the event's slot by a new reading of the daemon's clock.

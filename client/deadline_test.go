@@ -144,7 +144,7 @@ func TestEarlierClockReadingReplacesARequestOnlyWhileItProvesTheDeadline(t *test
 				expectStatus := func(untilSlotEnd, untilDeadline time.Duration, expected duty.Status) {
 					slotEnd := time.Now().Add(untilSlotEnd)
 					event := duty.Event{Status: duty.Fired, SlotStart: slotEnd.Add(-12 * time.Second), SlotEnd: slotEnd, Deadline: time.Now().Add(untilDeadline)}
-					if err := client.recheckStatus(t.Context(), &event); err != nil || event.Status != expected {
+					if err := client.recheckStatus(t.Context(), &event, time.Now()); err != nil || event.Status != expected {
 						t.Errorf("status is %s with error %v, expected %s", event.Status, err, expected)
 					}
 				}
@@ -175,7 +175,7 @@ func TestSubscriptionsShareAClockRequest(t *testing.T) {
 		for range 100 {
 			checks.Go(func() {
 				event := duty.Event{Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(time.Second), Deadline: time.Now()}
-				if err := client.recheckStatus(t.Context(), &event); err != nil || event.Status != duty.Fired {
+				if err := client.recheckStatus(t.Context(), &event, time.Now()); err != nil || event.Status != duty.Fired {
 					t.Errorf("status is %s with error %v, expected fired", event.Status, err)
 				}
 			})
@@ -195,9 +195,9 @@ func TestLostClockRequestExpiresOnlyOneEvent(t *testing.T) {
 		first := duty.Event{Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(2 * time.Second), Deadline: time.Now()}
 		second := first
 		second.SlotEnd = time.Now().Add(time.Second)
-		go func() { _ = client.recheckStatus(t.Context(), &first) }()
+		go func() { _ = client.recheckStatus(t.Context(), &first, time.Now()) }()
 		synctest.Wait()
-		if err := client.recheckStatus(t.Context(), &second); err != nil || second.Status != duty.Fired {
+		if err := client.recheckStatus(t.Context(), &second, time.Now()); err != nil || second.Status != duty.Fired {
 			t.Errorf("status is %s with error %v, expected fired", second.Status, err)
 		}
 	})

@@ -28,8 +28,12 @@ var (
 // eventReader parses the daemon's server-sent events, each of which has one data line that includes its ID and kind.
 // A general SSE library would copy that line, which can have megabytes, several times.
 type eventReader struct {
-	reader *bufio.Reader
-	line   []byte
+	reader  *bufio.Reader
+	decoder duty.EventDecoder
+	// longLine holds a line that exceeds the buffer of reader.
+	longLine []byte
+	// kind is from the last event field.
+	kind duty.EventKind
 }
 
 func newEventReader(source io.Reader) *eventReader {
@@ -37,47 +41,80 @@ func newEventReader(source io.Reader) *eventReader {
 }
 
 // readEvent skips events of unknown kinds, which a later daemon can add. It never decodes a truncated line.
-func (r *eventReader) readEvent() (duty.Event, error) {
-	var kind duty.EventKind
-	for {
-		if err := r.readLine(); err != nil {
-			return duty.Event{}, err
-		}
-		name, value, _ := bytes.Cut(r.line, []byte(":"))
-		value = bytes.TrimSpace(value)
-		switch {
-		case len(name) == 0 && string(value) == "end":
-			return duty.Event{}, errRangeEnded
-		case string(name) == "event":
-			kind = duty.EventKind(value)
-		case string(name) == "data" && (kind == duty.SlotEvent || kind == duty.DutyEvent || kind.IsNotice()):
-			return decodeEvent(kind, value)
-		case string(name) == "data" && kind == readErrorKind:
-			return duty.Event{}, decodeReadError(value)
-		}
+func (r *eventReader) readEvent() (event duty.Event, err error) {
+	for found := false; !found && err == nil; {
+		found, err = r.parseLine(&event)
 	}
+	return event, err
 }
 
-func (r *eventReader) readLine() error {
-	r.line = r.line[:0]
-	for len(r.line) <= maxMessageBytes {
+// readEvents waits for one event, and appends it and the others that are already buffered. They precede the error.
+func (r *eventReader) readEvents(events []duty.Event) ([]duty.Event, error) {
+	var event duty.Event
+	for len(events) == 0 || r.hasBufferedLine() {
+		found, err := r.parseLine(&event)
+		if err != nil {
+			return events, err
+		} else if found {
+			events = append(events, event)
+		}
+	}
+	return events, nil
+}
+
+func (r *eventReader) hasBufferedLine() bool {
+	buffered, _ := r.reader.Peek(r.reader.Buffered())
+	return bytes.IndexByte(buffered, '\n') >= 0
+}
+
+// parseLine reads one line, and reports whether it has set event.
+func (r *eventReader) parseLine(event *duty.Event) (found bool, err error) {
+	line, err := r.readLine()
+	if err != nil {
+		return false, err
+	}
+	name, value, _ := bytes.Cut(line, []byte(":"))
+	value = bytes.TrimSpace(value)
+	switch {
+	case len(name) == 0 && string(value) == "end":
+		return false, errRangeEnded
+	case string(name) == "event" && string(value) != string(r.kind):
+		r.kind = duty.EventKind(value)
+	case string(name) != "data":
+	case r.kind == duty.SlotEvent || r.kind == duty.DutyEvent || r.kind.IsNotice():
+		err := r.decodeEvent(value, event)
+		return err == nil, err
+	case r.kind == readErrorKind:
+		return false, decodeReadError(value)
+	}
+	return false, nil
+}
+
+// readLine returns bytes that are valid until its next call.
+func (r *eventReader) readLine() ([]byte, error) {
+	r.longLine = r.longLine[:0]
+	for len(r.longLine) <= maxMessageBytes {
 		fragment, err := r.reader.ReadSlice('\n')
-		r.line = append(r.line, fragment...)
+		if err == nil && len(r.longLine) == 0 {
+			return fragment, nil
+		}
+		r.longLine = append(r.longLine, fragment...)
 		if !errors.Is(err, bufio.ErrBufferFull) {
-			return err
+			return r.longLine, err
 		}
 	}
-	return fmt.Errorf("%w: a line exceeds %d bytes", ErrProtocol, maxMessageBytes)
+	return nil, fmt.Errorf("%w: a line exceeds %d bytes", ErrProtocol, maxMessageBytes)
 }
 
-func decodeEvent(kind duty.EventKind, data []byte) (event duty.Event, err error) {
-	if err := event.UnmarshalJSON(data); err != nil {
-		return duty.Event{}, fmt.Errorf("%w: %s", ErrProtocol, err.Error())
+func (r *eventReader) decodeEvent(data []byte, event *duty.Event) error {
+	if err := r.decoder.Decode(data, event); err != nil {
+		return fmt.Errorf("%w: %s", ErrProtocol, err.Error())
 	}
-	if event.Kind != kind || event.ID.IsZero() != kind.IsNotice() {
-		return duty.Event{}, fmt.Errorf("%w: data %.100q is not a %s event with an id, or a notice without one", ErrProtocol, data, kind)
+	if event.Kind != r.kind || event.ID.IsZero() != r.kind.IsNotice() {
+		return fmt.Errorf("%w: data %.100q is not a %s event with an id, or a notice without one",
+			ErrProtocol, data, r.kind)
 	}
-	return event, nil
+	return nil
 }
 
 func decodeReadError(data []byte) error {

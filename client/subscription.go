@@ -21,9 +21,12 @@ type Subscription struct {
 	// options.Cursor is the last event passed to Next. Only the receiving goroutine uses options.
 	options      duty.SubscribeOptions
 	subscribedAt time.Time
-	// pendingEvent has been received, but not yet returned by Next.
-	pendingEvent *duty.Event
-	events       chan duty.Event
+	// pendingEvents have been received, but not yet returned by Next.
+	pendingEvents []duty.Event
+	// events carries the events of one read together, because a gateway sends thousands at one instant.
+	events chan []duty.Event
+	// buffers alternate between the receiving goroutine, which fills the first, and pendingEvents.
+	buffers [2][]duty.Event
 	// readErrors receives the errors that wrap duty.ErrStoreRead.
 	readErrors chan error
 	ctx        context.Context
@@ -44,7 +47,7 @@ func (c *Client) Subscribe(ctx context.Context, options duty.SubscribeOptions) (
 	ctx, cancel := context.WithCancelCause(ctx)
 	subscription := &Subscription{
 		client: c, options: cloneOptions(options), subscribedAt: subscribedAt, ctx: ctx, cancel: cancel,
-		events: make(chan duty.Event), readErrors: make(chan error), done: make(chan struct{}),
+		events: make(chan []duty.Event), readErrors: make(chan error), done: make(chan struct{}),
 	}
 	go func() {
 		defer close(subscription.done)
@@ -80,14 +83,15 @@ func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 		return duty.Event{}, err
 	}
 	if s.ctx.Err() != nil {
-		s.pendingEvent = nil
+		s.pendingEvents = nil
 	}
-	for s.pendingEvent == nil {
+	for len(s.pendingEvents) == 0 || s.client.isStaleNotice(&s.pendingEvents[0]) {
+		if len(s.pendingEvents) > 0 {
+			s.pendingEvents = s.pendingEvents[1:]
+			continue
+		}
 		select {
-		case event := <-s.events:
-			if !s.client.isStaleNotice(&event) {
-				s.pendingEvent = &event
-			}
+		case s.pendingEvents = <-s.events:
 		case err := <-s.readErrors:
 			return duty.Event{}, err
 		case <-s.done:
@@ -97,15 +101,27 @@ func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 			return duty.Event{}, ctx.Err()
 		}
 	}
+	event := &s.pendingEvents[0]
+	if err := s.recheckStatus(ctx, event); err != nil {
+		return duty.Event{}, err
+	}
+	s.pendingEvents = s.pendingEvents[1:]
+	return *event, nil
+}
+
+// recheckStatus lets Close interrupt a request for the daemon's clock. That context costs more than decoding an event.
+func (s *Subscription) recheckStatus(ctx context.Context, event *duty.Event) error {
+	now := time.Now()
+	if !s.client.needsDaemonClock(event, now) {
+		return s.client.recheckStatus(ctx, event, now)
+	}
 	checkCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })()
-	if err := s.client.recheckStatus(checkCtx, s.pendingEvent); err != nil {
-		return duty.Event{}, cmp.Or(ctx.Err(), context.Cause(checkCtx))
+	if err := s.client.recheckStatus(checkCtx, event, now); err != nil {
+		return cmp.Or(ctx.Err(), context.Cause(checkCtx))
 	}
-	event := *s.pendingEvent
-	s.pendingEvent = nil
-	return event, nil
+	return nil
 }
 
 // Close ends the subscription and unblocks Next. It is idempotent and safe for concurrent use.
@@ -134,22 +150,26 @@ func (s *Subscription) forwardEvents(ctx context.Context, source *stream) error 
 	defer context.AfterFunc(ctx, func() { source.cancel(ctx.Err()) })()
 	reader := newEventReader(source)
 	for {
-		event, err := reader.readEvent()
-		events, readErrors := s.events, s.readErrors
-		switch {
-		case err == nil:
-			readErrors = nil
-		case errors.Is(err, duty.ErrStoreRead):
-			events = nil
-		default:
-			return err
+		events, err := reader.readEvents(s.buffers[0][:0])
+		for index := range events {
+			s.options.Cursor = cmp.Or(events[index].ID, s.options.Cursor) // A notice has no ID.
 		}
-		select {
-		case events <- event:
-			s.options.Cursor = cmp.Or(event.ID, s.options.Cursor) // A notice has no ID.
-		case readErrors <- err:
-		case <-ctx.Done():
-			return ctx.Err()
+		if len(events) > 0 {
+			select {
+			case s.events <- events:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			s.buffers = [2][]duty.Event{s.buffers[1], events}
+		}
+		if errors.Is(err, duty.ErrStoreRead) {
+			select {
+			case s.readErrors <- err:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		} else if err != nil {
+			return err
 		}
 	}
 }

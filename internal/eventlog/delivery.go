@@ -11,6 +11,9 @@ type Delivery struct {
 	Event duty.Event
 	// IsReplayed is true if the event's slot has left memory, so that its delivery is not urgent.
 	IsReplayed bool
+	// HasSameHeader is true if Event differs from the previous delivery of this batch only in its ID, Validators and
+	// Definitions.
+	HasSameHeader bool
 	// sharedRows is set if Event has all of its validators and definitions.
 	sharedRows *record.Rows
 }

@@ -130,22 +130,27 @@ func (b *batch) generateValidatorEvent() (found bool, err error) {
 		} else if p.fromMemory.hasEvent(next.getID(records)) {
 			continue
 		}
+		isSameRecord := next.recordIndex == p.lastRow.recordIndex && b.delivery.Event.ID == p.lastID
 		p.lastRow = next
 		if !isSplit(stored) {
 			return true, b.generateRecordEvent(stored)
 		}
-		b.generateRowEvent(stored, next.rowIndex)
+		b.generateRowEvent(stored, next.rowIndex, isSameRecord && p.lastID.Sequence > 0)
 		return true, nil
 	}
 	return false, nil
 }
 
-func (b *batch) generateRowEvent(stored *record.Record, rowIndex int) {
-	b.delivery = Delivery{Event: stored.Header}
+// generateRowEvent reads the clock once for the consecutive rows of a batch, which takes microseconds.
+func (b *batch) generateRowEvent(stored *record.Record, rowIndex int, followsSameRecord bool) {
+	if !followsSameRecord {
+		b.delivery = Delivery{Event: stored.Header}
+		b.updateStatus()
+	}
+	b.delivery.HasSameHeader = followsSameRecord && !b.filter.hasClusterKeys
 	event, rows, end := &b.delivery.Event, stored.Rows, rowIndex+1
 	event.ID = NewDutyID(event.Slot, event.Type, rows.Validators[rowIndex])
 	event.Validators = rows.Validators[rowIndex:end:end]
-	b.updateStatus()
 	if event.Status == duty.Fired && !b.filter.omitDefinitions {
 		event.Definitions = rows.Definitions[rowIndex:end:end]
 	}

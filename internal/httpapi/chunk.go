@@ -22,6 +22,8 @@ type chunk struct {
 	buffer []byte
 	shared []byte
 	isLast bool
+	// header is nil, or the last event's output of AppendJSONHeader.
+	header []byte
 
 	// vector and its backing array are fields so that a write allocates nothing.
 	vector      net.Buffers
@@ -61,12 +63,30 @@ func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
 		c.buffer = append(c.buffer, '\n')
 	}
 	c.buffer = append(append(c.buffer, "event: "...), event.Kind...)
-	c.buffer = event.AppendJSONPrefix(append(c.buffer, "\ndata: "...))
+	c.appendPrefix(delivery)
 	if c.shared = delivery.GetSharedJSONSuffix(); c.shared != nil {
 		return false
 	}
 	c.buffer = append(event.AppendJSONSuffix(c.buffer), "\n\n"...)
 	return len(c.buffer) < targetChunkBytes
+}
+
+// appendPrefix encodes a header once for the events that share it. Its five times are most of an event's cost.
+func (c *chunk) appendPrefix(delivery *eventlog.Delivery) {
+	event := &delivery.Event
+	c.buffer = append(c.buffer, "\ndata: "...)
+	if !delivery.HasSameHeader {
+		c.header = nil
+		c.buffer = event.AppendJSONPrefix(c.buffer)
+		return
+	}
+	c.buffer = event.AppendJSONIdentity(c.buffer)
+	if start := len(c.buffer); c.header == nil {
+		c.buffer = event.AppendJSONHeader(c.buffer)
+		c.header = c.buffer[start:]
+	} else {
+		c.buffer = append(c.buffer, c.header...)
+	}
 }
 
 // getBuffers completes the chunk and returns its bytes. HTTP/1.0 has no chunk framing.

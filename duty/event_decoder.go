@@ -1,0 +1,125 @@
+package duty
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/go-faster/jx"
+)
+
+// The keys at which EventDecoder splits an event. No JSON string can contain them, because their quotes are unescaped.
+var (
+	idKey          = []byte(`,"id":"`)
+	clusterKeysKey = []byte(`,"cluster_keys":[`)
+	validatorsKey  = []byte(`,"validators":[`)
+)
+
+// EventDecoder decodes the events of one stream as Event.UnmarshalJSON does, but does not decode two kinds of bytes
+// twice: the header that a gateway's events of one batch share, and the rows of a fired event that an upcoming notice
+// has announced. The zero value is ready for use. See journal/gateway-events.md.
+type EventDecoder struct {
+	// header is the event that the bytes before and after an ID, up to the rows, have last been decoded to.
+	header            Event
+	beforeID, afterID []byte
+	// upcoming holds the last upcoming notice of each type.
+	upcoming [TypeCount]decodedRows
+
+	decoder jx.Decoder
+	object  []byte
+}
+
+type decodedRows struct {
+	encoded     []byte
+	clusterKeys []ClusterKey
+	validators  []ValidatorIndex
+	definitions []Definition
+}
+
+// Decode sets event, whose slices can be shared with other results. It does not retain data.
+func (d *EventDecoder) Decode(data []byte, event *Event) error {
+	if d.decodeWithLastHeader(data, event) {
+		return nil
+	}
+	rowsStart := findRows(data)
+	if rowsStart < 0 {
+		return event.UnmarshalJSON(data)
+	}
+	header, rows := data[:rowsStart], data[rowsStart:]
+	d.object = append(append(d.object[:0], header...), '}')
+	if event.UnmarshalJSON(d.object) != nil { // The key is in a nested object, or data is invalid.
+		return event.UnmarshalJSON(data)
+	}
+	if beforeID, rest, hasID := bytes.Cut(header, idKey); hasID && bytes.HasPrefix(rest, []byte(event.ID.String()+`"`)) {
+		d.header = *event
+		d.beforeID = append(append(d.beforeID[:0], beforeID...), idKey...)
+		d.afterID = append(d.afterID[:0], rest[bytes.IndexByte(rest, '"'):]...)
+	}
+	if !d.decodeRows(rows, event) {
+		return event.UnmarshalJSON(data)
+	}
+	return nil
+}
+
+// findRows returns the index of the comma before the first key that lists duties, or -1.
+func findRows(data []byte) int {
+	const maxHeaderBytes = 1024
+	header := data[:min(len(data), maxHeaderBytes)]
+	if index := bytes.Index(header, clusterKeysKey); index >= 0 {
+		return index
+	}
+	return bytes.Index(header, validatorsKey)
+}
+
+// decodeWithLastHeader reports whether data is d.header with another ID and rows, and has been decoded.
+func (d *EventDecoder) decodeWithLastHeader(data []byte, event *Event) bool {
+	rest, hasSameStart := bytes.CutPrefix(data, d.beforeID)
+	idLength := bytes.IndexByte(rest, '"')
+	if len(d.beforeID) == 0 || !hasSameStart || idLength < 0 {
+		return false
+	}
+	rows, hasSameHeader := bytes.CutPrefix(rest[idLength:], d.afterID)
+	if !hasSameHeader || !bytes.HasPrefix(rows, validatorsKey) {
+		return false
+	}
+	*event = d.header
+	return event.ID.UnmarshalText(rest[:idLength]) == nil && d.decodeRows(rows, event)
+}
+
+// decodeRows reports whether it has added the rest of an object, which starts with a comma, to event.
+func (d *EventDecoder) decodeRows(rows []byte, event *Event) bool {
+	var decoded decodedRows
+	index := slices.IndexFunc(d.upcoming[:], func(known decodedRows) bool { return bytes.Equal(known.encoded, rows) })
+	if index >= 0 {
+		decoded = d.upcoming[index]
+	} else if d.decodeOnlyRows(rows, &decoded) != nil {
+		return false
+	}
+	event.ClusterKeys = decoded.clusterKeys
+	event.Validators = decoded.validators
+	event.Definitions = decoded.definitions
+	if event.Kind == UpcomingNotice {
+		decoded.encoded = append(d.upcoming[event.Type].encoded[:0], rows...)
+		d.upcoming[event.Type] = decoded
+	}
+	return true
+}
+
+// decodeOnlyRows fails at any other key, so that its result depends on nothing but rows.
+func (d *EventDecoder) decodeOnlyRows(rows []byte, decoded *decodedRows) error {
+	d.object = append(append(d.object[:0], '{'), rows[1:]...)
+	d.decoder.ResetBytes(d.object)
+	return d.decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) (err error) {
+		switch string(key) {
+		case "cluster_keys":
+			decoded.clusterKeys, err = decodeDecimals[ClusterKey](decoder, "cluster key")
+		case "validators":
+			decoded.validators, err = decodeDecimals[ValidatorIndex](decoder, "validator index")
+		case "definitions":
+			decoded.definitions, err = decodeDefinitions(decoder, len(decoded.validators))
+		default:
+			err = errors.ErrUnsupported
+		}
+		return err
+	})
+}

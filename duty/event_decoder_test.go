@@ -1,0 +1,61 @@
+package duty_test
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// listStreamLines returns an upcoming notice, its fired event, and two events of a gateway that share their header.
+func listStreamLines() [][]byte {
+	fired, upcoming, single := newCompleteEvent(3), newCompleteEvent(3), newCompleteEvent(1)
+	upcoming.Kind = duty.UpcomingNotice
+	single.ClusterKeys = nil
+	lines := [][]byte{upcoming.AppendJSON(nil), fired.AppendJSON(nil), single.AppendJSON(nil)}
+	single.ID.Incarnation++
+	single.Validators[0]++
+	return append(lines, single.AppendJSON(nil))
+}
+
+func FuzzEventDecoderMatchesUnmarshalJSON(f *testing.F) {
+	lines := listStreamLines()
+	f.Add(lines[0], lines[1])
+	f.Add(lines[2], lines[3])
+	for _, replacement := range [][2]string{
+		{`"fired"`, `"expired"`}, {`"id":"`, `"id":"x`}, {`]}`, `],"status":"missed"}`}, {`]}`, `]`},
+		{`"1234567"`, `"7654321"`}, {`,"late"`, `,"nested":{"a":1,"validators":["9"]},"late"`},
+		{`,"id":"`, `,"nested":{"a":1,"id":"1-1-1"},"id":"`}, {`,"late"`, `,"id":"5-5-5","late"`},
+	} {
+		for index := 0; index < len(lines); index += 2 {
+			first := bytes.ReplaceAll(lines[index], []byte(replacement[0]), []byte(replacement[1]))
+			second := bytes.ReplaceAll(lines[index+1], []byte(replacement[0]), []byte(replacement[1]))
+			f.Add(lines[index], second)
+			f.Add(first, second)
+		}
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var decoder duty.EventDecoder
+		for _, line := range [][]byte{first, second} {
+			var actual, expected duty.Event
+			err, expectedErr := decoder.Decode(line, &actual), expected.UnmarshalJSON(line)
+			if (err == nil) != (expectedErr == nil) || (err == nil && !reflect.DeepEqual(actual, expected)) {
+				t.Fatalf("%s is decoded to %+v (error %v), expected %+v (error %v)", line, actual, err, expected, expectedErr)
+			}
+		}
+	})
+}
+
+func TestEventDecoderReusesTheRowsOfAnUpcomingNotice(t *testing.T) {
+	var decoder duty.EventDecoder
+	var events [2]duty.Event
+	for index := range events {
+		if err := decoder.Decode(listStreamLines()[index], &events[index]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if &events[0].Definitions[0] != &events[1].Definitions[0] {
+		t.Error("the fired event's definitions were decoded again")
+	}
+}
