@@ -32,15 +32,12 @@ type Definition struct {
 
 // Equal reports whether all fields are equal.
 func (d *Definition) Equal(other *Definition) bool {
-	return d.getScalars() == other.getScalars() && d.PublicKey == other.PublicKey &&
+	isSameDuty := d.ValidatorIndex == other.ValidatorIndex && d.Slot == other.Slot && d.PublicKey == other.PublicKey
+	isSameCommittee := d.CommitteeIndex == other.CommitteeIndex && d.CommitteeLength == other.CommitteeLength &&
+		d.CommitteesAtSlot == other.CommitteesAtSlot
+	isSamePosition := d.ValidatorCommitteeIndex == other.ValidatorCommitteeIndex &&
 		slices.Equal(d.SyncCommitteeIndices, other.SyncCommitteeIndices)
-}
-
-func (d *Definition) getScalars() [6]uint64 {
-	return [...]uint64{
-		uint64(d.ValidatorIndex), uint64(d.Slot),
-		d.CommitteeIndex, d.CommitteeLength, d.CommitteesAtSlot, d.ValidatorCommitteeIndex,
-	}
+	return isSameDuty && isSameCommittee && isSamePosition
 }
 
 // DefinitionSource is the immutable storage behind a DefinitionList.

@@ -99,7 +99,8 @@ func (d *EventDecoder) decodeRows(rows []byte, event *Event) bool {
 	event.Validators = decoded.validators
 	event.Definitions = decoded.definitions
 	if event.Kind == UpcomingNotice {
-		decoded.encoded = append(d.upcoming[event.Type].encoded[:0], rows...)
+		decoded.encoded = d.upcoming[event.Type].encoded
+		decoded.encoded = append(decoded.encoded[:0], rows...)
 		d.upcoming[event.Type] = decoded
 	}
 	return true

@@ -1,10 +1,10 @@
 package duty
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strconv"
-	"strings"
 )
 
 // EventID is a cursor into a node's event log. It stays valid across restarts and a lost disk.
@@ -50,14 +50,14 @@ func (id EventID) String() string {
 
 // UnmarshalText decodes the form that MarshalText encodes.
 func (id *EventID) UnmarshalText(text []byte) error {
-	if parts := strings.SplitN(string(text), "-", 3); len(parts) == 3 {
-		slot, slotErr := strconv.ParseUint(parts[0], 10, 64)
-		incarnation, incarnationErr := strconv.ParseUint(parts[1], 16, 64)
-		sequence, sequenceErr := strconv.ParseUint(parts[2], 10, 32)
-		if cmp.Or(slotErr, incarnationErr, sequenceErr) == nil && incarnation != 0 {
-			*id = EventID{Slot(slot), incarnation, uint32(sequence)}
-			return nil
-		}
+	slotText, rest, _ := bytes.Cut(text, []byte("-"))
+	incarnationText, sequenceText, _ := bytes.Cut(rest, []byte("-"))
+	slot, slotErr := strconv.ParseUint(string(slotText), 10, 64)
+	incarnation, incarnationErr := strconv.ParseUint(string(incarnationText), 16, 64)
+	sequence, sequenceErr := strconv.ParseUint(string(sequenceText), 10, 32)
+	if cmp.Or(slotErr, incarnationErr, sequenceErr) == nil && incarnation != 0 {
+		*id = EventID{Slot(slot), incarnation, uint32(sequence)}
+		return nil
 	}
-	return fmt.Errorf("%.80q is not a dutyd event ID", text)
+	return fmt.Errorf("%.80q is not a dutyd event ID", string(text))
 }

@@ -108,7 +108,7 @@ func (m *Machine) findUpcoming(counted *tally) (largest upcomingSet) {
 		for _, first := range counted.reports[:index] {
 			var rowIndices []int
 			if isCurrent(first) && isCurrent(second) && len(second.Validators) > largest.rows.Len() {
-				visitCommonRows(first, second, func(_, rowIndex int) { rowIndices = append(rowIndices, rowIndex) })
+				rowIndices = findCommonRows(first, second)
 			}
 			if len(rowIndices) > largest.rows.Len() {
 				largest = upcomingSet{second.DependentRoot, second.selectRows(rowIndices)}

@@ -71,7 +71,7 @@ func (r *replica) countDisagreements(tallies *slotTallies) {
 	for dutyType := range tallies {
 		matchedCount := 0
 		for _, vote := range tallies[dutyType].reports {
-			if vote.Index != r.Index {
+			if vote.Index != r.Index || !vote.isVote() {
 				continue
 			}
 			for _, isMatched := range vote.isMatched {

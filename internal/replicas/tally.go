@@ -13,7 +13,7 @@ type report struct {
 	Voter
 	duty.Event
 	receivedAt time.Time
-	// isMatched is parallel to Validators in a vote, and is true where a distinct replica has cast the same vote.
+	// isMatched is parallel to Validators. In a vote, it is true where a distinct replica has cast the same vote.
 	isMatched []bool
 }
 
@@ -29,12 +29,13 @@ func isWellFormed(event *duty.Event) bool {
 	return hasDefinitions || (len(event.Definitions) == 0 && event.Status != duty.Fired)
 }
 
-// visitCommonRows calls visit with the indices of each duty that both reports have, if their replicas are distinct.
-// An expired event has no definitions, so it matches any.
-func visitCommonRows(first, second *report, visit func(firstIndex, secondIndex int)) {
+// findCommonRows returns the indices in second of the duties that first has too, if their replicas are distinct. It
+// marks them as matched in both. An expired event has no definitions, so it matches any.
+func findCommonRows(first, second *report) (rowIndices []int) {
 	if !first.isDistinctFrom(second.Voter) || first.DependentRoot != second.DependentRoot {
-		return
+		return nil
 	}
+	rowIndices = make([]int, 0, min(len(first.Validators), len(second.Validators)))
 	lacksDefinitions := len(first.Definitions) == 0 || len(second.Definitions) == 0
 	firstIndex := 0
 	for secondIndex, validator := range second.Validators {
@@ -43,13 +44,16 @@ func visitCommonRows(first, second *report, visit func(firstIndex, secondIndex i
 		}
 		switch {
 		case firstIndex == len(first.Validators):
-			return
+			return rowIndices
 		case first.Validators[firstIndex] != validator:
 		case first.ClusterKeys[firstIndex] != second.ClusterKeys[secondIndex]:
 		case lacksDefinitions || first.Definitions[firstIndex].Equal(&second.Definitions[secondIndex]):
-			visit(firstIndex, secondIndex)
+			rowIndices = append(rowIndices, secondIndex)
+			first.isMatched[firstIndex] = true
+			second.isMatched[secondIndex] = true
 		}
 	}
+	return rowIndices
 }
 
 // selectRows returns the report's rows at rowIndices, which are increasing. It shares the slices if that is all.
@@ -75,8 +79,8 @@ func selectElements[T any](elements []T, indices []int) []T {
 // tally counts the votes for the duties of one type and slot.
 type tally struct {
 	reports []*report
-	// agreed holds the validators whose duty has been returned in a record.
-	agreed map[duty.ValidatorIndex]struct{}
+	// agreed is sorted, and holds the validators whose duty has been returned in a record.
+	agreed []duty.ValidatorIndex
 }
 
 // hasReport reports whether the replica has sent the duty event before, as it does after each reconnection.
@@ -88,40 +92,35 @@ func (t *tally) hasReport(added *report) bool {
 
 // addReport returns the duties that get their second fired vote, and the time since the first equal vote.
 func (t *tally) addReport(added *report) (fired []record.Record, lag time.Duration) {
-	if added.isVote() {
-		added.isMatched = make([]bool, len(added.Validators))
-	}
+	added.isMatched = make([]bool, len(added.Validators))
 	for _, earlier := range t.reports {
 		if !added.isVote() || !earlier.isVote() {
 			continue
 		}
-		visitCommonRows(earlier, added, func(earlierIndex, addedIndex int) {
-			earlier.isMatched[earlierIndex] = true
-			added.isMatched[addedIndex] = true
+		rowIndices := findCommonRows(earlier, added)
+		if len(rowIndices) > 0 {
 			lag = max(lag, added.receivedAt.Sub(earlier.receivedAt))
-		})
+		}
 		if earlier.Status == duty.Fired && added.Status == duty.Fired {
-			fired = t.appendAgreed(fired, earlier, added, duty.Fired)
+			fired = t.appendAgreed(fired, earlier, added, rowIndices)
 		}
 	}
 	t.reports = append(t.reports, added)
 	return fired, lag
 }
 
-// appendAgreed appends a record of the duties that both votes have, and that no earlier record has had.
-func (t *tally) appendAgreed(records []record.Record, first, second *report, status duty.Status) []record.Record {
-	if t.agreed == nil {
-		t.agreed = make(map[duty.ValidatorIndex]struct{}, len(second.Validators))
-	}
-	var rowIndices []int
-	visitCommonRows(first, second, func(_, rowIndex int) {
-		if validator := second.Validators[rowIndex]; !t.isAgreed(validator) {
-			t.agreed[validator] = struct{}{}
-			rowIndices = append(rowIndices, rowIndex)
-		}
-	})
+// appendAgreed appends a record of the rowIndices of second that no earlier record has had. It is expired unless both
+// votes are fired.
+func (t *tally) appendAgreed(records []record.Record, first, second *report, rowIndices []int) []record.Record {
+	rowIndices = slices.DeleteFunc(rowIndices, func(rowIndex int) bool { return t.isAgreed(second.Validators[rowIndex]) })
 	if len(rowIndices) == 0 {
 		return records
+	}
+	rows, status := second.selectRows(rowIndices), duty.Fired
+	t.agreed = append(t.agreed, rows.Validators...)
+	slices.Sort(t.agreed)
+	if first.Status != duty.Fired || second.Status != duty.Fired {
+		status = duty.Expired
 	}
 	header := duty.Event{
 		ID: duty.EventID{Slot: second.Slot}, Kind: duty.DutyEvent, Slot: second.Slot, Epoch: second.Epoch,
@@ -129,11 +128,11 @@ func (t *tally) appendAgreed(records []record.Record, first, second *report, sta
 		SlotStart: second.SlotStart, SlotEnd: second.SlotEnd, DueAt: second.DueAt, FiredAt: second.FiredAt,
 		Late: first.Late || second.Late, Verified: first.Verified || second.Verified,
 	}
-	return append(records, record.Record{Header: header, Rows: second.selectRows(rowIndices)})
+	return append(records, record.Record{Header: header, Rows: rows})
 }
 
 func (t *tally) isAgreed(validator duty.ValidatorIndex) bool {
-	_, found := t.agreed[validator]
+	_, found := slices.BinarySearch(t.agreed, validator)
 	return found
 }
 
@@ -143,7 +142,7 @@ func (t *tally) listExpired() (expired []record.Record) {
 		for _, first := range t.reports[:index] {
 			hasExpiredVote := first.Status == duty.Expired || second.Status == duty.Expired
 			if hasExpiredVote && first.isVote() && second.isVote() {
-				expired = t.appendAgreed(expired, first, second, duty.Expired)
+				expired = t.appendAgreed(expired, first, second, findCommonRows(first, second))
 			}
 		}
 	}
