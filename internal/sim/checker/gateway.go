@@ -17,6 +17,8 @@ const (
 	reconnectTime = 250 * time.Millisecond
 )
 
+var replicaIndices = []int{0, 1, 2}
+
 // gatewayCheck judges the gateways of a replicated operator. The embedded checker has plan.Gateways as its plan, and
 // so applies a node's rules for streams, definitions and exits to each gateway. The replicas are judged as nodes.
 type gatewayCheck struct {
@@ -46,7 +48,8 @@ func (c *checker) checkGateways(observed *history.History) (err error) {
 	g := &gatewayCheck{replicas: c, instants: map[time.Duration]*dueInstant{}}
 	own := *observed
 	own.Sources, own.IsUpgrade = observed.GatewaySources, false
-	if g.checker, err = newChecker(c.plan.Gateways, &own, []Option{WithNodes(c.nodes...)}); err != nil {
+	g.checker, err = newChecker(c.plan.Gateways, &own, []Option{WithNodes(c.nodes...)})
+	if err != nil {
 		return err
 	}
 	if err := g.readSources(g.scanRecord); err != nil {
@@ -130,7 +133,8 @@ func (g *gatewayCheck) checkClientRecord(source *sourceState, record history.Rec
 	switch record := record.(type) {
 	case *history.Event:
 		if record.Kind == duty.SlotEvent {
-			if stream := &g.streams[record.Subscriber]; stream.source == nil && g.plan.Subscribers[record.Subscriber].StartsLive {
+			stream := &g.streams[record.Subscriber]
+			if stream.source == nil && g.plan.Subscribers[record.Subscriber].StartsLive {
 				stream.firstSlot = record.Slot
 			}
 			g.slotReceipts[record.Subscriber][record.Slot] = record.ReceivedAt
@@ -192,7 +196,8 @@ func (g *gatewayCheck) checkGatewayQuery(source *sourceState, query *history.Que
 		} else if g.unreachable[replica].covers(interval{period.start - maxFiringDelay, period.end}) {
 			violation, isViolated = report.Violation{Rule: "answer_without_quorum", Message: "it is unreachable"}, true
 		}
-		if violation.Operator = g.replicas.plan.Operators[replica].Name; isViolated {
+		if isViolated {
+			violation.Operator = g.replicas.plan.Operators[replica].Name
 			violations = append(violations, violation)
 		}
 	}
@@ -232,7 +237,8 @@ func (g *gatewayCheck) summarizeGateways() {
 	g.summary.QueryLatencyMS, g.summary.ExitTimeMS = g.queryLatency.getDistribution(), g.exitTimes.getDistribution()
 	var starts []time.Duration
 	for _, fault := range g.replicas.plan.Faults {
-		if slices.ContainsFunc([]int{0, 1, 2}, func(replica int) bool { return g.replicas.affectsOperator(&fault, replica) }) {
+		isAffected := func(replica int) bool { return g.replicas.affectsOperator(&fault, replica) }
+		if slices.ContainsFunc(replicaIndices, isAffected) {
 			starts = append(starts, fault.Start)
 			g.summary.Faults = append(g.summary.Faults, report.GatewayFault{
 				Description: fault.String(), StartS: g.getRunSeconds(fault.Start),

@@ -172,7 +172,8 @@ func (g *gatewayCheck) checkRepeat(event *observation, validator duty.ValidatorI
 	isMissed := event.Status == duty.Missed && event.Reason != duty.ReasonHistoryUnknown &&
 		event.Reason != duty.ReasonAlreadyFired
 	index = slices.IndexFunc(events, func(earlier *observation) bool {
-		return g.epoch.performed[earlier] && earlier.operator == event.operator && earlier.DependentRoot == event.DependentRoot
+		isSameHost := earlier.operator == event.operator
+		return isSameHost && g.epoch.performed[earlier] && earlier.DependentRoot == event.DependentRoot
 	})
 	if index >= 0 && isMissed {
 		add("P2 fired_and_missed", events[index])

@@ -20,7 +20,7 @@ type gatewayRequirement struct {
 	// exemption is empty if it must, from requiredAt on.
 	exemption  missClass
 	requiredAt time.Duration
-	// votedAt is the time of the second vote among those that a connected gateway received live, or infinity.
+	// votedAt is the time of the second vote if a gateway was certainly connected for it, and otherwise infinity.
 	votedAt time.Duration
 }
 
@@ -29,7 +29,9 @@ type dueInstant struct{ votedAt, performedAt time.Duration }
 
 // checkReplicatedSeat judges the firings of replicas 1 and 2 as those of any node, and then the signer's receipt. It
 // replaces the result of replica 0 in seats by the signer's, so that the cluster's quorum counts the gateway.
-func (q *quorumCheck) checkReplicatedSeat(validator duty.ValidatorIndex, seats *[plan.SeatCount]seatResult, isIdeal bool) {
+func (q *quorumCheck) checkReplicatedSeat(
+	validator duty.ValidatorIndex, seats *[plan.SeatCount]seatResult, isIdeal bool,
+) {
 	g, seat := q.gateway, q.findSeat(0, validator)
 	replicas := []seatResult{seats[seat], q.checkSeat(validator, plan.SeatCount, isIdeal),
 		q.checkSeat(validator, plan.SeatCount+1, isIdeal)}
@@ -79,8 +81,8 @@ func (g *gatewayCheck) addLag(idealTime, votedAt, performedAt time.Duration) {
 }
 
 // checkDelivery judges a required duty. performed is the event on which the signer acted, or nil.
-func (g *gatewayCheck) checkDelivery(q *quorumCheck, validator duty.ValidatorIndex, required gatewayRequirement,
-	performed *observation,
+func (g *gatewayCheck) checkDelivery(
+	q *quorumCheck, validator duty.ValidatorIndex, required gatewayRequirement, performed *observation,
 ) {
 	g.summary.RequiredDutyCount++
 	violated, outcome := rule("P5 not_delivered"), "the signer did not perform it"
@@ -107,13 +109,13 @@ func (g *gatewayCheck) getGatewayRequirement(votes voteTimes) gatewayRequirement
 	for _, t := range g.timelines {
 		window := intervalSet{{period.start, g.findDeadline(t, votes.slot)}}
 		for _, process := range t.running.selectOverlapping(period) {
-			readAt, liveAt := g.findSecondVote(t.operator, process, votes)
+			readAt := g.findReadTime(t.operator, process, votes)
 			usable, _ := window.intersect(intervalSet{process}).subtract(t.paused).findFirstFit(readAt, minActionTime)
 			result.requiredAt = min(result.requiredAt, usable.start)
-			if usable.start == liveAt {
-				result.votedAt = min(result.votedAt, liveAt)
-			}
 		}
+	}
+	if result.requiredAt == g.findSecondVoteTime(votes) {
+		result.votedAt = result.requiredAt
 	}
 	recent := interval{period.start - 2*reconnectTime, period.end}
 	switch {
@@ -121,8 +123,9 @@ func (g *gatewayCheck) getGatewayRequirement(votes voteTimes) gatewayRequirement
 		result.exemption = ""
 	case !g.timelines[0].responsive.covers(recent):
 		result.exemption = "gateway_down"
-	case slices.ContainsFunc([]int{0, 1, 2}, func(replica int) bool {
-		return votes.times[replica] != 0 && !g.reachable[replica].covers(recent)
+	case slices.ContainsFunc(replicaIndices, func(replica int) bool {
+		isInTime := votes.times[replica] != 0 && votes.times[replica] < g.findDeadline(g.timelines[0], votes.slot)
+		return isInTime && !g.reachable[replica].covers(recent)
 	}):
 		result.exemption = "replica_unreachable"
 	}
@@ -138,33 +141,40 @@ func (m *model) findDeadline(t *timeline, slot duty.Slot) time.Duration {
 	return -infinity
 }
 
-// findSecondVote returns when the process of a gateway can have read two votes, and when it has received two live.
-// After a connection, it can read a vote until the deadline or the end of the process that cast it.
-func (g *gatewayCheck) findSecondVote(gateway int, process interval, votes voteTimes) (readAt, liveAt time.Duration) {
+// findSecondVoteTime disregards the vote of a replica that was certainly cut off.
+func (g *gatewayCheck) findSecondVoteTime(votes voteTimes) time.Duration {
+	for replica, votedAt := range votes.times {
+		if votedAt == 0 || g.unreachable[replica].contains(votedAt) {
+			votes.times[replica] = infinity
+		}
+	}
+	slices.Sort(votes.times[:])
+	return votes.times[voteQuorum-1]
+}
+
+// findReadTime returns the time by which one process of a gateway can have read two votes. After a connection, it can
+// read a vote until the deadline or the end of the process that cast it.
+func (g *gatewayCheck) findReadTime(gateway int, process interval, votes voteTimes) time.Duration {
 	// The gateway connects once two replicas have named the chain, and the signer once the gateway listens.
 	connected := g.connected[gateway]
 	started, _ := findMajority(connected[:]).intersect(intervalSet{process}).findFirstFit(process.start, minActionTime)
 	process.start = started.start + reconnectTime
-	var readTimes, liveTimes [plan.ReplicaCount]time.Duration
+	var readTimes [plan.ReplicaCount]time.Duration
 	for replica, votedAt := range votes.times {
-		readTimes[replica], liveTimes[replica] = infinity, infinity
+		readTimes[replica] = infinity
 		if t := g.replicas.timelines[replica]; votedAt != 0 && process.getLength() > 0 {
 			end := min(max(g.replicas.findDeadline(t, votes.slot), votedAt+minActionTime), t.running.findNextEdge(votedAt))
 			readable := intervalSet{process}.intersect(connected[replica]).subtract(intervalSet{{end, infinity}})
 			read, _ := readable.findFirstFit(votedAt, minActionTime)
 			readTimes[replica] = read.start
 		}
-		if readTimes[replica] == votedAt {
-			liveTimes[replica] = votedAt
-		}
 	}
 	slices.Sort(readTimes[:])
-	slices.Sort(liveTimes[:])
-	return readTimes[voteQuorum-1], liveTimes[voteQuorum-1]
+	return readTimes[voteQuorum-1]
 }
 
-// hasPassed reports whether the subscriber has received slot and the next one, and returns the time of the latter.
-func (g *gatewayCheck) hasPassed(subscriber int, slot duty.Slot) (passedAt time.Duration, hasPassed bool) {
+// findPassTime reports whether the subscriber has received slot and the next one, and returns the time of the latter.
+func (g *gatewayCheck) findPassTime(subscriber int, slot duty.Slot) (passedAt time.Duration, hasPassed bool) {
 	passedAt, hasNext := g.slotReceipts[subscriber][slot+1]
 	return passedAt, hasNext && slot >= g.streams[subscriber].firstSlot
 }
@@ -174,7 +184,7 @@ func (g *gatewayCheck) hasPassed(subscriber int, slot duty.Slot) (passedAt time.
 func (g *gatewayCheck) checkReplays(q *quorumCheck, votes voteTimes, validator duty.ValidatorIndex) {
 	period, events := g.getSlotInterval(q.slot), g.epoch.byDuty[dutyKey{q.slot, validator}]
 	for index, subscriber := range g.plan.Subscribers {
-		passedAt, hasPassed := g.hasPassed(index, q.slot)
+		passedAt, hasPassed := g.findPassTime(index, q.slot)
 		isDelivered := slices.ContainsFunc(events, func(event *observation) bool {
 			return event.subscriber == index && event.isFired()
 		})
@@ -201,9 +211,12 @@ func (g *gatewayCheck) checkReplays(q *quorumCheck, votes voteTimes, validator d
 // that the gateway can hear may have other duties. The event can also say that the duties are unknown.
 func (g *gatewayCheck) checkLossReport(q *quorumCheck, validator duty.ValidatorIndex) {
 	period := g.getSlotInterval(q.slot)
-	isReported := slices.ContainsFunc(slices.Concat(g.epoch.byDuty[dutyKey{q.slot, validator}], g.epoch.unresolved[q.slot]),
-		func(event *observation) bool { return event.subscriber == 0 })
-	if _, hasPassed := g.hasPassed(0, q.slot); isReported || !hasPassed || slices.Contains(g.streams[0].unknownSlots, q.slot) {
+	events := slices.Concat(g.epoch.byDuty[dutyKey{q.slot, validator}], g.epoch.unresolved[q.slot])
+	isReported := slices.Contains(g.streams[0].unknownSlots, q.slot) ||
+		slices.ContainsFunc(events, func(event *observation) bool { return event.subscriber == 0 })
+	// A node disables a type that has no window on any clock.
+	isDisabled := g.getWallWindow(q.key.dutyType, q.slot).getLength() < minActionTime
+	if _, hasPassed := g.findPassTime(0, q.slot); isReported || isDisabled || !hasPassed {
 		return
 	}
 	for replica := range plan.ReplicaCount {

@@ -22,110 +22,132 @@ type subscriber struct {
 	resumeAt, pauseAt time.Duration
 }
 
-func (o *operator) addSubscriber(index int) {
-	config := o.plan.Subscribers[index]
-	o.subscribers = append(o.subscribers, &subscriber{Subscriber: config, index: index, pauseAt: o.plan.Scenario.GetStartTime() + config.Period})
+func (c *component) addSubscriber(index int) {
+	config := c.plan.Subscribers[index]
+	pauseAt := c.plan.Scenario.GetStartTime() + config.Period
+	c.subscribers = append(c.subscribers, &subscriber{Subscriber: config, index: index, pauseAt: pauseAt})
 }
 
-func (p *process) readSubscribers() {
+func (p *process) readLog() {
 	for _, s := range p.subscribers {
-		switch err := p.readEvents(s); {
-		case errors.Is(err, duty.ErrStoreRead):
-			p.history.Append(&history.Event{Subscriber: s.index, ReceivedAt: p.now, Kind: history.ReadErrorKind})
-			p.delayReading(s, p.now+restartDelay, false)
-		case err != nil && p.ctx.Err() == nil:
+		if err := p.readSubscriber(p.actor.GetLog(), s); err != nil && p.ctx.Err() == nil {
 			p.failRun("subscription ended", err)
 		}
 	}
+	p.writeLinks()
 }
 
-func (p *process) readEvents(s *subscriber) (err error) {
-	scenario := p.plan.Scenario
-	if s.cursor == nil && p.now >= s.resumeAt {
+// readSubscriber returns the error that ends the subscription.
+func (c *component) readSubscriber(log *eventlog.Log, s *subscriber) error {
+	err := c.readEvents(log, s)
+	if !errors.Is(err, duty.ErrStoreRead) {
+		return err
+	}
+	c.history.Append(&history.Event{Subscriber: s.index, ReceivedAt: c.now, Kind: history.ReadErrorKind})
+	c.delayReading(s, c.now+restartDelay, false)
+	return nil
+}
+
+func (c *component) readEvents(log *eventlog.Log, s *subscriber) (err error) {
+	scenario := c.plan.Scenario
+	if s.cursor == nil && c.now >= s.resumeAt {
 		options := duty.SubscribeOptions{Cursor: s.lastID, FromSlot: new(duty.Slot(scenario.FirstSlot)), OmitDefinitions: !scenario.Subscribers.Definitions}
-		if s.Cluster != plan.AllClusters {
-			options.Cluster = p.plan.Clusters[s.Cluster].Name
+		if s.StartsLive {
+			options.FromSlot = nil
 		}
-		if s.cursor, err = p.actor.GetLog().Subscribe(options); err != nil {
+		if s.Cluster != plan.AllClusters {
+			options.Cluster = c.plan.Clusters[s.Cluster].Name
+		}
+		if s.cursor, err = log.Subscribe(options); err != nil {
 			return err
 		}
 	}
-	for catchUpTime := scenario.GetSlotStart(scenario.GetLastSlot()); p.now >= s.resumeAt; {
+	for catchUpTime := scenario.GetSlotStart(scenario.GetLastSlot()); c.now >= s.resumeAt; {
 		event, found, err := s.cursor.Poll()
-		if !found {
+		if s.cursor == nil { // A gateway has exited while it waited for its replicas.
+			return nil
+		} else if !found {
 			return err
 		}
-		p.traceEvent(s, &event)
+		c.traceEvent(s, &event)
 		s.lastID = event.ID
-		p.history.Append(history.NewEvent(s.index, p.now, &event, p.genesisTime))
-		if s.Delay > 0 && s.pauseAt <= p.now && p.now < catchUpTime {
-			p.delayReading(s, min(p.now+s.Delay, catchUpTime), s.Behavior == plan.BehaviorReconnecting)
+		c.history.Append(history.NewEvent(s.index, c.now, &event, c.genesisTime))
+		if s.Delay > 0 && s.pauseAt <= c.now && c.now < catchUpTime {
+			c.delayReading(s, min(c.now+s.Delay, catchUpTime), s.Behavior == plan.BehaviorReconnecting)
 		}
 	}
 	return nil
 }
 
-func (o *operator) delayReading(s *subscriber, resumeAt time.Duration, disconnects bool) {
+func (c *component) delayReading(s *subscriber, resumeAt time.Duration, disconnects bool) {
 	if s.resumeAt, s.pauseAt = resumeAt, resumeAt+s.Period; disconnects && s.cursor != nil {
 		s.cursor.Close()
 		s.cursor = nil
 	}
-	o.scheduleAt(resumeAt, func() {
-		if o.process != nil {
-			o.process.scheduleAction(o.now, o.process.readSubscribers)
-		}
-	})
+	c.scheduleAt(resumeAt, c.scheduleRead)
 }
 
-// scheduleQuery sends the operator's share of the plan's queries, for any type and the previous, current or next epoch.
-func (o *operator) scheduleQuery() {
-	queries, epochLength := o.plan.Scenario.Queries, o.plan.Scenario.Chain.SlotsPerEpoch
+// queryTarget answers duty queries.
+type queryTarget interface {
+	QueryDuty(duty.Type, duty.Slot, duty.Validator) duty.Result
+	QueryDuties(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult
+}
+
+func (o *operator) findQueryTarget() queryTarget {
+	if o.process == nil || o.process.ctx.Err() != nil {
+		return nil
+	}
+	return o.process.actor
+}
+
+// scheduleQuery sends one in targetCount of the plan's queries, for any type and the previous, current or next
+// epoch. findTarget returns nil while no process exists.
+func (c *component) scheduleQuery(targetCount int, findTarget func() queryTarget) {
+	queries, epochLength := c.plan.Scenario.Queries, c.plan.Scenario.Chain.SlotsPerEpoch
 	if queries.Rate == 0 {
 		return
 	}
-	o.scheduleAt(o.now+time.Duration(o.random.ExpFloat64()*float64(len(o.plan.Operators))/queries.Rate*float64(time.Second)), func() {
-		if slot := o.chain.GetSlot(o.now); o.process != nil && !o.isPaused() {
-			if o.random.IntN(2) == 0 {
-				slot = max(slot+duty.Slot(o.random.Uint64N(2*epochLength)), duty.Slot(epochLength)) - duty.Slot(epochLength)
+	gapSeconds := c.random.ExpFloat64() * float64(targetCount) / queries.Rate
+	c.scheduleAt(c.now+time.Duration(gapSeconds*float64(time.Second)), func() {
+		if slot, target := c.chain.GetSlot(c.now), findTarget(); target != nil && !c.isPaused() {
+			if c.random.IntN(2) == 0 {
+				slot = max(slot+duty.Slot(c.random.Uint64N(2*epochLength)), duty.Slot(epochLength)) - duty.Slot(epochLength)
 			}
-			o.process.sendQuery(duty.Type(o.random.IntN(int(duty.TypeCount))), slot, o.random.Float64() < queries.ClusterFraction)
+			c.sendQuery(target, duty.Type(c.random.IntN(int(duty.TypeCount))), slot, c.random.Float64() < queries.ClusterFraction)
 		}
-		o.scheduleQuery()
+		c.scheduleQuery(targetCount, findTarget)
 	})
 }
 
 // queryAllSets follows each event that can make an answer stale, which random queries would rarely hit.
 func (p *process) queryAllSets() {
-	if slot := p.chain.GetSlot(p.now); p.plan.Scenario.Queries.Rate > 0 {
+	if slot := p.chain.GetSlot(p.now); p.plan.Scenario.Queries.Rate > 0 && p.ctx.Err() == nil {
 		for _, dutyType := range [...]duty.Type{duty.Proposer, duty.Attester} {
-			p.sendQuery(dutyType, slot, true)
-			p.sendQuery(dutyType, p.chain.GetFirstSlot(p.chain.GetEpoch(slot)+1), false)
+			p.sendQuery(p.actor, dutyType, slot, true)
+			p.sendQuery(p.actor, dutyType, p.chain.GetFirstSlot(p.chain.GetEpoch(slot)+1), false)
 		}
 	}
 }
 
 // sendQuery asks for a random validator, or for its cluster.
-func (p *process) sendQuery(dutyType duty.Type, slot duty.Slot, isClusterQuery bool) {
-	if p.ctx.Err() != nil {
-		return
-	}
-	clusters := p.plan.Operators[p.index].Clusters
-	cluster := &p.plan.Clusters[clusters[p.random.IntN(len(clusters))]]
+func (c *component) sendQuery(target queryTarget, dutyType duty.Type, slot duty.Slot, isClusterQuery bool) {
+	clusters := c.plan.Operators[c.index].Clusters
+	cluster := &c.plan.Clusters[clusters[c.random.IntN(len(clusters))]]
 	query := &history.Query{
-		Operator: p.index, Type: dutyType, Slot: slot, IsClusterQuery: isClusterQuery, ScheduledAt: p.now, SentAt: p.now, ReceivedAt: p.now,
-		Validator: cluster.FirstValidator + duty.ValidatorIndex(p.random.IntN(cluster.ValidatorCount)),
+		Operator: c.index, Type: dutyType, Slot: slot, IsClusterQuery: isClusterQuery, ScheduledAt: c.now, SentAt: c.now, ReceivedAt: c.now,
+		Validator: cluster.FirstValidator + duty.ValidatorIndex(c.random.IntN(cluster.ValidatorCount)),
 	}
 	if isClusterQuery {
-		result := p.actor.QueryDuties(dutyType, slot, cluster.Name)
+		result := target.QueryDuties(dutyType, slot, cluster.Name)
 		query.Status, query.Reason, query.DependentRoot = result.Status, result.Reason, result.DependentRoot
 		query.Digest = history.ComputeDigest(slices.Collect(result.Definitions.Values())...)
 	} else {
-		result := p.actor.QueryDuty(dutyType, slot, duty.Validator{Index: query.Validator})
+		result := target.QueryDuty(dutyType, slot, duty.Validator{Index: query.Validator})
 		query.Status, query.Reason, query.DependentRoot = result.Status, result.Reason, result.DependentRoot
 		if result.Status == duty.Assigned {
 			query.Digest = history.ComputeDigest(result.Definition)
 		}
 	}
-	p.traceQuery(query)
-	p.history.Append(query)
+	c.traceQuery(query)
+	c.history.Append(query)
 }

@@ -2,9 +2,6 @@ package deterministic
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"reflect"
-	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
@@ -21,38 +18,44 @@ const operatorRandomStream = 1000
 
 // operator applies one operator's faults and supervises its process.
 type operator struct {
-	*simulation
-	index  int
-	random *rand.Rand
+	component
 	// host is primaryHost, except during a plan.FaultStandby.
 	host, primaryHost *host
 	// process is nil while none exists.
 	process *process
 	// restartAt is the earliest start after an exit with an error.
-	restartAt            time.Duration
-	faults, activeFaults plan.Faults
-	subscribers          []*subscriber
+	restartAt time.Duration
+	// links holds the open streams of gateways, and linkFaults their active faults.
+	links      []*link
+	linkFaults plan.Faults
+	// replacedDiskCount stands for the replica ID, which the daemon keeps in its data directory and out of a backup.
+	replacedDiskCount int
+	// stalledDeliveries wait for the end of a plan.FaultLinkStalled.
+	stalledDeliveries []func()
 }
 
 func newOperator(s *simulation, index int) *operator {
-	o := &operator{simulation: s, index: index, random: rand.New(rand.NewPCG(s.plan.Scenario.Seed, operatorRandomStream+uint64(index)))}
+	o := &operator{component: newComponent(s, index, operatorRandomStream)}
+	o.scheduleRead = func() {
+		if o.process != nil {
+			o.process.scheduleAction(o.now, o.process.readLog)
+		}
+	}
 	o.primaryHost = newHost(o)
 	o.host = o.primaryHost
 	if err := actor.InitStore(o.host.getStoreOptions(), o.host); err != nil {
 		o.failRun("init", err)
 	}
-	o.faults = s.plan.ListFaults(plan.TargetOperator, index)
 	for _, fault := range o.faults {
 		o.scheduleFault(fault)
 	}
+	for _, fault := range s.plan.ListFaults(plan.TargetLink, index) {
+		o.scheduleLinkFault(fault)
+	}
 	o.scheduleAt(o.now, o.superviseProcess)
-	o.scheduleQuery()
+	o.scheduleQuery(len(s.plan.Operators), o.findQueryTarget)
 	o.scheduleListing()
 	return o
-}
-
-func (o *operator) drawDuration(lower, upper time.Duration) time.Duration {
-	return lower + time.Duration(o.random.Int64N(int64(upper-lower)+1))
 }
 
 func (o *operator) scheduleFault(fault plan.Fault) {
@@ -68,9 +71,7 @@ func (o *operator) scheduleFault(fault plan.Fault) {
 		o.notifyProcess(fault.Kind)
 	})
 	o.scheduleAt(fault.End, func() {
-		o.writeTrace("FAULT ends: %s", fault)
-		index := slices.IndexFunc(o.activeFaults, func(active plan.Fault) bool { return reflect.DeepEqual(active, fault) })
-		o.activeFaults = slices.Delete(o.activeFaults, index, index+1)
+		o.removeFault(fault)
 		if o.host != o.primaryHost && !o.hasFault(plan.FaultStandby) {
 			o.stopProcessFor(plan.FaultStandby)
 			o.host = o.primaryHost
@@ -78,10 +79,6 @@ func (o *operator) scheduleFault(fault plan.Fault) {
 		o.notifyProcess(fault.Kind)
 	})
 }
-
-func (o *operator) hasFault(kinds ...plan.FaultKind) bool { return o.activeFaults.HasKind(kinds...) }
-
-func (o *operator) isPaused() bool { return o.hasFault(plan.FaultPause, plan.FaultSuspend) }
 
 // stopProcessFor ends the process if a fault of kind does, and lists the store if that fault makes it unreadable.
 // A paused process is killed instead of terminated, as by a supervisor after its timeout.
@@ -105,6 +102,7 @@ func (o *operator) changeHost(kind plan.FaultKind, backup memfs.Snapshot) {
 	switch kind {
 	case plan.FaultWipe, plan.FaultRestore:
 		o.host.fileSystem.RestoreSnapshot(dataDirectory, backup)
+		o.replacedDiskCount++
 	case plan.FaultCorrupt:
 		o.host.corruptData()
 	case plan.FaultReboot:

@@ -45,6 +45,8 @@ type process struct {
 	timerDeadline, timerCheckAt time.Duration
 	snapshotVersion             uint64
 	tracedStatus                string
+	// noticesDueAt is the true time of the next update of the notices.
+	noticesDueAt time.Duration
 	// stepCount counts the steps since stepWindowStart.
 	stepCount       int
 	stepWindowStart time.Duration
@@ -64,15 +66,10 @@ func (o *operator) startProcess() {
 		p.exitProcess(1)
 		return
 	}
-	p.scheduleAction(p.now, p.readSubscribers)
+	p.scheduleAction(p.now, p.readLog)
 	for index := range p.plan.Scenario.TimeServers {
 		p.pollTimeServer(index, p.now)
 	}
-}
-
-func (p *process) recordAction(action history.ProcessAction, exitCode int) {
-	p.writeTrace("PROCESS %s", action)
-	p.history.Append(&history.Process{Operator: p.index, At: p.now, Action: action, ExitCode: exitCode})
 }
 
 // stopActor cancels the actor. The process exits when its tasks have completed, or after exitTimeout.
@@ -81,7 +78,7 @@ func (p *process) stopActor(exitCode int) {
 		p.exitCode = exitCode
 		p.cancel()
 		p.actor.Stop()
-		p.scheduleAction(p.now, p.readSubscribers)
+		p.scheduleAction(p.now, p.readLog)
 		p.scheduleAction(p.now+exitTimeout, func() { p.exitProcess(exitCode) })
 	}
 }
@@ -101,6 +98,9 @@ func (p *process) exitProcess(exitCode int) {
 	p.recordAction(history.ProcessExited, exitCode)
 	for _, s := range p.subscribers {
 		s.cursor = nil
+	}
+	for _, l := range slices.Clone(p.links) {
+		l.failStream("the process has exited")
 	}
 	if exitCode > 0 {
 		p.restartAt = p.now + restartDelay
@@ -125,7 +125,7 @@ func (p *process) scheduleAction(at time.Duration, action func()) {
 func (p *process) resumeActions() {
 	if !p.isPaused() {
 		p.queryAllSets()
-		p.readSubscribers()
+		p.readLog()
 		for _, action := range p.blockedActions {
 			p.scheduleAction(p.now, action)
 		}
@@ -158,13 +158,14 @@ func (p *process) stepActor(input core.Input) {
 	if version := p.actor.GetSnapshot().Version; version != p.snapshotVersion {
 		p.snapshotVersion = version
 		p.queryAllSets()
+		p.updateNotices()
 	}
 }
 
 // ObserveStep implements actor.Driver.
 func (p *process) ObserveStep(_ core.Input, effects *core.Effects) {
 	if len(effects.Publish) > 0 {
-		p.scheduleAction(p.now, p.readSubscribers)
+		p.scheduleAction(p.now, p.readLog)
 	}
 }
 

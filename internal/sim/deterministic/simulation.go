@@ -31,7 +31,7 @@ type Options struct {
 }
 
 type simulation struct {
-	eventQueue
+	*eventQueue
 	plan          *plan.Plan
 	genesisTime   time.Time
 	chain         *beacontest.Chain
@@ -44,8 +44,8 @@ type simulation struct {
 	drawSendDelay func(*beacontest.Node) time.Duration
 	// idleCoroutines is a subset of coroutines.
 	coroutines, idleCoroutines []*coroutine
-	// err is a failed white-box assertion. It ends the run.
-	err error
+	// gateways is the simulation of plan.Gateways, or nil.
+	gateways *simulation
 }
 
 // Run simulates scenario and checks its history. An error is an invalid scenario, a panic, a broken invariant of the
@@ -70,6 +70,9 @@ func (s *simulation) runAndCheck(options ...checker.Option) (*report.Report, err
 		return nil, s.err
 	}
 	recorded := &history.History{GenesisTime: s.genesisTime, IsVirtualTime: true, Sources: []history.Source{&s.history}}
+	if s.gateways != nil {
+		recorded.GatewaySources = []history.Source{&s.gateways.history}
+	}
 	result, err := checker.Check(s.plan, recorded, options...)
 	if err != nil {
 		return nil, err
@@ -82,6 +85,7 @@ func (s *simulation) runAndCheck(options ...checker.Option) (*report.Report, err
 
 func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err error) {
 	s = &simulation{genesisTime: time.Unix(genesisUnixTime, 0).UTC(), trace: trace, requestCounts: map[requestKey]int{}}
+	s.eventQueue = &eventQueue{}
 	if s.plan, err = plan.Expand(scenario); err != nil {
 		return nil, err
 	}
@@ -98,6 +102,9 @@ func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err err
 	for index, config := range s.plan.Subscribers {
 		s.operators[config.Operator].addSubscriber(index)
 	}
+	if s.plan.Gateways != nil {
+		s.addGateways()
+	}
 	s.traceGroundTruth()
 	return s, nil
 }
@@ -112,11 +119,4 @@ func (s *simulation) runUntil(end time.Duration) (err error) {
 		s.runNextAction(end)
 	}
 	return s.err
-}
-
-// failRun ends the run. assertion names the kind of failure.
-func (o *operator) failRun(assertion string, err error) {
-	if o.err == nil {
-		o.err = fmt.Errorf("%s: operator %d in slot %s: %w", assertion, o.index, o.formatTime(o.now), err)
-	}
 }

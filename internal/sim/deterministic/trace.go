@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/replicas"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
@@ -18,7 +19,8 @@ import (
 type Trace struct {
 	// Output is nil for a run without a trace.
 	Output io.Writer
-	// Operator is the index of the traced operator. The chain and the upstreams are always traced.
+	// Operator is the index of the traced operator, or the operator count plus the index of a gateway.
+	// The chain and the upstreams are always traced.
 	Operator int
 	// FirstSlot and LastSlot are inclusive. LastSlot 0 means the end of the run.
 	FirstSlot, LastSlot duty.Slot
@@ -43,11 +45,11 @@ func (s *simulation) writeLine(format string, arguments ...any) {
 	}
 }
 
-func (o *operator) isTraced() bool { return o.trace.Output != nil && o.trace.Operator == o.index }
+func (c *component) isTraced() bool { return c.trace.Output != nil && c.trace.Operator == c.index }
 
-func (o *operator) writeTrace(format string, arguments ...any) {
-	if o.isTraced() {
-		o.writeLine(format, arguments...)
+func (c *component) writeTrace(format string, arguments ...any) {
+	if c.isTraced() {
+		c.writeLine(format, arguments...)
 	}
 }
 
@@ -152,18 +154,27 @@ func (p *process) traceStatus() {
 	}
 }
 
-func (p *process) traceEvent(s *subscriber, event *duty.Event) {
+func (c *component) traceEvent(s *subscriber, event *duty.Event) {
 	switch {
-	case !p.isTraced() || !s.Primary:
+	case !c.isTraced() || !s.Primary:
 	case event.Kind == duty.SlotEvent:
-		p.writeLine("> slot %d %s %s", event.Slot, event.Status, event.Reason)
+		c.writeLine("> slot %d %s %s", event.Slot, event.Status, event.Reason)
 	default:
-		p.writeLine("> %s of slot %d %s %s %v under %s, verified %t", event.Type, event.Slot, event.Status, event.Reason, event.Validators, p.formatRoot(event.DependentRoot), event.Verified)
+		c.writeLine("> %s of slot %d %s %s %v under %s, verified %t", event.Type, event.Slot, event.Status, event.Reason, event.Validators, c.formatRoot(event.DependentRoot), event.Verified)
 	}
 }
 
-func (p *process) traceQuery(query *history.Query) {
-	if p.trace.HasQueries && p.isTraced() {
-		p.writeLine("? %s of slot %d, validator %d: %s %s under %s", query.Type, query.Slot, query.Validator, query.Status, query.Reason, p.formatRoot(query.DependentRoot))
+func (c *component) traceQuery(query *history.Query) {
+	if c.trace.HasQueries && c.isTraced() {
+		c.writeLine("? %s of slot %d, validator %d: %s %s under %s", query.Type, query.Slot, query.Validator, query.Status, query.Reason, c.formatRoot(query.DependentRoot))
+	}
+}
+
+func (l *link) traceLinkInput(input replicas.Input) {
+	if received, isEvent := input.(replicas.Received); !isEvent {
+		l.writeTrace("< %T %+v", input, input)
+	} else if event := &received.Event; l.isTraced() {
+		l.writeLine("< r%d %s event: %s of slot %d %s %s %v under %s", received.Index, event.Kind, event.Type, event.Slot,
+			event.Status, event.Reason, event.Validators, l.formatRoot(event.DependentRoot))
 	}
 }

@@ -16,6 +16,8 @@ type eventQueue struct {
 	now time.Duration
 	// actions is sorted latest first. Most insertions are near its end, so they move few elements.
 	actions []timedAction
+	// err is a failed white-box assertion. It ends the run.
+	err error
 }
 
 type timedAction struct {
@@ -72,6 +74,9 @@ func (s *simulation) stopCoroutines() {
 	for _, c := range s.coroutines {
 		c.stop()
 	}
+	if s.gateways != nil {
+		s.gateways.stopCoroutines()
+	}
 }
 
 // call runs blocking client code in virtual time. It implements beacontest.Clock.
@@ -85,9 +90,14 @@ type call struct {
 
 // startCall passes run a client of node after delay.
 func (s *simulation) startCall(delay time.Duration, node *beacontest.Node, run func(*call, upstream.Client)) *call {
-	c := &call{queue: &s.eventQueue, coroutine: s.takeCoroutine(), deadline: beacontest.Never}
+	return s.startJob(delay, func(c *call) { run(c, node.NewClientWithClock(c)) })
+}
+
+// startJob runs blocking code after delay.
+func (s *simulation) startJob(delay time.Duration, run func(*call)) *call {
+	c := &call{queue: s.eventQueue, coroutine: s.takeCoroutine(), deadline: beacontest.Never}
 	c.coroutine.job = func() {
-		run(c, node.NewClientWithClock(c))
+		run(c)
 		c.coroutine = nil
 	}
 	s.scheduleAt(s.now+delay, c.resume)

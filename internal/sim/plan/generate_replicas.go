@@ -51,7 +51,8 @@ func (s *Scenario) drawReplicaUpstreams(random *rand.Rand, count int) {
 func (g *episodeGenerator) addReplicaEpisodes() {
 	s := g.Scenario
 	// Replicas replace a standby.
-	nodeKinds := append(slices.DeleteFunc(g.kinds[0], func(kind FaultKind) bool { return kind == FaultStandby }), FaultKill)
+	isStandby := func(kind FaultKind) bool { return kind == FaultStandby }
+	nodeKinds := append(slices.DeleteFunc(g.kinds[0], isStandby), FaultKill)
 	kinds := [][]FaultKind{
 		nodeKinds, nodeKinds, {FaultLinkDown, FaultLinkStalled}, {FaultUpstream, FaultUpstream, FaultUpstreamDown},
 	}

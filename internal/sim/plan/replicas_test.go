@@ -52,13 +52,14 @@ func TestOverlapAddsAGatewayThatRunsOnlyDuringTheFault(t *testing.T) {
 }
 
 func TestInvalidReplicaScenariosAreRefused(t *testing.T) {
-	for document, expected := range map[string]string{
-		"{replicas: {enabled: true}, topology: {operator_count: 5}}":                        "operator_count is 5, expected 4",
-		"{replicas: {gateway_errors: [0s]}}":                                                "require replicas.enabled",
-		"{replicas: {enabled: true, gateway_errors: [1s]}}":                                 "gateway_errors[0] is 1s",
-		"{replicas: {enabled: true, subscribers: [{behavior: slow, count: 1}]}}":            "subscribers[0].delay is required",
-		"{faults: [{kind: gateway_kill, targets: [0], slot: 120}]}":                         "requires replicas.enabled",
-		"{replicas: {enabled: true}, faults: [{kind: link_down, targets: [3], slot: 120}]}": "targets contains 3",
+	const enabled = "replicas: {enabled: true}\n"
+	for expected, document := range map[string]string{
+		"operator_count is 5, expected 4":  enabled + "topology: {operator_count: 5}",
+		"targets contains 3":               enabled + "faults: [{kind: link_down, targets: [3], slot: 120}]",
+		"require replicas.enabled":         "replicas: {gateway_errors: [0s]}",
+		"gateway_errors[0] is 1s":          "replicas: {enabled: true, gateway_errors: [1s]}",
+		"subscribers[0].delay is required": "replicas: {enabled: true, subscribers: [{behavior: slow, count: 1}]}",
+		"requires replicas.enabled":        "faults: [{kind: gateway_kill, targets: [0], slot: 120}]",
 	} {
 		if _, err := Parse([]byte(document)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%q) returned %v, expected an error with %q", document, err, expected)

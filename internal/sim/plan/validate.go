@@ -93,7 +93,8 @@ func (s *Scenario) validateTimedFault(key string, config FaultConfig) error {
 		bounds.CheckRange(key+"backup_age", config.BackupAge, 0, max(0, s.GetSlotStart(duty.Slot(config.Slot))+config.Offset-s.GetLaunchTime())),
 		bounds.CheckCondition(!traits.IsInstant || config.Duration == 0, "%sduration does not apply to %q", key, kind),
 		bounds.CheckCondition(kind != FaultPartition || config.External, "%sexternal is required for %q", key, kind),
-		bounds.CheckCondition(traits.Target == TargetOperator || !config.External && len(config.Machines)+len(config.Sites) == 0,
+		bounds.CheckCondition(traits.Target == TargetOperator ||
+			!config.External && len(config.Machines)+len(config.Sites) == 0,
 			"%sexternal, machines and sites do not apply to %q", key, kind),
 		s.validateKind(key, kind, config.Trigger),
 		checkPresence(key+"targets", len(config.Targets)+len(config.Machines)+len(config.Sites) > 0, traits.Target != TargetChain, kind),

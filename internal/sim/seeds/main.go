@@ -25,6 +25,7 @@ type source struct {
 	overrides []string
 	// hasWrongClocks adds a large clock step to each operator of a seed.
 	hasWrongClocks bool
+	hasReplicas    bool
 }
 
 // heapBytesPerCore is about five times the live heap of a seed of 1,000 slots. Collecting only at this limit avoids the
@@ -42,6 +43,8 @@ func main() {
 	root.PersistentFlags().StringArrayVar(&s.overrides, "set", nil, "override a key of the scenario, as in daemon.commit_lead=50ms")
 	root.PersistentFlags().BoolVar(&s.hasWrongClocks, "wrong-clocks", false,
 		"add a large clock step to each operator of a seed")
+	root.PersistentFlags().BoolVar(&s.hasReplicas, "replicas", false,
+		"draw a seed's first operator as three replicas and a gateway")
 	root.AddCommand(s.newRunCommand(), newCompareCommand())
 	root.AddCommand(s.newTraceCommand(), s.newShrinkCommand(), s.newPlanCommand("show", "Print a plan", writeScenario))
 	if root.Execute() != nil {
@@ -54,7 +57,11 @@ func (s *source) loadScenario(name string) (*plan.Scenario, error) {
 	if err != nil {
 		return plan.Load(name, s.overrides...)
 	}
-	scenario, err := plan.GenerateScenario(seed, s.slotCount)
+	generate := plan.GenerateScenario
+	if s.hasReplicas {
+		generate = plan.GenerateReplicaScenario
+	}
+	scenario, err := generate(seed, s.slotCount)
 	if err == nil && s.hasWrongClocks {
 		scenario, err = plan.AddWrongClocks(scenario)
 	}

@@ -103,6 +103,10 @@ func addCounts(totals map[string]int, outcome *deterministic.Outcome) {
 		add("", map[string]int{"plans with a known bug": min(len(result.KnownBugs), 1), "firings under another root while unsettled": result.UnsettledWrongFiringCount})
 		add("", map[string]int{"repeats after an unannounced standby": result.UnannouncedStandbyRepeatCount})
 		add("known bug: ", result.KnownBugs)
+		if gateway := result.Gateway; gateway != nil {
+			add("gateway: ", map[string]int{"performed": gateway.PerformedDutyCount, "required": gateway.RequiredDutyCount})
+			add("gateway: lost: ", gateway.LostDuties)
+		}
 		add("missed: ", result.MissedFirings)
 		for promise, counts := range result.ViolationCounts {
 			add(fmt.Sprintf("violations: %s/", promise), counts)
