@@ -149,10 +149,14 @@ func (c *Cursor) PeekEOF(ctx context.Context) bool {
 // Poll is Next without waiting: found is false if no event is available. It reads the archive on the caller's
 // goroutine, and does not queue behind other replays.
 func (c *Cursor) Poll() (event duty.Event, found bool, err error) {
-	err = c.readBatch(context.Background(), c.log.snapshot.Load(), math.MaxUint64, func(delivery *Delivery) bool {
+	consume := func(delivery *Delivery) bool {
 		event, found = c.copyEvent(delivery), true
 		return false
-	})
+	}
+	err = c.readBatch(context.Background(), c.log.snapshot.Load(), math.MaxUint64, consume)
+	if errors.Is(err, errNoEvent) {
+		c.deliverNotice(consume)
+	}
 	if isTemporary(err) {
 		err = nil
 	}
