@@ -116,6 +116,7 @@ func (p *Plan) findSecondReplica(instant time.Duration) int {
 func (p *Plan) expandGateways(random *rand.Rand) *Plan {
 	scenario := *p.Scenario
 	scenario.TimeServers, scenario.Replicas = nil, ReplicaConfig{}
+	scenario.Faults, scenario.RandomFaults = nil, nil
 	scenario.Queries.Rate /= SeatCount
 	gateways := &Plan{Scenario: &scenario, RequestBound: p.RequestBound, Upstreams: p.Upstreams}
 	addGateway := func() []int {
