@@ -1,5 +1,6 @@
 import { existsSync, readFileSync } from "node:fs";
 import { rename, writeFile } from "node:fs/promises";
+import { setImmediate } from "node:timers/promises";
 
 /** @import { DutyEvent } from "./events.js" */
 
@@ -11,6 +12,10 @@ export class Signer {
   #completed;
   /** @type {Promise<void>} The newest write of the state file. Each starts after the previous one. */
   #lastWrite = Promise.resolve();
+  /** @type {Promise<void> | undefined} The write that has not started yet, which all completions until then share. */
+  #nextWrite;
+  /** @type {Promise<number> | undefined} The request for dutyd's clock that is in progress. */
+  #clockRequest;
   #options;
 
   /**
@@ -60,29 +65,43 @@ export class Signer {
    * @returns {Promise<boolean>}
    */
   async #isBeforeDeadline(event, slotEnd, slotDurationMs) {
-    const [now, sentAt] = [Date.now(), performance.now()];
+    const now = Date.now();
     const isOpen = now + this.#options.maxDriftMs < slotEnd;
     if (isOpen === now < Date.parse(event.deadline)) return isOpen;
-    const latest = await this.#options.readLatestTime(AbortSignal.timeout(slotDurationMs));
-    return latest + performance.now() - sentAt < slotEnd;
+    const sentAt = performance.now();
+    // The events of one instant share a request. Its result is dutyd's latest time minus performance.now().
+    this.#clockRequest ??= this.#options
+      .readLatestTime(AbortSignal.timeout(slotDurationMs))
+      .then((latest) => latest - sentAt)
+      .finally(() => (this.#clockRequest = undefined));
+    return (await this.#clockRequest) + performance.now() < slotEnd;
   }
 
   /**
-   * Also forgets the events of slots before the previous one, which are past their deadline. The write is asynchronous,
-   * because a slow disk must not delay the next event.
+   * Stores the ID with all others that complete before the next write starts, because a gateway sends thousands of events
+   * at one instant. The write is asynchronous, because a slow disk must not delay the next event.
    * @param {string} id
    * @param {number} slotEnd
    * @param {number} slotDurationMs
    * @returns {Promise<void>}
    */
   #saveCompletion(id, slotEnd, slotDurationMs) {
-    const recent = [...this.#completed.set(id, slotEnd)].filter(([, end]) => end >= slotEnd - slotDurationMs);
-    this.#completed = new Map(recent);
+    this.#completed.set(id, slotEnd);
+    const writeState = () => this.#writeState(slotEnd - slotDurationMs);
+    this.#nextWrite ??= this.#lastWrite.then(writeState, writeState);
+    return (this.#lastWrite = this.#nextWrite);
+  }
+
+  /**
+   * @param {number} oldestSlotEnd The events of slots that have ended earlier are past their deadline, and are forgotten.
+   * @returns {Promise<void>}
+   */
+  async #writeState(oldestSlotEnd) {
+    await setImmediate(); // The rest of the socket's buffered events come first.
+    this.#nextWrite = undefined;
+    for (const [id, slotEnd] of this.#completed) if (slotEnd < oldestSlotEnd) this.#completed.delete(id);
     const { statePath } = this.#options;
-    const writeState = async () => {
-      await writeFile(`${statePath}.new`, JSON.stringify([...this.#completed]), { flush: true });
-      await rename(`${statePath}.new`, statePath);
-    };
-    return (this.#lastWrite = this.#lastWrite.then(writeState, writeState));
+    await writeFile(`${statePath}.new`, JSON.stringify([...this.#completed]), { flush: true });
+    await rename(`${statePath}.new`, statePath);
   }
 }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -108,4 +108,18 @@ test("a duty starts while the previous one's completion is being written", async
   await setImmediate();
   await Promise.all([first, signer.handleEvent(newEvent("second", 60_000))]);
   assert.deepEqual(steps, ["start first", "start second", "saved first"]);
+});
+
+test("the events of one instant share one write of the state file and one request for dutyd's clock", async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "signer-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const statePath = join(directory, "state.json");
+  const readLatestTime = context.mock.fn(async () => Date.now() - 60_000);
+  const signer = new Signer({ statePath, maxDriftMs: 500, readLatestTime, performDuty: async () => {} });
+  const event = { ...newEvent("", -30_000), deadline: new Date(Date.now() + 30_000).toISOString() };
+  const stringify = context.mock.method(JSON, "stringify");
+  await Promise.all(Array.from({ length: 3750 }, (_, index) => signer.handleEvent({ ...event, id: `1-${index}-2` })));
+  assert.equal(stringify.mock.callCount(), 1);
+  assert.equal(readLatestTime.mock.callCount(), 1);
+  assert.equal(JSON.parse(readFileSync(statePath, "utf8")).length, 3750);
 });
