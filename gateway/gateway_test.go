@@ -1,0 +1,214 @@
+package gateway_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/gateway"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const slot duty.Slot = 100
+
+var urls = []string{"http://a", "http://b", "http://c"}
+
+// fakeReplicas is an http.RoundTripper for the hosts of urls.
+type fakeReplicas struct {
+	spec duty.ChainSpec
+
+	mutex sync.Mutex
+	// hungHosts answer no query, and hostWithoutID is a node of release 0.3.0.
+	hungHosts, hostWithoutID string
+	streams                  map[string]*io.PipeWriter
+	streamQueries            []string
+}
+
+func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
+	f.mutex.Lock()
+	host, id, isHung := request.URL.Host, request.URL.Host, strings.Contains(f.hungHosts, request.URL.Host)
+	if host == f.hostWithoutID {
+		id = ""
+	}
+	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}}
+	response.Header.Set(duty.ReplicaIDHeader, id)
+	var body any = duty.Result{Status: duty.NotAssigned}
+	switch request.URL.Path {
+	case "/v1/events":
+		defer f.mutex.Unlock()
+		reader, writer := io.Pipe()
+		context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
+		f.streams[host] = writer
+		f.streamQueries = append(f.streamQueries, host+" "+request.URL.Query().Get("from_slot"))
+		response.Body = reader
+		return response, nil
+	case "/v1/status":
+		body, isHung = duty.NodeStatus{Ready: true, Chain: &f.spec, ReplicaID: id}, false
+	}
+	f.mutex.Unlock()
+	if isHung {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	content, err := json.Marshal(body)
+	response.Body = io.NopCloser(strings.NewReader(string(content)))
+	return response, err
+}
+
+func (f *fakeReplicas) update(change func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change()
+}
+
+func (f *fakeReplicas) sendVote(host string) {
+	event := duty.Event{
+		ID: duty.EventID{Slot: slot, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Slot: slot, Status: duty.Fired,
+		SlotStart: f.spec.SlotStart(slot), SlotEnd: f.spec.SlotStart(slot + 1),
+		Validators: []duty.ValidatorIndex{7}, ClusterKeys: []duty.ClusterKey{0}, Definitions: make([]duty.Definition, 1),
+	}
+	var stream *io.PipeWriter
+	f.update(func() { stream = f.streams[host] })
+	_, _ = fmt.Fprintf(stream, "event: duty\ndata: %s\n\n", event.AppendJSON(nil)) // The gateway can have closed it.
+	synctest.Wait()
+}
+
+// startGateway runs a gateway 1 s into slot. stop returns once Run has.
+func startGateway(t *testing.T, f *fakeReplicas) (g *gateway.Gateway, stop func()) {
+	f.spec = duty.ChainSpec{SlotDuration: 12 * time.Second, SlotsPerEpoch: 32}
+	f.spec.GenesisTime = time.Now().Add(-time.Duration(slot)*f.spec.SlotDuration - time.Second)
+	f.streams = map[string]*io.PipeWriter{}
+	g, err := gateway.New(gateway.Config{Replicas: urls, HTTPClient: &http.Client{Transport: f}})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- g.Run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	synctest.Wait()
+	return g, stop
+}
+
+// readEvent returns the zero event if none arrives within 10 ms.
+func readEvent(t *testing.T, subscription duty.Subscription) duty.Event {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	event, _ := subscription.Next(ctx)
+	return event
+}
+
+func subscribe(t *testing.T, g *gateway.Gateway) duty.Subscription {
+	subscription, err := g.OpenSubscription(t.Context(), duty.SubscribeOptions{})
+	require.NoError(t, err)
+	t.Cleanup(subscription.Close)
+	if event := readEvent(t, subscription); event.Kind != duty.SlotEvent {
+		t.Fatalf("the first event is %+v, expected a slot event", event)
+	}
+	return subscription
+}
+
+func TestInvalidConfigurationIsNamed(t *testing.T) {
+	for expected, config := range map[string]gateway.Config{
+		"replicas has 2 URLs, expected 3": {Replicas: urls[:2]},
+		"URL 3 repeats http://a":          {Replicas: []string{"http://a", "http://b", "http://A/"}},
+		"URL 2: the daemon's URL is":      {Replicas: []string{"http://a", "b:3700", "http://c"}},
+		"must not contain credentials":    {Replicas: []string{"http://a", "http://user:secret@b", "http://c"}},
+		"2 tokens, expected 1 or 3":       {Replicas: urls, ReplicaTokens: []string{"x", "y"}},
+		"max-drift -1s is negative":       {Replicas: urls, MaxDrift: -time.Second},
+	} {
+		_, err := gateway.New(config)
+		harness.AssertContains(t, fmt.Sprint(err), expected)
+	}
+}
+
+func TestClosedStreamIsReadAgainFromTheStartOfTheSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{}
+		g, _ := startGateway(t, f)
+		subscription := subscribe(t, g)
+		f.sendVote("a")
+		f.update(func() { f.streams["a"].Close() })
+		time.Sleep(250 * time.Millisecond)
+		f.update(func() { harness.AssertContains(t, fmt.Sprint(f.streamQueries[3:]), "[a 100]") })
+		f.sendVote("a")
+		if event := readEvent(t, subscription); event.Kind != "" {
+			t.Fatalf("one replica's two deliveries gave %+v", event)
+		}
+		f.sendVote("c")
+		if event := readEvent(t, subscription); event.Status != duty.Fired {
+			t.Fatalf("the second vote gave %+v, expected a fired event", event)
+		}
+	})
+}
+
+func TestNodeWithoutReplicaIDHasNoVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{hostWithoutID: "b"}
+		g, _ := startGateway(t, f)
+		subscription := subscribe(t, g)
+		f.sendVote("a")
+		f.sendVote("b")
+		if event := readEvent(t, subscription); event.Kind != "" {
+			t.Errorf("event is %+v, expected none", event)
+		}
+		harness.AssertContains(t, g.GetStatus().Replicas[1].Problem, "release 0.4.0")
+	})
+}
+
+func TestQueryAnswersWithin50MillisecondsBesideHungReplicas(t *testing.T) {
+	for hungHosts, expected := range map[string]duty.Status{"a": duty.NotAssigned, "ab": duty.Unresolved} {
+		synctest.Test(t, func(t *testing.T) {
+			g, _ := startGateway(t, &fakeReplicas{hungHosts: hungHosts})
+			start := time.Now()
+			result, err := g.ReadDuty(t.Context(), duty.Attester, slot, duty.Validator{Index: 7})
+			require.NoError(t, err)
+			if elapsed := time.Since(start); result.Status != expected || elapsed >= 50*time.Millisecond {
+				t.Errorf("with hung hosts %q the result is %+v after %s, expected %s", hungHosts, result, elapsed, expected)
+			}
+		})
+	}
+}
+
+func TestCancellationEndsRunRequestsAndSubscriptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{hungHosts: "abc"}
+		g, stop := startGateway(t, f)
+		subscription := subscribe(t, g)
+		listErr := make(chan error)
+		go func() {
+			_, err := g.ListValidators(t.Context(), "")
+			listErr <- err
+		}()
+		f.sendVote("a")
+		f.sendVote("b")
+		start := time.Now()
+		stop()
+		_, nextErr := subscription.Next(t.Context())
+		_, statusErr := g.ReadStatus(t.Context())
+		for _, err := range []error{<-listErr, nextErr, statusErr} {
+			if !errors.Is(err, duty.ErrUnavailable) {
+				t.Errorf("error is %v, expected ErrUnavailable", err)
+			}
+		}
+		if elapsed := time.Since(start); elapsed > 0 {
+			t.Errorf("the stop took %s of virtual time, expected no wait", elapsed)
+		}
+	})
+}
