@@ -8,6 +8,8 @@ type mutant struct {
 	replacements []replacement
 	// simulationTest is scriptsTest, one of its scripts, or a test of package deterministic, that must fail.
 	simulationTest string
+	// simulationFailure, if set, is the promise and the rule that simulationTest must report, such as P5/not_fired.
+	simulationFailure string
 	// scenario is a file in testdata on which dutysim must report a violation of rule, given as promise and name.
 	scenario, rule string
 	// test is a test of package scheduler that must fail.
@@ -37,7 +39,8 @@ const waitForFetch = `
 	}`
 
 func listMutants() []mutant {
-	return slices.Concat(listVoteMutants(), listOutcomeMutants(), listPromiseMutants(), listAllowanceMutants())
+	return slices.Concat(listGatewayMutants(),
+		listVoteMutants(), listOutcomeMutants(), listPromiseMutants(), listAllowanceMutants())
 }
 
 func listPromiseMutants() []mutant {

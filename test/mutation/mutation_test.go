@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -24,7 +25,8 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		t.Run(test+"/"+defect.name, func(t *testing.T) {
 			t.Parallel()
 			// With one processor, a batch of seeds stops soon after its first failure.
-			requireTestOutput(t, defect.replacements, packagePath, test, "--- FAIL: "+test+" ", "-test.cpu=1")
+			expected := cmp.Or(defect.simulationFailure, "--- FAIL: "+test+" ")
+			requireTestOutput(t, defect.replacements, packagePath, test, expected, "-test.cpu=1")
 		})
 		if !hasControl[test] {
 			hasControl[test] = true
