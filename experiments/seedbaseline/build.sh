@@ -12,7 +12,9 @@ git archive 861022f | tar -x -C "$source_directory"
 # The driver's request total and trace, and a request kind that they name and this scheduler never sends.
 git show 13f51dd -- . ':!docs' ':!*_test.go' | patch --silent -p1 -d "$source_directory"
 git archive 2c527fe internal/sim/deterministic/{simulation,trace}.go | tar -x -C "$source_directory"
-for path in upstream beacontest internal/sim/{bounds,checker,history,plan,report,seeds,deterministic/{network,shrink}.go}; do
+# The driver's record of chain_reorg events.
+git archive 8a29b8d5 internal/sim/deterministic/network.go | tar -x -C "$source_directory"
+for path in upstream beacontest internal/sim/{bounds,checker,history,plan,report,seeds,deterministic/shrink.go}; do
 	rm -rf "${source_directory:?}/$path"
 	cp -r "$path" "$source_directory/$path"
 done
