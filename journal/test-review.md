@@ -57,7 +57,7 @@ Another model that wrote neither the tests nor the scheduler closed the findings
 | 2, the single head | It is a test again, and fails: once the right upstream is removed, the wrong step is accepted. That is the known issue `upstreams-share-a-wrong-step`. |
 | 4, `isRedelivery` | A record may repeat only after a miss and a restart, or after another disk. |
 | 4, lateness | A firing beside another root may wait 3 s longer, which is a healthy upstream's answer time. |
-| 4, removal | Only a stalled sync delays a reload, until it returns or its slot ends, because the record in it has a final content. Other disk faults get 1 s again. The former rule also lacked that wait for the first removal, and failed a correct run. |
+| 4, removal | A reload waits only for a disk that is blocked at its turn, until that fault or the slot ends, because a submitted record has a final content. A fault that begins later gets 1 s again. Allowing it only for a stall was wrong: a failing sync is retried, and holds its record too. The former rule also lacked that wait for the first removal, and failed a correct run. |
 | 5 | The second restart, the second reload, the restarts after a lost proposal and the blocked queue are back, and pass. While that queue is blocked the slots are unknown, never empty. |
 | 6 | `all_upstreams_switch_chains_briefly` is a plan of 60 slots with the faults of its slot 981, and passed with 20 seeds. `alerts_test.yaml` has a gap of 7 minutes in the samples. |
 | 7, the downtime's observations | They are counted after the second kill again. That process repeats recent proposals on purpose, with `IsRepublished`, and nothing else. |

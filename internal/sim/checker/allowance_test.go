@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // Each test has the case that an allowance is for, and the nearest one that must fail.
@@ -46,21 +48,20 @@ func TestFiringBesideAForkWaitsOnlyForAHealthyUpstream(t *testing.T) {
 	}
 }
 
-func TestRemovalWaitsOnlyForAStalledSync(t *testing.T) {
+func TestRemovalWaitsOnlyForTheRecordThatABlockedDiskHolds(t *testing.T) {
 	for _, test := range []struct {
 		diskFault string
 		querySlot duty.Slot
-		expected  []rule
+		isWrong   bool
 	}{
-		{"stalled_disk", 130, nil},
-		{"stalled_disk", 131, []rule{"P3 wrong_answer"}},
-		{"full_disk", 130, []rule{"P3 wrong_answer"}},
+		{"stalled_disk, offset: 3s", 130, false},
+		{"failing_sync, offset: 3s", 130, false},
+		{"stalled_disk, offset: 3s", 131, true},
+		{"stalled_disk, offset: 6s", 130, true},
 	} {
 		r := generateRun(t, "chain.slot_duration=12s", "faults=[{kind: "+test.diskFault+", targets: [0], slot: 130}, "+
 			"{kind: remove_validators, targets: [0], slot: 130, offset: 5s, validators: [0]}]")
 		removeRecords(r, func(*history.Query) bool { return true })
-		removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot >= 130 })
-		removeRecords(r, func(s *history.Stored) bool { return s.Operator == 0 && s.Slot >= 130 })
 		// The answer is for validator 0's next attestation, from the list that still has it.
 		query, sentAt := r.addCurrentQuery(128, 0), r.getTime(test.querySlot, 9000)
 		for query.Slot = 128; query.Status != duty.Assigned; {
@@ -68,7 +69,9 @@ func TestRemovalWaitsOnlyForAStalledSync(t *testing.T) {
 			*query = *r.newQuery(0, duty.Attester, 0, r.getTime(query.Slot, 0), sentAt)
 		}
 		query.ScheduledAt, query.SentAt, query.ReceivedAt = sentAt, sentAt, sentAt
-		requireRules(t, r.checkInMemory(), test.expected...)
+		if actual := r.hasViolation("wrong_answer"); actual != test.isWrong {
+			t.Errorf("%+v: wrong_answer is reported: %t", test, actual)
+		}
 	}
 }
 
@@ -125,4 +128,25 @@ func TestFiringAfterSIGTERMIsAViolationOnAWrongClockToo(t *testing.T) {
 		r.findDutyEvent(0, dutyType, 131).ReceivedAt += 100 * time.Millisecond
 	}
 	requireRules(t, r.checkInMemory(), "P4 fired_after_cancellation")
+}
+
+func TestRepeatAfterAStandbyIsGivenUpOnlyUnderARootThatThePrimaryHasNotReceived(t *testing.T) {
+	for _, hasReceivedRoot := range []bool{false, true} {
+		r := generateRun(t, "slot_count=30", "faults=[{kind: standby, targets: [0], slot: 127, duration: 6s}, "+
+			"{kind: upstream, mode: minority_fork, targets: [0], slot: 127, depth: 70, backend: 2}]")
+		node, err := beacontest.NewNode(r.chain, r.plan.NewNodeConfig(0))
+		require.NoError(t, err)
+		heads := node.GetState(r.getTime(129, 0)).Heads
+		fork := r.chain.GetDependentRoot(duty.Attester, 4, heads[len(heads)-1])
+		r.addFiring(duty.Attester, 129, fork)
+		r.addNotice(r.getTime(130, 10), false)
+		if hasReceivedRoot {
+			r.records = append(r.records, &history.Notice{ReceivedAt: r.getTime(130, 10), Boundary: 3, Root: fork})
+		}
+		// Some of the fork's attesters have attested in slot 128, which is a repeat of the standby itself.
+		r.removeFirings(duty.Attester, 128, 0)
+		if actual := r.hasViolation("fired_twice"); actual != hasReceivedRoot {
+			t.Errorf("with a receipt of the root: %t, fired_twice is reported: %t", hasReceivedRoot, actual)
+		}
+	}
 }

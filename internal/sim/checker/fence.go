@@ -89,9 +89,14 @@ func (m *model) buildFences(t *timeline) {
 		}
 	}
 	m.addDowntimeFences(t)
-	// No lock binds the node that served a validator while it was not listed here.
+	// No lock binds the node that served a validator while it was not listed here. On this host, that node can have
+	// attested as far ahead as a fast clock has moved the cursor.
 	for _, period := range t.unlisted {
-		m.addFence(t, fence{interval: interval{period.end, period.end}, keptUntil: -infinity})
+		added := interval{period.end, period.end}
+		if t.clock.cursorAhead.contains(added.end) {
+			added.end = t.clock.cursorAhead.findNextEdge(added.end)
+		}
+		m.addFence(t, fence{interval: added, keptUntil: -infinity})
 	}
 	for _, period := range t.otherChain {
 		m.addFence(t, fence{interval: period, keptUntil: -infinity})

@@ -122,7 +122,7 @@ func (c *checker) isRedelivery(earlier, later *observation) bool {
 }
 
 // isUnannouncedStandbyRepeat reports whether a standby attested in a downtime across the epoch's start, under a root
-// that no upstream has served since the primary returned with its marker. That gives the input of a downtime without
+// that the primary has not seen since it returned with its marker. That gives the input of a downtime without
 // a standby.
 func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 	if b.Slot < a.Slot {
@@ -138,15 +138,35 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 		isAnnounced := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
 			return fault.Kind.GetTraits().LosesMarker && returned.start <= fault.Start && fault.Start < returned.end
 		})
-		use := rootUse{timeline: t, key: key, root: a.DependentRoot, period: returned}
-		isUnseen := c.findLastServed(use, returned.start) < min(returned.start+c.getRecoveryTime(t, returned.start),
-			returned.end)
+		isUnseen := !c.hasSeenRoot(rootUse{timeline: t, key: key, root: a.DependentRoot, period: returned})
 		crossesEpochStart := stoppedAt < c.getEpochStart(key.epoch)+c.scenario.Daemon.MaxDrift
 		// The primary may attest only under a root that it can have stored before the downtime.
 		stored := rootUse{timeline: t, key: key, root: b.DependentRoot, period: interval{stoppedAt, stoppedAt}}
 		mayBeStored := c.findLastServed(stored, c.getEpochStart(c.truth.getBoundary(key))) != -infinity
 		return crossesEpochStart && mayBeStored &&
 			!isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot && returned.getLength() > 0
+	})
+}
+
+// hasSeenRoot reports whether a process that started at the beginning of use.period has received the root by its end, or
+// had to: an upstream served it after the recovery time. Behind a balancer no request need reach that root's backend, so
+// there only the record of a receipt counts, if the driver keeps those.
+func (c *checker) hasSeenRoot(use rootUse) bool {
+	boundary := c.truth.getBoundary(use.key)
+	for _, upstream := range c.plan.Operators[use.operator].Upstreams {
+		key := history.Notice{Operator: use.operator, Upstream: upstream, Boundary: boundary, Root: use.root}
+		if slices.ContainsFunc(c.notices[key], func(notice history.Notice) bool {
+			return use.period.start <= notice.ReceivedAt && notice.ReceivedAt < use.period.end
+		}) {
+			return true
+		}
+	}
+	recovered := interval{min(use.period.start+c.getRecoveryTime(use.timeline, use.period.start), use.period.end), use.period.end}
+	if len(c.notices) == 0 {
+		return c.findLastServed(use, use.period.start) >= recovered.start
+	}
+	return use.upstreams.hasState(recovered, func(state *upstreamState) bool {
+		return state.listRoots(boundary).servesOnly(use.root)
 	})
 }
 

@@ -156,6 +156,9 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 			"140-140 interrupted"},
 		{"addition after the lock", operator + "remove_validators, duration: 2s, validators: " + allValidators + "}", "", duty.Attester,
 			"140-140 validator_unlisted, 141-159 history_unknown"},
+		{"addition before true time has reached the cursor", "{targets: [0], slot: 135, kind: clock_step, step: 1m, duration: 1s}," + operator +
+			"remove_validators, duration: 2s, validators: " + allValidators + "}", "", duty.Attester,
+			"135-136 clock_fault, 140-140 validator_unlisted, 141-163 history_unknown"},
 		{"stop before a removal is stored", "{kind: stalled_disk, targets: [0], slot: 139, duration: 3s}," + operator + "remove_validators, validators: [0]}," +
 			operator + "kill, offset: 500ms, duration: 1500ms}", "", duty.Attester, "139-139 disk_fault, 140-140 operator_down, 141-141 history_unknown, 155-155 validator_unlisted"},
 		{"reboot before a removal is stored", "{kind: stalled_disk, targets: [0], slot: 139, duration: 3s}," + operator + "remove_validators, validators: [0]}," +

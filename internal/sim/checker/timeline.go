@@ -47,9 +47,7 @@ type timeline struct {
 	variants map[duty.ValidatorIndex]*timeline
 
 	// running excludes the time in which a process reads its files.
-	running, paused intervalSet
-	// diskStalled is the part of diskBlocked in which a sync does not return.
-	diskBlocked, diskStalled intervalSet
+	running, paused, diskBlocked intervalSet
 	// unlisted is when the validators may be absent from the list, and removed when they certainly are.
 	unlisted, removed intervalSet
 	// upstreamFaults includes the operator's partitions. external covers the faults that another tool applies, which
@@ -147,23 +145,27 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 // order, and one that removes a validator waits up to removalTimeout for a disk that does not sync.
 func (m *model) getReloadStart(t *timeline, instant time.Duration) time.Duration {
 	const removalTimeout = time.Second
-	start := m.findSyncDeadline(t, instant)
+	var previousEnd time.Duration
 	for _, fault := range t.faults {
-		wait := interval{fault.Start, m.findSyncDeadline(t, fault.startedBy) + m.delays.start + removalTimeout + minActionTime}
-		if fault.Kind == plan.FaultRemoveValidators && fault.startedBy < instant && t.diskBlocked.overlaps(wait) {
-			start = max(start, wait.end)
+		if fault.Kind != plan.FaultRemoveValidators || fault.startedBy >= instant {
+			continue
+		}
+		applied := m.findSyncDeadline(t, max(fault.startedBy, previousEnd))
+		wait := interval{fault.Start, applied + m.delays.start + removalTimeout + minActionTime}
+		if t.diskBlocked.overlaps(wait) {
+			previousEnd = wait.end
 		}
 	}
-	return start
+	return m.findSyncDeadline(t, max(instant, previousEnd))
 }
 
-// findSyncDeadline returns when a record that is in a stalled sync at instant has fired or missed its deadline, or else
-// instant. Its content is final, so the list of validators need not change before that.
+// findSyncDeadline returns when a record that waits for a blocked disk at instant has fired or missed its deadline, or
+// else instant. Its content is final, so the list of validators need not change before that.
 func (m *model) findSyncDeadline(t *timeline, instant time.Duration) time.Duration {
-	if !t.diskStalled.contains(instant) {
+	if !t.diskBlocked.contains(instant) {
 		return instant
 	}
-	return min(t.diskStalled.findNextEdge(instant), m.getSlotInterval(m.scenario.GetSlotAt(instant)).end) + minActionTime
+	return min(t.diskBlocked.findNextEdge(instant), m.getSlotInterval(m.scenario.GetSlotAt(instant)).end) + minActionTime
 }
 
 // isEarlierRelease reports whether release 0.1.0 is the process of run. It runs until the first terminate fault, stores
@@ -178,7 +180,6 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 	t.external.addIf(fault.External, period)
 	t.paused.addIf(traits.PausesProcess, period)
 	t.diskBlocked.addIf(traits.BlocksSync, period)
-	t.diskStalled.addIf(fault.Kind == plan.FaultStalledDisk, period)
 	t.partitioned.addIf(fault.Kind == plan.FaultPartition, period)
 	if fault.External && traits.StopsProcess {
 		t.running = t.running.subtract(intervalSet{{period.start, period.end + m.delays.start}})
