@@ -29,7 +29,7 @@ func (g *Gateway) OpenSubscription(ctx context.Context, options duty.SubscribeOp
 	}
 }
 
-// ReadDuty returns the answer on which two replicas agree within 40 ms. Otherwise the duty is unresolved, with reason
+// ReadDuty returns the answer on which two replicas agree within 30 ms. Otherwise the duty is unresolved, with reason
 // [duty.ReasonNoQuorum].
 func (g *Gateway) ReadDuty(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,

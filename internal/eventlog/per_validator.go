@@ -15,7 +15,7 @@ import (
 //
 //   - A fired or expired record is delivered as one event per validator, with the ID of NewDutyID.
 //   - A requested cursor in the head slot selects only that slot, whose duty events then repeat.
-//   - The archive has every ended slot. It replaces the slots in memory at a slot event that skips a slot or is Late.
+//   - The archive has every ended slot. It replaces the slots in memory when the publisher skips a slot.
 func NewPerValidator(readClock func() clock.Reading) *Log {
 	l := New(readClock)
 	l.isPerValidator = true
@@ -32,7 +32,7 @@ func NewDutyID(slot duty.Slot, dutyType duty.Type, validator duty.ValidatorIndex
 
 // discardIncompleteSlots precedes the appending of header. It keeps the slots in memory consecutive and complete.
 func (s *snapshot) discardIncompleteSlots(header *duty.Event) {
-	if header.Kind == duty.SlotEvent && (header.Late || header.ID.Slot > s.headSlot+1) {
+	if header.Kind == duty.SlotEvent && header.ID.Slot > s.headSlot+1 {
 		s.headSlot = header.ID.Slot
 		s.headRecords = nil
 		s.endedSlots = nil

@@ -8,19 +8,24 @@ type Answer[T any] struct {
 	Value T
 }
 
-// ListVoters returns the replicas of a gateway's status to which a query or a history request goes. It omits those
-// that would make each request wait for its timeout.
-func ListVoters(status *duty.NodeStatus) (voters []Voter) {
+// ListVoters returns the replicas of a gateway's status to which a query or a history request goes. It omits one that
+// would make each request wait for its timeout. It does not omit two, because a pause of the gateway makes all of them
+// look like that. The ID is empty for a replica that has not sent its status yet.
+func ListVoters(status *duty.NodeStatus) []Voter {
+	var all, responsive []Voter
 	for index, replica := range status.Replicas {
-		switch replica.State {
-		case duty.ReplicaUnreachable, duty.ReplicaWrongSlot, duty.ReplicaOtherChain:
-		default:
-			if replica.ID != "" {
-				voters = append(voters, Voter{index, replica.ID})
-			}
+		if replica.State == duty.ReplicaOtherChain {
+			continue
+		}
+		all = append(all, Voter{index, replica.ID})
+		if replica.State != duty.ReplicaUnreachable && replica.State != duty.ReplicaWrongSlot {
+			responsive = append(responsive, Voter{index, replica.ID})
 		}
 	}
-	return voters
+	if len(responsive) < QuorumSize {
+		return all
+	}
+	return responsive
 }
 
 // findAgreement returns a value for which two distinct replicas have given equal answers.

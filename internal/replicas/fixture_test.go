@@ -19,6 +19,8 @@ import (
 
 const (
 	maxDrift = 500 * time.Millisecond
+	// slotEventOffset is the time into a slot at which the gateway starts it without the replicas.
+	slotEventOffset = maxDrift + 50*time.Millisecond
 	// slot is the second slot of a fixture, and so the first that it observes from its start.
 	slot duty.Slot = 101
 )
@@ -61,7 +63,7 @@ func startFixture(t *testing.T, firstSlot duty.Slot) *fixture {
 // newFixture returns a gateway that is 4 s into slot, and whose subscriber has read all events.
 func newFixture(t *testing.T) *fixture {
 	f := startFixture(t, slot-1)
-	f.advanceTo(slot, maxDrift)
+	f.advanceTo(slot, slotEventOffset)
 	for index := range replicas.Count {
 		f.receive(index, newEvent(duty.SlotEvent, slot))
 	}

@@ -26,6 +26,10 @@ func GetHistoryOptions(slot duty.Slot) duty.SubscribeOptions {
 // GetHistoryTimeout bounds that subscription. A replica with a slow clock ends a slot 2 × maxDrift after the gateway.
 func GetHistoryTimeout(maxDrift time.Duration) time.Duration { return 2*maxDrift + ResponseTimeout }
 
+// LastHistoryTimeout bounds the wait for the third history after the second. A signer that resumes in the previous slot
+// gets its live duties only after that wait, and the two replicas that have voted for those have ended that slot.
+const LastHistoryTimeout = 100 * time.Millisecond
+
 // hasAllRecords reports whether the replica's store has kept the slot.
 func (h *SlotHistory) hasAllRecords() bool {
 	return len(h.Events) > 0 && h.Events[0].Reason != duty.ReasonNoRecord && h.Events[0].Reason != duty.ReasonStoreError

@@ -28,6 +28,8 @@ type Machine struct {
 	incarnation uint64
 	// firstSlot is the first slot whose window this process can see open. nextSlot is the first that is not published.
 	firstSlot, nextSlot duty.Slot
+	// overdue is the newest slot that has started on this clock, and when a step has first seen that.
+	overdue overdueSlot
 	// slots holds the head slot, the next one, and the newest of each replica. That bounds the memory on any clock.
 	slots map[duty.Slot]*slotState
 	// head is the last block that two replicas have announced as their head at the same time.
@@ -58,7 +60,6 @@ func New(config Config) *Machine {
 
 // Step processes input, which can be nil, at the wall clock time wall.
 func (m *Machine) Step(wall time.Time, input Input) Effects {
-	previous := m.now
 	m.now = ReadClock(wall, m.config.MaxDrift)
 	m.effects = Effects{}
 	m.hasChangedNotices = false
@@ -70,16 +71,13 @@ func (m *Machine) Step(wall time.Time, input Input) Effects {
 	}
 	m.publishFirings()
 	if slot, hasStarted := m.findStartedSlot(); hasStarted {
-		m.startSlot(slot, m.hasMissedSlotEnd(&previous))
+		m.startSlot(slot)
 		m.publishFirings()
 	}
 	if m.hasChangedNotices {
 		m.effects.notices = m.buildNotices()
 	}
-	m.effects.WakeAt = m.spec.SlotStart(m.nextSlot).Add(m.config.MaxDrift)
-	if m.hasUnpublishedFirings(m.nextSlot) {
-		m.effects.WakeAt = m.spec.SlotStart(m.nextSlot).Add(-m.config.MaxDrift)
-	}
+	m.effects.WakeAt = m.getWakeTime()
 	return m.effects
 }
 
@@ -189,36 +187,11 @@ func (m *Machine) removeUnusedSlots() {
 	maps.DeleteFunc(m.slots, func(slot duty.Slot, _ *slotState) bool { return !m.isSlotInUse(slot) })
 }
 
-func (m *Machine) hasUnpublishedFirings(slot duty.Slot) bool {
-	return m.slots[slot] != nil && len(m.slots[slot].unpublished) > 0
-}
-
-// findStartedSlot returns the newest unpublished slot that has started in true time. Two votes prove that earlier than
-// this clock does, because one of them comes from a right clock. The previous slot's window must have closed too.
-func (m *Machine) findStartedSlot() (slot duty.Slot, hasStarted bool) {
-	slot = m.spec.SlotAt(m.now.Latest)
-	proof := m.now.Latest
-	if !m.hasUnpublishedFirings(slot) {
-		slot = m.spec.SlotAt(m.now.Earliest)
-		proof = m.now.Earliest
-	}
-	return slot, slot >= m.nextSlot && !proof.Before(m.spec.GenesisTime)
-}
-
-// hasMissedSlotEnd reports whether the process has been paused from inside the head slot's window until after the next
-// slot's start. The votes of that time are still in its sockets.
-func (m *Machine) hasMissedSlotEnd(previous *clock.Reading) bool {
-	slotEnd := m.spec.SlotStart(m.nextSlot)
-	return previous.Latest.Before(slotEnd) && m.now.Earliest.Sub(slotEnd) > duty.LateThreshold
-}
-
-// startSlot makes the event log rebuild the earlier slots if isLate is true.
-func (m *Machine) startSlot(slot duty.Slot, isLate bool) {
+func (m *Machine) startSlot(slot duty.Slot) {
 	if m.hasPublishedSlot() {
 		m.endSlot(m.getCurrentSlot())
 	}
 	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.incarnation})
-	header.Late = isLate
 	m.effects.Publish = append(m.effects.Publish, record.Record{Header: header})
 	m.nextSlot = slot + 1
 	m.hasChangedNotices = true
@@ -227,7 +200,7 @@ func (m *Machine) startSlot(slot duty.Slot, isLate bool) {
 
 func (m *Machine) publishFirings() {
 	slot := m.getCurrentSlot()
-	if !m.hasPublishedSlot() || !m.hasUnpublishedFirings(slot) {
+	if !m.hasPublishedSlot() || m.slots[slot] == nil {
 		return
 	}
 	for _, fired := range m.slots[slot].unpublished {
@@ -239,14 +212,15 @@ func (m *Machine) publishFirings() {
 	m.slots[slot].unpublished = nil
 }
 
-// endSlot publishes the duties that have not fired. It runs as late as possible, because a replica with a slow clock
-// reports its misses up to 2 × MaxDrift after this process's deadline.
+// endSlot publishes the duties that have not fired.
 func (m *Machine) endSlot(slot duty.Slot) {
 	tallies := &m.getSlotState(slot).tallies
 	remaining := tallies.listRemaining(m.spec, slot, func(dutyType duty.Type) coverage {
 		known := coverage{isObserved: slot > m.firstSlot}
 		for index := range m.replicas {
 			switch sender := &m.replicas[index]; {
+			case sender.hasSentSlot && sender.slot > slot:
+				known.complete.add(index)
 			case !sender.hasReached(slot):
 				known.unknown.add(index)
 			case sender.knowsDuties(epochKey{m.spec.EpochOf(slot), dutyType}):

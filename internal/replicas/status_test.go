@@ -75,7 +75,7 @@ func TestStatusCountsVotesDisagreementsAndAbsences(t *testing.T) {
 	f.now = f.now.Add(250 * time.Millisecond)
 	f.receive(1, newVote(1, 2))
 	f.receive(2, withRoot(newVote(4), 2))
-	f.advanceTo(slot+1, maxDrift)
+	f.advanceTo(slot+1, slotEventOffset)
 	var actual []string
 	for _, r := range f.machine.GetStatus(f.now).Replicas {
 		actual = append(actual, fmt.Sprint(r.VoteCount, r.DisagreementCount, r.AbsenceCount, r.VoteLagSeconds))
@@ -91,6 +91,10 @@ func TestRequestsSkipReplicasThatCannotAnswer(t *testing.T) {
 	expected := []replicas.Voter{{Index: 0, ID: "id0"}, {Index: 2, ID: "id2"}}
 	if actual := replicas.ListVoters(new(f.machine.GetStatus(f.now))); !slices.Equal(actual, expected) {
 		t.Errorf("voters are %v, expected %v", actual, expected)
+	}
+	f.step(replicas.StatusReport{Index: 2, Error: "timeout"})
+	if actual := replicas.ListVoters(new(f.machine.GetStatus(f.now))); len(actual) != replicas.Count {
+		t.Errorf("voters are %v after two timeouts, expected all", actual)
 	}
 }
 

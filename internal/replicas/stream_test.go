@@ -31,7 +31,7 @@ func TestCursorRepeatsTheSlotInProgressAndResumesInAnEndedOne(t *testing.T) {
 	all := []string{"attester fired [1]", "attester fired [2]", "attester fired [3]"}
 	options := duty.SubscribeOptions{Cursor: f.expectEvents(all...)[1].ID, ToSlot: new(slot)}
 	expectEvents(t, f.subscribe(options), all...)
-	f.advanceTo(slot+1, maxDrift)
+	f.advanceTo(slot+1, slotEventOffset)
 	expectEvents(t, f.subscribe(options), "attester expired [3]")
 
 	successor := startFixture(t, slot+1)
@@ -53,7 +53,7 @@ func TestFiltersSelectRows(t *testing.T) {
 	if definitions := events[2].Definitions; len(definitions) != 1 || definitions[0].ValidatorIndex != 3 {
 		t.Errorf("definitions are %+v, expected that of validator 3", definitions)
 	}
-	f.advanceTo(slot+1, maxDrift)
+	f.advanceTo(slot+1, slotEventOffset)
 	expectEvents(t, cursor, "attester missed no_quorum [5]", "102 on_time")
 }
 
@@ -69,7 +69,7 @@ func TestSlowSubscriberGetsEachDutyOnceThoughItsSlotIsRebuiltInAnotherOrder(t *t
 	f.histories = []replicas.SlotHistory{
 		newHistory(0, duty.ReasonDeadline, newVote(1, 2, 3, 4)), newHistory(2, duty.ReasonDeadline, newVote(1, 2, 3, 4)),
 	}
-	f.advanceTo(slot+5, maxDrift)
+	f.advanceTo(slot+5, slotEventOffset)
 	for _, expected := range []string{"attester expired [2]", "attester expired [4]", "102 missed deadline"} {
 		if event, _, _ := f.cursor.Poll(); describeEvent(&event) != expected {
 			t.Fatalf("event is %s, expected %s", describeEvent(&event), expected)
@@ -77,22 +77,27 @@ func TestSlowSubscriberGetsEachDutyOnceThoughItsSlotIsRebuiltInAnotherOrder(t *t
 	}
 }
 
-func TestSlotsOfAPauseAreRebuilt(t *testing.T) {
-	for resumeSlot, expected := range map[duty.Slot][]string{
-		slot + 1: {"attester expired [2]", "102 late"},
-		slot + 2: {"attester expired [2]", "102 missed deadline", "103 late"},
-	} {
-		f := newFixture(t)
-		f.receive(0, newVote(1))
-		f.receive(1, newVote(1))
-		f.expectEvents("attester fired [1]")
-		f.histories = []replicas.SlotHistory{
-			newHistory(0, duty.ReasonDeadline, newVote(1, 2)), newHistory(1, duty.ReasonDeadline, newVote(1, 2)),
-		}
-		f.now = spec.SlotStart(resumeSlot).Add(2 * time.Second)
-		f.step(nil)
-		f.expectEvents(expected...)
+func TestSlotEndsAfterTheVotesThatAPauseHasDelayed(t *testing.T) {
+	f := newFixture(t)
+	f.now = spec.SlotStart(slot + 1).Add(2 * time.Second)
+	f.step(nil)
+	f.receive(0, newVote(1), newEvent(duty.SlotEvent, slot+1))
+	f.receive(1, newVote(1), newEvent(duty.SlotEvent, slot+1))
+	f.expectEvents("attester expired [1]", "102 late")
+}
+
+func TestSlotsOfALongPauseAreRebuilt(t *testing.T) {
+	f := newFixture(t)
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	f.expectEvents("attester fired [1]")
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, newVote(1, 2)), newHistory(1, duty.ReasonDeadline, newVote(1, 2)),
 	}
+	f.now = spec.SlotStart(slot + 2).Add(2 * time.Second)
+	f.step(nil)
+	f.advanceTo(slot+2, 3*time.Second)
+	f.expectEvents("attester expired [2]", "102 missed deadline", "103 late")
 }
 
 func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {

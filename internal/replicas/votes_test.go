@@ -83,7 +83,7 @@ func TestVotes(t *testing.T) {
 				f.step(input)
 			}
 			f.expectEvents(c.atOnce...)
-			f.advanceTo(slot+1, maxDrift)
+			f.advanceTo(slot+1, slotEventOffset)
 			f.expectEvents(append(c.atEnd, "102 on_time")...)
 		})
 	}
@@ -104,8 +104,8 @@ func TestSecondVoteFiresOnlyBeforeTheDeadline(t *testing.T) {
 func TestVotesOfFastReplicasStartTheSlotOnceThePreviousWindowHasClosed(t *testing.T) {
 	f := newFixture(t)
 	proposal := withSlot(withType(newVote(1), duty.Proposer), slot+1)
-	f.receive(0, proposal)
-	f.receive(1, proposal)
+	f.receive(0, newEvent(duty.SlotEvent, slot+1), proposal)
+	f.receive(1, newEvent(duty.SlotEvent, slot+1), proposal)
 	f.advanceTo(slot+1, -maxDrift-time.Nanosecond)
 	f.expectEvents()
 	f.advanceTo(slot+1, -maxDrift)
@@ -118,7 +118,7 @@ func TestOneEarlyVoteWaitsForTheSecond(t *testing.T) {
 	f.receive(0, newEvent(duty.SlotEvent, slot+1), proposal)
 	f.advanceTo(slot+1, 0)
 	f.expectEvents()
-	f.receive(1, proposal)
+	f.receive(1, newEvent(duty.SlotEvent, slot+1), proposal)
 	f.expectEvents("102 on_time", "proposer fired [1]")
 }
 
@@ -157,12 +157,12 @@ func TestAnnouncedDutyWithoutAVoteIsMissed(t *testing.T) {
 			for index := range replicas.Count {
 				f.receive(index, newUpcoming(1, 2), newEvent(duty.SlotEvent, slot+1))
 			}
-			f.advanceTo(slot+1, maxDrift)
+			f.advanceTo(slot+1, slotEventOffset)
 			f.expectEvents("102 on_time")
 			for index := range replicas.Count {
 				f.receive(index, c.notice)
 			}
-			f.advanceTo(slot+2, maxDrift)
+			f.advanceTo(slot+2, slotEventOffset)
 			f.expectEvents(append(c.expected, "103 on_time")...)
 		})
 	}
@@ -172,6 +172,6 @@ func TestFirstSlotIsUnconfirmedWhereAnEarlierProcessCanHaveFired(t *testing.T) {
 	f := startFixture(t, slot)
 	f.disconnect(2)
 	f.receive(0, newVote(1))
-	f.advanceTo(slot+1, maxDrift)
+	f.advanceTo(slot+1, slotEventOffset)
 	f.expectEvents("101 missed deadline", "attester unconfirmed no_quorum [1]", "102 on_time")
 }

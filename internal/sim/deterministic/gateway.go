@@ -209,10 +209,13 @@ func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 	records, err := []record.Record(nil), record.ErrNoRecord
 	for pending := p.listVoters(); ; {
 		pending = slices.DeleteFunc(pending, func(voter replicas.Voter) bool {
-			answer, isPending := p.links[voter.Index].readSlot(voter, slot)
+			answer, isPending := p.links[voter.Index].readSlot(slot)
 			if answer != nil && !replicas.IsDecided(records, err) {
 				histories = append(histories, *answer)
 				records, err = replicas.RebuildSlot(p.spec, slot, histories)
+				if len(histories) == replicas.QuorumSize {
+					deadline = min(deadline, p.now+replicas.LastHistoryTimeout)
+				}
 			}
 			return !isPending
 		})
@@ -240,7 +243,7 @@ func (p *gatewayProcess) listVoters() []replicas.Voter {
 // collectAnswers returns the answers of the voters that are reachable.
 func collectAnswers[T any](p *gatewayProcess, ask func(queryTarget) T) (answers []replicas.Answer[T]) {
 	for _, voter := range p.listVoters() {
-		if server := p.links[voter.Index].findServer(); server != nil {
+		if server := p.links[voter.Index].findServer(); server != nil && voter.ID != "" {
 			answers = append(answers, replicas.Answer[T]{Voter: voter, Value: ask(server.actor)})
 		}
 	}

@@ -163,7 +163,7 @@ func (l *link) receiveInput(input replicas.Input) {
 }
 
 // readSlot returns the replica's history of slot, or nil. isPending says that the request has not failed.
-func (l *link) readSlot(voter replicas.Voter, slot duty.Slot) (answer *replicas.SlotHistory, isPending bool) {
+func (l *link) readSlot(slot duty.Slot) (answer *replicas.SlotHistory, isPending bool) {
 	server := l.findServer()
 	if server == nil {
 		return nil, l.isSilent()
@@ -173,7 +173,7 @@ func (l *link) readSlot(voter replicas.Voter, slot duty.Slot) (answer *replicas.
 		return nil, false
 	}
 	defer cursor.Close()
-	for answer = (&replicas.SlotHistory{Voter: voter}); ; {
+	for answer = (&replicas.SlotHistory{Voter: server.getVoter()}); ; {
 		event, found, err := cursor.Poll()
 		if errors.Is(err, io.EOF) {
 			return answer, false

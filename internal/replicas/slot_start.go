@@ -1,0 +1,67 @@
+package replicas
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// A slot's event ends the count of the previous slot, so it should follow the replicas' last events of that slot. It is
+// published at the earlier of two times:
+//
+//   - Two replicas have sent their own event of the slot, and the previous window has closed on this clock. One of the
+//     two has a right clock, so the slot has started in true time.
+//   - It has started on this clock, which a step has seen at least reportTimeout ago.
+
+// reportTimeout is the time for reading the misses of a replica whose clock is 2 × MaxDrift behind, or the events that
+// arrived during a pause of this process. It is less than duty.LateThreshold, so the slot's event is on time.
+const reportTimeout = 50 * time.Millisecond
+
+type overdueSlot struct {
+	slot   duty.Slot
+	seenAt time.Time
+}
+
+// isAnnounced reports whether two replicas have reached slot.
+func (m *Machine) isAnnounced(slot duty.Slot) bool {
+	var answers []Answer[bool]
+	for index := range m.replicas {
+		if sender := &m.replicas[index]; sender.hasSentSlot && sender.slot >= slot {
+			answers = append(answers, Answer[bool]{Voter: sender.Voter})
+		}
+	}
+	_, isAgreed := findAgreement(answers, isIdentical)
+	return isAgreed
+}
+
+// findStartedSlot returns the newest slot whose event is due and not published.
+func (m *Machine) findStartedSlot() (slot duty.Slot, hasStarted bool) {
+	slot = m.spec.SlotAt(m.now.Latest)
+	if m.now.Latest.Before(m.spec.SlotStart(m.nextSlot)) {
+		return slot, false
+	}
+	if m.isAnnounced(slot) {
+		return slot, true
+	}
+	slot = m.spec.SlotAt(m.now.Earliest)
+	if m.now.Earliest.Before(m.spec.SlotStart(m.nextSlot)) {
+		return slot, false
+	}
+	if m.overdue.slot != slot || m.now.Wall.Before(m.overdue.seenAt) {
+		m.overdue = overdueSlot{slot, m.now.Wall}
+	}
+	hasTimedOut := m.now.Wall.Sub(m.overdue.seenAt) >= reportTimeout
+	return slot, hasTimedOut || m.isAnnounced(slot) || !m.hasPublishedSlot()
+}
+
+// getWakeTime follows findStartedSlot.
+func (m *Machine) getWakeTime() time.Time {
+	switch start := m.spec.SlotStart(m.nextSlot); {
+	case !m.now.Earliest.Before(start):
+		return m.overdue.seenAt.Add(reportTimeout)
+	case m.now.Latest.Before(start) && m.isAnnounced(m.nextSlot):
+		return start.Add(-m.config.MaxDrift)
+	default:
+		return start.Add(m.config.MaxDrift)
+	}
+}
