@@ -26,6 +26,10 @@ func newSampleReport() *Report {
 		ExcessLagMS: lags, QuorumLagMS: lags, ExemptDuties: map[string]int{markup: 2},
 		Faults: []Fault{{Kind: "kill", Description: markup, FullFiringMS: new(12.0)}},
 		Slots:  []SlotSummary{{QuorumCount: 1, NoQuorumCount: 1}, {}}, FiringRows: []FiringRow{row},
+		Gateway: &Gateway{
+			LostDutyCount: 4321, LostDuties: map[string]int{markup: 4321}, AddedLagMS: Distribution{P99: 17.5},
+			Faults: []GatewayFault{{Description: markup, LostDutyCount: 4321}},
+		},
 	}
 }
 
@@ -46,6 +50,14 @@ func TestPageIsSelfContainedAndEscaped(t *testing.T) {
 			if strings.Contains(page, forbidden) {
 				t.Errorf("page of scenario %q contains %q", r.Scenario, forbidden)
 			}
+		}
+	}
+}
+
+func TestSummaryAndPageHaveTheLossesAndTheLagOfTheGateway(t *testing.T) {
+	for _, text := range []string{newSampleReport().FormatSummary(), readWrittenFile(t, newSampleReport(), HTMLFileName)} {
+		if strings.Count(text, "4,321") != 3 || !strings.Contains(text, "17.5") {
+			t.Errorf("expected 4,321 as the total, by class and by fault, and the lag 17.5 in:\n%s", text)
 		}
 	}
 }

@@ -33,9 +33,11 @@ var figures = []figure{
 	{"plans that failed", func(r *report.Report) int { return min(r.ViolationCount, 1) }},
 	{"plans with a wrong firing or answer", func(r *report.Report) int {
 		return countPlan(r, "wrong_root", "orphaned_definition", "wrong_definition", "unlisted_validator",
-			"stale_answer", "wrong_answer")
+			"stale_answer", "wrong_answer", "fired_without_quorum", "answer_without_quorum")
 	}},
-	{"plans with a repeat", func(r *report.Report) int { return countPlan(r, "fired_twice", "slot_repeated") }},
+	{"plans with a repeat", func(r *report.Report) int {
+		return countPlan(r, "fired_twice", "performed_twice", "slot_repeated")
+	}},
 	{"plans with a lost record", func(r *report.Report) int {
 		return countPlan(r, "delivered_not_stored", "stored_not_delivered")
 	}},
