@@ -21,7 +21,7 @@ const (
 
 // request is one question to all replicas.
 type request[T any] struct {
-	// lastTimeout starts at the second answer, and bounds the wait for the third.
+	// lastTimeout starts at the second answer, and ends the context of the third send.
 	timeout, lastTimeout time.Duration
 	// send can replace the answer's replica ID, which is that of the last status.
 	send func(context.Context, *client.Client, *replicas.Answer[T]) error
@@ -32,54 +32,51 @@ type request[T any] struct {
 // askReplicas returns once the answers are sufficient, all replicas have answered or failed, or the request times out.
 // The other requests continue until that timeout, because cancelling one closes its connection.
 func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) error {
-	answers, pendingCount := make(chan *replicas.Answer[T], replicas.Count), 0
-	g.requestMutex.RLock()
-	for _, voter := range replicas.ListVoters(g.status.Load()) {
-		if g.lifetime.Err() == nil {
-			pendingCount++
-			g.requests.Go(func() { answers <- question.fetchAnswer(g, voter) })
+	requestContext, cancel := context.WithCancel(g.lifetime)
+	time.AfterFunc(question.timeout, cancel)
+	answers, pendingCount := question.sendToAll(requestContext, g)
+	var received []replicas.Answer[T]
+	for timeout := time.After(question.timeout); pendingCount > 0; pendingCount-- {
+		select {
+		case answer := <-answers:
+			if answer.ID == "" {
+				continue
+			}
+			received = append(received, answer)
+		case <-timeout:
+			return g.checkAvailable(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if question.isSufficient(received) {
+			break
+		} else if len(received) == replicas.QuorumSize {
+			time.AfterFunc(question.lastTimeout, cancel)
 		}
 	}
-	g.requestMutex.RUnlock()
-	question.waitForAnswers(ctx, answers, pendingCount)
 	return g.checkAvailable(ctx)
 }
 
-func (r *request[T]) waitForAnswers(ctx context.Context, answers <-chan *replicas.Answer[T], pendingCount int) {
-	var received []replicas.Answer[T]
-	var lastTimeout <-chan time.Time
-	for timeout := time.After(r.timeout); pendingCount > 0; pendingCount-- {
-		select {
-		case answer := <-answers:
-			if answer == nil {
-				continue
-			}
-			received = append(received, *answer)
-			if r.isSufficient(received) {
-				return
-			}
-			if len(received) == replicas.QuorumSize {
-				lastTimeout = time.After(r.lastTimeout)
-			}
-		case <-timeout:
-			return
-		case <-lastTimeout:
-			return
-		case <-ctx.Done():
-			return
-		}
+// sendToAll returns a channel that receives count answers. That of a failed request has no replica ID, and the
+// replica's state in the status has the cause.
+func (r *request[T]) sendToAll(ctx context.Context, g *Gateway) (answers chan replicas.Answer[T], count int) {
+	answers = make(chan replicas.Answer[T], replicas.Count)
+	g.requestMutex.RLock()
+	defer g.requestMutex.RUnlock()
+	if g.lifetime.Err() != nil {
+		return answers, 0
 	}
-}
-
-// fetchAnswer returns nil if the request fails. The replica's state in the status has the cause.
-func (r *request[T]) fetchAnswer(g *Gateway, voter replicas.Voter) *replicas.Answer[T] {
-	ctx, cancel := context.WithTimeout(g.lifetime, r.timeout)
-	defer cancel()
-	answer := &replicas.Answer[T]{Voter: voter}
-	if err := r.send(ctx, g.replicas[voter.Index].client.Load(), answer); err != nil || answer.ID == "" {
-		return nil
+	voters := replicas.ListVoters(g.status.Load())
+	for _, voter := range voters {
+		g.requests.Go(func() {
+			answer := replicas.Answer[T]{Voter: voter}
+			if r.send(ctx, g.replicas[voter.Index].client.Load(), &answer) != nil {
+				answer.ID = ""
+			}
+			answers <- answer
+		})
 	}
-	return answer
+	return answers, len(voters)
 }
 
 // mergeAnswers returns the last result of merge, which also reports whether its answers are sufficient.
@@ -102,19 +99,21 @@ func mergeAnswers[T any](
 	return merged, err
 }
 
+type historyAnswer = replicas.Answer[replicas.SlotHistory]
+
 // rebuildSlot is the event log's archive.
 func (g *Gateway) rebuildSlot(slot duty.Slot) (records []record.Record, rebuildErr error) {
 	spec := g.status.Load().Chain
 	rebuildErr = record.ErrNoRecord
-	err := askReplicas(g.lifetime, g, request[[]duty.Event]{
+	err := askReplicas(g.lifetime, g, request[replicas.SlotHistory]{
 		timeout: replicas.GetHistoryTimeout(g.config.MaxDrift), lastTimeout: replicas.LastHistoryTimeout,
-		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[[]duty.Event]) error {
+		send: func(ctx context.Context, replica *client.Client, answer *historyAnswer) error {
 			return fetchHistory(ctx, replica, slot, answer)
 		},
-		isSufficient: func(answers []replicas.Answer[[]duty.Event]) bool {
+		isSufficient: func(answers []historyAnswer) bool {
 			histories := make([]replicas.SlotHistory, len(answers))
 			for index, answer := range answers {
-				histories[index] = replicas.SlotHistory{Voter: answer.Voter, Events: answer.Value}
+				histories[index] = answer.Value
 			}
 			records, rebuildErr = replicas.RebuildSlot(spec, slot, histories)
 			return replicas.IsDecided(records, rebuildErr)
@@ -126,22 +125,20 @@ func (g *Gateway) rebuildSlot(slot duty.Slot) (records []record.Record, rebuildE
 	return records, rebuildErr
 }
 
-func fetchHistory(
-	ctx context.Context, replica *client.Client, slot duty.Slot, answer *replicas.Answer[[]duty.Event],
-) error {
+func fetchHistory(ctx context.Context, replica *client.Client, slot duty.Slot, answer *historyAnswer) error {
 	connection, err := replica.Connect(ctx, replicas.GetHistoryOptions(slot))
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
 	answer.ID = connection.GetReplicaID()
+	answer.Value.Voter = answer.Voter
 	for {
 		event, err := connection.ReadEvent()
-		if errors.Is(err, io.EOF) {
+		if err != nil {
+			answer.Value.IsPartial = !errors.Is(err, io.EOF)
 			return nil
-		} else if err != nil {
-			return err
 		}
-		answer.Value = append(answer.Value, event)
+		answer.Value.Events = append(answer.Value.Events, event)
 	}
 }

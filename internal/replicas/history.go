@@ -14,6 +14,8 @@ import (
 type SlotHistory struct {
 	Voter
 	Events []duty.Event
+	// IsPartial is true if the stream has not reached the slot's end. Its votes count, but it proves no absence.
+	IsPartial bool
 }
 
 // GetHistoryOptions returns the subscription that yields a SlotHistory.
@@ -26,13 +28,16 @@ func GetHistoryOptions(slot duty.Slot) duty.SubscribeOptions {
 // GetHistoryTimeout bounds that subscription. A replica with a slow clock ends a slot 2 × maxDrift after the gateway.
 func GetHistoryTimeout(maxDrift time.Duration) time.Duration { return 2*maxDrift + ResponseTimeout }
 
-// LastHistoryTimeout bounds the wait for the third history after the second. A signer that resumes in the previous slot
-// gets its live duties only after that wait, and the two replicas that have voted for those have ended that slot.
+// LastHistoryTimeout is the time after the second history at which the third is used, even if it is partial. A signer
+// that resumes in the previous slot gets its live duties only after that. Their two voters have ended that slot.
 const LastHistoryTimeout = 100 * time.Millisecond
 
 // hasAllRecords reports whether the replica's store has kept the slot.
 func (h *SlotHistory) hasAllRecords() bool {
-	return len(h.Events) > 0 && h.Events[0].Reason != duty.ReasonNoRecord && h.Events[0].Reason != duty.ReasonStoreError
+	if h.IsPartial || len(h.Events) == 0 {
+		return false
+	}
+	return h.Events[0].Reason != duty.ReasonNoRecord && h.Events[0].Reason != duty.ReasonStoreError
 }
 
 // RebuildSlot returns the duty events of an ended slot. The error is record.ErrNoRecord unless two replicas have all

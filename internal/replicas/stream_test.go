@@ -110,6 +110,9 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 		withStatus(vote, duty.Missed, duty.ReasonHistoryUnknown)
 	duplicate := complete(1, vote)
 	duplicate.ID = "id0"
+	partialVote, partialEmpty := complete(1, newVote(1)), complete(1)
+	partialVote.IsPartial = true
+	partialEmpty.IsPartial = true
 	type histories = []replicas.SlotHistory
 	for _, c := range []struct {
 		name      string
@@ -132,6 +135,14 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 		},
 		{
 			"one vote, one miss and a fence", histories{complete(0, vote), complete(1, downtime), complete(2, fenced)},
+			[]string{known, "attester unconfirmed no_quorum [1]"},
+		},
+		{
+			"a vote in a partial history", histories{complete(0, vote), complete(2), partialVote},
+			[]string{known, "attester expired [1]"},
+		},
+		{
+			"no vote in a partial history", histories{complete(0, vote), complete(2), partialEmpty},
 			[]string{known, "attester unconfirmed no_quorum [1]"},
 		},
 		{"a forked replica", histories{complete(0, vote), complete(1), complete(2)}, []string{known}},

@@ -210,7 +210,8 @@ func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 	for pending := p.listVoters(); ; {
 		pending = slices.DeleteFunc(pending, func(voter replicas.Voter) bool {
 			answer, isPending := p.links[voter.Index].readSlot(slot)
-			if answer != nil && !replicas.IsDecided(records, err) {
+			isDue := !isPending || (p.now >= deadline && len(histories) == replicas.QuorumSize)
+			if answer != nil && isDue && !replicas.IsDecided(records, err) {
 				histories = append(histories, *answer)
 				records, err = replicas.RebuildSlot(p.spec, slot, histories)
 				if len(histories) == replicas.QuorumSize {

@@ -178,7 +178,8 @@ func (l *link) readSlot(slot duty.Slot) (answer *replicas.SlotHistory, isPending
 		if errors.Is(err, io.EOF) {
 			return answer, false
 		} else if !found {
-			return nil, err == nil
+			answer.IsPartial = true
+			return answer, err == nil
 		}
 		answer.Events = append(answer.Events, event)
 	}
