@@ -101,28 +101,24 @@ func mergeAnswers[T any](
 
 type historyAnswer = replicas.Answer[replicas.SlotHistory]
 
-// rebuildSlot is the event log's archive.
-func (g *Gateway) rebuildSlot(slot duty.Slot) (records []record.Record, rebuildErr error) {
-	spec := g.status.Load().Chain
-	rebuildErr = record.ErrNoRecord
+// rebuildSlot is the event log's archive. It waits for the third replica too, whose votes can have changed the order.
+func (g *Gateway) rebuildSlot(slot duty.Slot) ([]record.Record, error) {
+	var histories []replicas.SlotHistory
+	status := g.status.Load()
 	err := askReplicas(g.lifetime, g, request[replicas.SlotHistory]{
-		timeout: replicas.GetHistoryTimeout(g.config.MaxDrift), lastTimeout: replicas.LastHistoryTimeout,
+		timeout: replicas.GetHistoryTimeout(status, g.config.MaxDrift), lastTimeout: replicas.LastHistoryTimeout,
 		send: func(ctx context.Context, replica *client.Client, answer *historyAnswer) error {
 			return fetchHistory(ctx, replica, slot, answer)
 		},
 		isSufficient: func(answers []historyAnswer) bool {
-			histories := make([]replicas.SlotHistory, len(answers))
-			for index, answer := range answers {
-				histories[index] = answer.Value
-			}
-			records, rebuildErr = replicas.RebuildSlot(spec, slot, histories)
-			return replicas.IsDecided(records, rebuildErr)
+			histories = append(histories, answers[len(answers)-1].Value)
+			return false
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return records, rebuildErr
+	return replicas.RebuildSlot(status.Chain, slot, histories)
 }
 
 func fetchHistory(ctx context.Context, replica *client.Client, slot duty.Slot, answer *historyAnswer) error {

@@ -14,7 +14,7 @@ import (
 // from a node's log in three ways:
 //
 //   - A fired or expired record is delivered as one event per validator, with the ID of NewDutyID.
-//   - A requested cursor in the head slot selects only that slot, whose duty events then repeat.
+//   - A requested cursor in the head slot, or in one of unknown order, selects only that slot. Its duty events repeat.
 //   - The archive has every ended slot. It replaces the slots in memory when the publisher skips a slot.
 func NewPerValidator(readClock func() clock.Reading) *Log {
 	l := New(readClock)
@@ -104,12 +104,19 @@ func (f *filter) findNextRow(stored *record.Record, rowIndex int) int {
 	return -1
 }
 
+// repeatsSlot reports whether a requested cursor does not tell which of its slot's events the subscriber has. A range's
+// last slot that has ended does not repeat, or a client that reconnects at the end of the range would never stop.
+func (b *batch) repeatsSlot() bool {
+	isOrderUnknown := len(b.events.records) > 0 && b.events.records[0].IsOrderUnknown
+	return b.position.slot == b.current.headSlot || (isOrderUnknown && b.position.slot < b.lastSlot)
+}
+
 // generateValidatorEvent is generateDutyEvent in a per-validator log. If the slot has left memory since the last event,
 // it starts again with the archive's records, and omits the events that it has delivered.
 func (b *batch) generateValidatorEvent() (found bool, err error) {
 	p, records := &b.position, b.events.records
 	isInMemory := p.slot >= b.current.getOldestSlot()
-	if p.isRequested && p.slot == b.current.headSlot {
+	if p.isRequested && b.repeatsSlot() {
 		p.lastID.Sequence = 0
 	}
 	p.isRequested = false

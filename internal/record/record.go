@@ -31,6 +31,8 @@ type Record struct {
 	IsDurable bool
 	// IsRepublished is true if an earlier process has decided the record.
 	IsRepublished bool
+	// IsOrderUnknown is true in the records of a slot that a gateway may have delivered in another order.
+	IsOrderUnknown bool
 	// IsExpired is true in a Fired record that is delivered as duty.Expired, also before its deadline.
 	IsExpired bool
 	// Lag is the time from Header.DueAt until the publication of a firing, and SyncDuration the part that the commit took.

@@ -1,6 +1,10 @@
 package replicas
 
-import "bifrost.internal/dutyd/duty"
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
 
 // Answer is one replica's value.
 type Answer[T any] struct {
@@ -12,20 +16,23 @@ type Answer[T any] struct {
 // would make each request wait for its timeout. It does not omit two, because a pause of the gateway makes all of them
 // look like that. The ID is empty for a replica that has not sent its status yet.
 func ListVoters(status *duty.NodeStatus) []Voter {
-	var all, responsive []Voter
+	if voters := listResponsiveVoters(status); len(voters) >= QuorumSize {
+		return voters
+	}
+	return listVotersExcept(status, duty.ReplicaOtherChain)
+}
+
+func listResponsiveVoters(status *duty.NodeStatus) []Voter {
+	return listVotersExcept(status, duty.ReplicaOtherChain, duty.ReplicaUnreachable, duty.ReplicaWrongSlot)
+}
+
+func listVotersExcept(status *duty.NodeStatus, states ...duty.ReplicaState) (voters []Voter) {
 	for index, replica := range status.Replicas {
-		if replica.State == duty.ReplicaOtherChain {
-			continue
-		}
-		all = append(all, Voter{index, replica.ID})
-		if replica.State != duty.ReplicaUnreachable && replica.State != duty.ReplicaWrongSlot {
-			responsive = append(responsive, Voter{index, replica.ID})
+		if !slices.Contains(states, replica.State) {
+			voters = append(voters, Voter{index, replica.ID})
 		}
 	}
-	if len(responsive) < QuorumSize {
-		return all
-	}
-	return responsive
+	return voters
 }
 
 // findAgreement returns a value for which two distinct replicas have given equal answers.

@@ -25,8 +25,14 @@ func GetHistoryOptions(slot duty.Slot) duty.SubscribeOptions {
 	}
 }
 
-// GetHistoryTimeout bounds that subscription. A replica with a slow clock ends a slot 2 × maxDrift after the gateway.
-func GetHistoryTimeout(maxDrift time.Duration) time.Duration { return 2*maxDrift + ResponseTimeout }
+// GetHistoryTimeout bounds that subscription at a gateway with status. A replica with a slow clock ends a slot
+// 2 × maxDrift after the gateway. Without two responsive replicas, a replay must still be faster than the slots.
+func GetHistoryTimeout(status *duty.NodeStatus, maxDrift time.Duration) time.Duration {
+	if len(listResponsiveVoters(status)) < QuorumSize {
+		return ResponseTimeout / 4
+	}
+	return 2*maxDrift + ResponseTimeout
+}
 
 // LastHistoryTimeout is the time after the second history at which the third is used, even if it is partial. A signer
 // that resumes in the previous slot gets its live duties only after that. Their two voters have ended that slot.
@@ -64,7 +70,12 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 		return coverage{complete: complete, unknown: allReplicas &^ complete}
 	})
 	slices.SortStableFunc(records, func(a, b record.Record) int { return compareRecords(spec, &a, &b) })
-	if _, isKnown := findAgreement(completeVoters, isIdentical); !isKnown {
+	_, isComplete := findAgreement(completeVoters, isIdentical)
+	isOrderUnknown := !isComplete || !isOrderKnown(histories, records)
+	for index := range records {
+		records[index].IsOrderUnknown = isOrderUnknown
+	}
+	if !isComplete {
 		return slices.DeleteFunc(records, func(r record.Record) bool { return r.Rows == nil }), record.ErrNoRecord
 	}
 	return records, nil
@@ -82,11 +93,23 @@ func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
 	)
 }
 
-// IsDecided reports whether the history of a further replica could not change the result of RebuildSlot's firings.
-func IsDecided(records []record.Record, err error) bool {
-	return err == nil && !slices.ContainsFunc(records, func(r record.Record) bool {
-		return r.Header.Status == duty.Unconfirmed
-	})
+// isOrderKnown reports whether any gateway has delivered the slot's firings in the order of compareRecords. That holds
+// if each replica that has voted has cast the same votes in that order.
+func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
+	firings := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Header.Status != duty.Expired })
+	for _, history := range histories {
+		votes := slices.DeleteFunc(slices.Clone(history.Events), func(event duty.Event) bool {
+			return event.Status != duty.Fired && event.Status != duty.Expired
+		})
+		isEqual := slices.EqualFunc(votes, firings, func(vote duty.Event, firing record.Record) bool {
+			isSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
+			return isSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
+		})
+		if len(votes) > 0 && !isEqual {
+			return false
+		}
+	}
+	return true
 }
 
 // slotTallies holds the tally of each type.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
@@ -39,8 +40,23 @@ func TestCursorRepeatsTheSlotInProgressAndResumesInAnEndedOne(t *testing.T) {
 		newHistory(0, duty.ReasonDeadline, newVote(1, 2, 3)), newHistory(2, duty.ReasonDeadline, newVote(1, 2, 3)),
 	}
 	expectEvents(t, successor.subscribe(options), "attester expired [3]")
+	expectEvents(t, successor.subscribe(duty.SubscribeOptions{Cursor: options.Cursor}), "attester expired [3]", "102 late")
 	options.Cursor.Incarnation = 1 << 60 // A node's.
 	expectEvents(t, successor.subscribe(options), "attester expired [1]", "attester expired [2]", "attester expired [3]")
+}
+
+func TestCursorRepeatsAnEndedSlotWhoseOrderIsUnknown(t *testing.T) {
+	attestation, aggregation := newVote(1), withType(newVote(1), duty.Aggregator)
+	f := startFixture(t, slot+1)
+	// Replica 2 has let the aggregation overtake the attestation, for which a slow replica had to vote.
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, attestation, aggregation),
+		newHistory(1, duty.ReasonDeadline, attestation, aggregation), newHistory(2, duty.ReasonDeadline, aggregation),
+	}
+	options := duty.SubscribeOptions{Cursor: eventlog.NewDutyID(slot, duty.Aggregator, 1)}
+	expectEvents(t, f.subscribe(options), "attester expired [1]", "aggregator expired [1]", "102 late")
+	options.ToSlot = new(slot)
+	expectEvents(t, f.subscribe(options))
 }
 
 func TestFiltersSelectRows(t *testing.T) {

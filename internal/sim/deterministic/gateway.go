@@ -201,28 +201,27 @@ func (p *gatewayProcess) pollReadiness() {
 	p.scheduleAction(p.now+p.drawDuration(0, p.plan.Scenario.Chain.SlotDuration), p.pollReadiness)
 }
 
-// readHistory rebuilds an ended slot. It waits until the result is decided, no replica is pending, or the timeout.
+// readHistory rebuilds an ended slot. It waits until no replica is pending, or until the timeout.
 func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
-	read, deadline := p.currentRead, p.now+replicas.GetHistoryTimeout(p.plan.Scenario.Daemon.MaxDrift)
+	status := p.machine.GetStatus(p.readWallClock())
+	read, deadline := p.currentRead, p.now+replicas.GetHistoryTimeout(&status, p.plan.Scenario.Daemon.MaxDrift)
 	defer func() { p.currentRead = read }()
 	var histories []replicas.SlotHistory
-	records, err := []record.Record(nil), record.ErrNoRecord
 	for pending := p.listVoters(); ; {
 		pending = slices.DeleteFunc(pending, func(voter replicas.Voter) bool {
 			answer, isPending := p.links[voter.Index].readSlot(slot)
 			isDue := !isPending || (p.now >= deadline && len(histories) == replicas.QuorumSize)
-			if answer != nil && isDue && !replicas.IsDecided(records, err) {
+			if answer != nil && isDue {
 				histories = append(histories, *answer)
-				records, err = replicas.RebuildSlot(p.spec, slot, histories)
 				if len(histories) == replicas.QuorumSize {
 					deadline = min(deadline, p.now+replicas.LastHistoryTimeout)
 				}
 			}
 			return !isPending
 		})
-		isDone := len(pending) == 0 || p.now >= deadline || replicas.IsDecided(records, err)
+		isDone := len(pending) == 0 || p.now >= deadline
 		if isDone && !p.isPaused() || read.SleepUntil(context.Background(), p.now+historyPollInterval) != nil {
-			return records, err
+			return replicas.RebuildSlot(p.spec, slot, histories)
 		}
 	}
 }
