@@ -71,7 +71,7 @@ func TestSeeds(t *testing.T) {
 	outcomes := make([]*Outcome, 48)
 	RunBatch(len(outcomes), func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }, func(index int, outcome *Outcome) bool {
 		outcomes[index] = outcome
-		return true
+		return checkOutcome(outcome) == nil // A mutant needs only its first failure.
 	})
 	for _, outcome := range outcomes {
 		require.NoError(t, checkOutcome(outcome))
