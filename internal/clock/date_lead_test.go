@@ -52,7 +52,7 @@ func TestFirstLeadingDatePostponesOrHoldsTheFences(t *testing.T) {
 					f.run(answerTimeout-2*latency, func() { f.assertDateVote(expected) })
 					f.run(latency)
 					f.assertDateVote("postponed")
-					f.assertState("accepted", true)
+					f.assertAcceptedAfterVote()
 				})
 			}
 		}
@@ -75,8 +75,8 @@ func TestOneLeadingDateOfTwoWaitsForTheOther(t *testing.T) {
 				f.probe(1, 0, 0)
 				f.assertDateVote("pending")
 				test.endWait(f)
-				f.assertState("accepted", true)
 				f.assertDateVote(test.expected)
+				f.assertAcceptedAfterVote()
 			})
 		}
 	}

@@ -114,6 +114,9 @@ func (e *Estimator) Read(sample Sample) Reading {
 			e.proveOffset(wallOffset)
 		}
 		votes = e.countVotes()
+		if e.isHoldoverWithoutEvidence(votes) {
+			e.replaceRecord()
+		}
 		e.updateDateOffset(votes)
 		e.acceptWallClock(votes)
 	}
@@ -231,9 +234,10 @@ func (e *Estimator) updateReading(votes tally) {
 	e.bounds = e.getHoldoverBounds().span(wall)
 	estimate := e.bounds.lower + e.config.MaxDrift
 	if e.isSpanningDates() {
-		// No slot opens before the Date headers reach it. In it, they delay a duty by what drift cannot explain.
+		// No slot opens before the Date headers reach it. In it, they delay a duty only by what neither drift nor
+		// their truncation to seconds explains.
 		e.bounds.lower = min(e.bounds.lower, e.record.DateOffset)
-		estimate = min(estimate, e.record.DateOffset+e.upstreams.maxDrift+e.config.MaxDrift)
+		estimate = min(estimate, e.record.DateOffset+time.Second+e.upstreams.maxDrift+e.config.MaxDrift)
 	}
 	earliest, estimate := e.applySources(estimate)
 	r.Estimate = e.getTime(estimate)

@@ -13,6 +13,7 @@ const (
 	// startSlot is half over when a test starts.
 	startSlot     duty.Slot = 10_000
 	answerTimeout           = 3 * time.Second
+	voteDuration            = 6 * time.Second
 	latency                 = 20 * time.Millisecond
 )
 
@@ -51,11 +52,33 @@ func newFixture(t reporter, slotDuration time.Duration, upstreamCount int, wallE
 // newAcceptedFixture starts a process whose clock each upstream's head has accepted.
 func newAcceptedFixture(t reporter, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string) *fixture {
 	f := newFixture(t, slotDuration, upstreamCount, wallError, sourceNames...)
+	f.skipVoteDuration()
 	for upstream := range upstreamCount {
 		f.probe(upstream, 0, 0)
 	}
 	f.assertState("accepted", true)
 	return f
+}
+
+// skipVoteDuration moves the boot of a new fixture back by voteDuration, so that the first answers can accept its clock.
+func (f *fixture) skipVoteDuration() {
+	f.sample.Monotonic += voteDuration
+	f.advance(-voteDuration)
+	f.restart(clock.Record{}, 0, time.Time{})
+	f.run(voteDuration)
+	f.ResetUpstreams(f.config.UpstreamCount)
+	f.read()
+}
+
+// assertAcceptedAfterVote checks that the clock is in use until the vote of a boot has ended, and accepted then.
+func (f *fixture) assertAcceptedAfterVote() {
+	f.t.Helper()
+	f.run(voteDuration, func() {
+		if !f.reading.Confirmed {
+			f.t.Fatalf("status %+v, expected a confirmed clock", f.GetStatus())
+		}
+	})
+	f.assertState("accepted", true)
 }
 
 func (f *fixture) restart(record clock.Record, storedHead duty.Slot, lastCommitEarliest time.Time) {

@@ -57,6 +57,7 @@ func TestOneEarlyBlockDoesNotStopAnAcceptedClock(t *testing.T) {
 
 func TestOneEarlyBlockOfAFastUpstreamDoesNotStopAnAcceptedClock(t *testing.T) {
 	f := newFixture(t, mainnetSlot, 1, 0)
+	f.skipVoteDuration()
 	f.probe(0, 0, 5*time.Second)
 	f.sendEarlyHeads(0, 1)
 	f.assertState("accepted", true)
@@ -69,9 +70,9 @@ func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
 	f.probe(1, headDelay, 0)
 	f.assertDateVote("pending")
 	f.probe(2, headDelay, 0)
-	f.assertState("accepted", true)
 	f.assertDateVote("postponed")
 	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second, maxDrift+latency)
+	f.assertAcceptedAfterVote()
 }
 
 func TestDateThatFitsOrLeadsByOverAHeadAgeHasNoLead(t *testing.T) {

@@ -237,7 +237,7 @@ func TestRestartLateInAnOutageKeepsTheProvisionalClock(t *testing.T) {
 			test.beforeRestart(f)
 			f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 			f.run(time.Minute)
-			f.assertState(map[bool]string{true: "provisional", false: "spanning"}[test.isConfirmed], test.isConfirmed)
+			f.assertState("provisional", test.isConfirmed)
 		})
 	}
 }
@@ -323,7 +323,7 @@ func TestBackwardStepOfAProvisionalClockIsNotUsedAgainstTheDateHeaders(t *testin
 
 // The node observes the same as with a clock that is 5 s fast, whose firings a successor would repeat.
 func TestUpstreamThatIsSecondsSlowDoesNotDelayARightClockAfterAReboot(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `the estimate's error is -4\.\d*s`)
+	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `the estimate's error is -3\.\d*s`)
 	f := newRebootedFixture(t, 1, 0, time.Minute)
 	f.probe(0, -slowError, slowError)
 	f.assertNear("the estimate's error", f.getError(), 0, maxDrift)
@@ -543,10 +543,48 @@ func TestLateMajorityStopsAFastClockThatAFutureBlockHasSupported(t *testing.T) {
 	f.assertSuspect("Date headers")
 }
 
-// The node observes the same as with a clock that is a minute slow, on which it would fire late.
 func TestFastDatesOfFrozenUpstreamsAloneDoNotStopARightClockAfterAReboot(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `confirmed false`)
 	f := newRebootedFixture(t, 1, 0, time.Second)
 	f.probe(0, time.Hour, time.Minute)
+	f.assertContainsTrueTime()
+}
+
+func TestTimedProbesExposeAFastClockThatTheFirstDateHides(t *testing.T) {
+	const wallError = 1500 * millisecond
+	for phase := time.Duration(0); phase < time.Second; phase += 50 * millisecond {
+		f := newRebootedFixture(t, 1, wallError, time.Minute)
+		f.run(phase)
+		f.answerProbes(voteDuration, 0, func() {})
+		f.run(mainnetSlot, f.assertContainsTrueTime)
+	}
+}
+
+func TestEarlyHeadsStopASlowClockThatOneDateOfTwoContradicts(t *testing.T) {
+	const wallError = -2700 * millisecond
+	f := newFixture(t, 2*time.Second, 2, wallError)
+	f.probe(0, 2*time.Second, wallError)
+	f.probe(1, 2*time.Second, 0)
+	f.announceBlocks(0, 1)
+	f.addHead(clock.HeadReport{Upstream: 1, Slot: f.getHead(0)})
+	f.assertExcludesNoTrueTime()
+}
+
+func TestCorrectionInAnOutageSinceTheBootIsUsed(t *testing.T) {
+	for _, wallError := range []time.Duration{-30 * time.Second, 30 * time.Second} {
+		f := newRebootedFixture(t, 2, wallError, time.Minute)
+		f.run(2 * answerTimeout)
+		f.assertState("provisional", true)
+		f.setWallError(0)
+		f.run(answerTimeout)
+		f.assertContainsTrueTime()
+		f.assertNear("the margin", f.getMargin(), maxDrift, 0)
+	}
+}
+
+// The node observes the same as with a clock that is hours fast, which would move the slot for that long.
+func TestRightClockOfANewStoreIsUsedInAnOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "reboot-after-empty-epochs", `confirmed false`)
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.run(time.Minute)
 	f.assertContainsTrueTime()
 }

@@ -14,7 +14,7 @@ const (
 	earlyHeadsReason = "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; " +
 		"nothing fires until that ends"
 	distantDatesReason = "no head is current on the wall clock, and the Date headers of most beacon nodes are over " +
-		"two slots from it; nothing fires until the wall clock or the beacon nodes' clocks are corrected"
+		"two slots behind it; nothing fires until the wall clock or the beacon nodes' clocks are corrected"
 	unprovenTimeReason = "no head is current on the wall clock, which precedes the last commit or is over two epochs " +
 		"after it and the newest head; nothing fires until it is corrected, a block arrives or time-sources confirm it"
 	wideIntervalReason = laggingDatesCause + spanningConsequence

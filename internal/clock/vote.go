@@ -2,8 +2,12 @@ package clock
 
 import "time"
 
-// staleSlotCount is an age of a head that empty slots rarely explain.
-const staleSlotCount = 8
+const (
+	// staleSlotCount is an age of a head that empty slots rarely explain.
+	staleSlotCount = 8
+	// voteDuration is the time for an upstream's first answer and its timed probes.
+	voteDuration = answerTimeout + dateProbeBurst*time.Second
+)
 
 // vote is what one upstream's Date headers say about the wall clock.
 type vote uint8
@@ -32,12 +36,12 @@ type tally struct {
 	supportCount, objectionCount, consentCount int
 	// dateCount includes the refuted Date headers. undatedCurrentCount counts the undated votes with a current head.
 	dateCount, undatedCurrentCount int
+	// undecidedCount counts the Date headers that fit until a timed probe shows otherwise.
+	undecidedCount int
 	// pendingUntil is the end of the last wait for an answer.
 	pendingUntil Instant
 
 	hasTimelyUpstream bool
-	// hasAgreeingUpstream is true if a head is current on the wall clock, or a Date fits it.
-	hasAgreeingUpstream bool
 	// hasSyncedObjector is true if a head is current on a Date that is behind, and stale on the wall clock.
 	hasSyncedObjector bool
 	areMostHeadsEarly bool
@@ -46,9 +50,6 @@ type tally struct {
 func (e *Estimator) countVotes() (t tally) {
 	s, wall, now := &e.upstreams, e.getWallBounds(), e.reading.Counter
 	t.hasTimelyUpstream = s.countMembers(func(u *upstream) bool { return s.isTimely(u, wall, now) }) > 0
-	t.hasAgreeingUpstream = s.countMembers(func(u *upstream) bool {
-		return s.getDateBounds(u, now).overlaps(wall) || s.hasCurrentHead(u, wall, now)
-	}) > 0
 	earlyCount := 0
 	for index := range s.members {
 		u := &s.members[index]
@@ -62,6 +63,9 @@ func (e *Estimator) countVotes() (t tally) {
 		}
 		if !u.date.isEmpty() {
 			t.dateCount++
+		}
+		if v == voteFits && u.isDateUndecided {
+			t.undecidedCount++
 		}
 		if v == voteUndated && s.hasCurrentHead(u, wall, now) {
 			t.undatedCurrentCount++
@@ -93,7 +97,7 @@ func (e *Estimator) getVote(u *upstream, t *tally) vote {
 	case date.isEmpty() || date.overlaps(wall):
 	case date.upper < wall.lower && !e.isSlowDateRefuted(u, date, t):
 		return voteBehind
-	case date.lower > wall.upper && !e.isFastDateRefuted(date, t):
+	case date.lower > wall.upper && !e.isFastDateRefuted(date):
 		return voteAhead
 	default:
 		return voteUndated
@@ -132,11 +136,10 @@ func (e *Estimator) isSlowDateRefuted(u *upstream, date interval, t *tally) bool
 	return t.hasTimelyUpstream || u.head.isEarly(date) || precedesLastCommit
 }
 
-// isFastDateRefuted reports whether a Date leads by more than a slow clock can be off while it has support.
-func (e *Estimator) isFastDateRefuted(date interval, t *tally) bool {
+// isFastDateRefuted reports whether a Date leads by more than a clock can be slow while a head is current on it.
+func (e *Estimator) isFastDateRefuted(date interval) bool {
 	isDistant := date.lower-e.getWallBounds().upper > GetMaxHeadAge(e.upstreams.spec)
-	isWallSupported := e.isWallAccepted() || t.hasAgreeingUpstream
-	return isDistant && isWallSupported && !date.overlaps(e.getHoldoverBounds())
+	return isDistant && !date.overlaps(e.getHoldoverBounds())
 }
 
 // hasEarlyHeads reports whether the upstream's heads show that Latest is slow. Beside a timely upstream, they count
@@ -227,11 +230,9 @@ func (e *Estimator) areDatesAhead() bool {
 }
 
 // areDatesDistant reports whether DateOffset stops a wall clock that is not accepted. The interval then omits it,
-// because the rest of the core takes the current slot from the interval. A leading offset includes a probe's latency.
+// because the rest of the core takes the current slot from the interval.
 func (e *Estimator) areDatesDistant() bool {
-	lead, maxAge := e.record.DateOffset-e.wallOffset, GetMaxHeadAge(e.upstreams.spec)
-	isFarAhead := e.areDatesAhead() && lead > maxAge+time.Second+answerTimeout && !e.doSourcesConfirmWall()
-	return isFarAhead || e.areDatesBehind() && -lead > maxAge
+	return e.areDatesBehind() && e.wallOffset-e.record.DateOffset > GetMaxHeadAge(e.upstreams.spec)
 }
 
 // isSpanningDates reports whether the interval extends to the Date headers. A head is current on a clock that is two
@@ -253,8 +254,24 @@ func (e *Estimator) acceptWallClock(t tally) {
 	}
 	if e.isInHoldover {
 		e.replaceRecord()
+	} else if e.mayBecomeContradicted(t) {
+		return
 	}
 	e.record.State = Accepted
+}
+
+// mayBecomeContradicted reports whether the acceptance after a boot waits for a pending answer, for the timed probes of
+// an undecided Date, or for the early head that would confirm a leading one. The clock is provisional meanwhile.
+func (e *Estimator) mayBecomeContradicted(t tally) bool {
+	openCount := t.counts[votePending] + t.undecidedCount + t.counts[voteAhead]
+	return openCount > 0 && e.reading.Elapsed < e.steppedAt.Add(voteDuration)
+}
+
+// isHoldoverWithoutEvidence reports whether the holdover clock was never accepted, and no upstream reports anything. The
+// wall clock then has the same evidence as after a reboot.
+func (e *Estimator) isHoldoverWithoutEvidence(t tally) bool {
+	hasEvidence := e.record.State == Accepted || e.record.DateOffset != 0 || t.counts[voteAbsent] < len(e.upstreams.members)
+	return e.isInHoldover && !e.isReturning && !hasEvidence
 }
 
 // mustAwaitVotes reports whether the process's first firing waits for answers that can outvote the wall clock.

@@ -24,7 +24,6 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`},
