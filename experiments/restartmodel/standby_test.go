@@ -20,3 +20,11 @@ func TestRulesInUseAndTheirMutants(t *testing.T) {
 		})
 	}
 }
+
+func TestMarginOfADowntimeFence(t *testing.T) {
+	for _, c := range listEarlyStandbyCases() {
+		if trace, _ := c.findCounterexample(); (trace == nil) != c.isExpectedSafe {
+			t.Errorf("%s: the counterexample is %q, expected the case to be safe: %t", c.name, trace, c.isExpectedSafe)
+		}
+	}
+}

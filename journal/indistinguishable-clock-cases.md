@@ -1,0 +1,46 @@
+# Clock and fence issues that two situations share
+
+Each open issue of the clock and the fences has two situations in which the node receives the same input, and which require different actions. A model
+wrote this page, and no second reviewer has checked it yet.
+
+Unless a row says otherwise, slots last 12 s, `max-drift` is 500 ms, there is one upstream and no time source, and a block arrives 3 s into its slot. *W* is
+the host's wall clock. The input is the store, the runtime directory, *W*, the counter, and each response with its arrival time on *W*. True time is not an input.
+
+## Where dutyd fires, and the first situation is hurt
+
+In each row, situation B has a right host clock, so P5 or the second clock invariant requires the firing that is wrong in A.
+
+| Issue | Input | A: must not fire | B: must fire | Test |
+|-|-|-|-|-|
+| `small-clock-error-is-accepted`, a step | *W* steps back by 1.2 s. Afterwards `Date` = *W* + 0.7 s. | *W* was right and is now 1.2 s slow. The upstream is 0.5 s slow. | *W* was 1 s fast and is now 0.2 s slow. The upstream is 0.5 s fast, and blocks arrive 1 s earlier than in A. | `TestSmallWrongStepThatNoDateShowsIsNotAccepted` |
+| The same, at a boot | `Date` = *W* + 3 s. Blocks arrive at the slot's start on *W*. | *W* is 3 s slow, and the upstream is right. | *W* is right. The upstream's clock is 3 s fast, and blocks are prompt. | The lead lengthens fences: `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead` |
+| `standby-with-a-wrong-clock`, 1.5 s fast | A boot with an empty store. `Date` = *W* − 1 s. | *W* is 1.5 s fast and the upstream 0.5 s. A proposal fires 1 s before its slot. The primary starts then, 0.5 s slow, and its fence ends before that slot. | *W* is 0.5 s fast, and the upstream 0.5 s slow. | Handover plans 45, 1595 and 2611 |
+| The same, shared or without `Date` | A boot with an empty store. `Date` = *W*, or there is none. Each head is 8 s older on *W* than usual. | Both clocks are 8 s fast. | Both are right, and the upstream imports 8 s late. | `limits/fast_standby_beside_an_upstream_without_dates.yaml` |
+| The same, slow | A boot with an empty store. `Date` = *W*. The head is of the slot before that of *W*, and no block follows. | Both clocks are 20 s slow, the chain has empty slots, and the primary has fired the next slot of *W*. | Both are right, the chain has empty slots, and no other node has run. No wait bounds A's error. | Handover plan 316, with 2.7 s at 2 s slots |
+| `upstreams-share-a-wrong-step` | The process has seen one head. 120 s later, *W* and `Date` step back by 60 s. The head is then current on *W*. | Both clocks were right and are now 60 s slow. The upstream lags by 5 slots. | Both were 60 s fast and are now right. The first head was a block that a proposer with the same error had sent early. | `TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt` |
+| `fast-clock-at-reboot-in-outage` | A boot. *W* is 361 s after the last commit. No upstream answers. | The downtime was 1 s, and *W* is 360 s fast. | The downtime was 361 s. Known duties must fire through an outage. | `TestFastClockOfARebootDuringAnOutageIsNotUsed` |
+| The same, with two upstreams | The first answer has `Date` = *W* and a head that is 30 slots old. The second is pending. | *W* and the first upstream are 30 slots fast. The clock stops when the second answers, but the cursor has moved. | *W* is right, the first upstream is frozen, and the second is slow. | Script `old_head_without_a_final_majority_does_not_win_a_new_boundary_while_the_other_is_pending` is B |
+
+## Where dutyd waits, and the second situation is hurt
+
+Here acting would repeat a duty or break the third clock invariant in A, which ranks above silence in B.
+
+| Issue | Input | A: must wait | B: should act | Test |
+|-|-|-|-|-|
+| `slow-upstream-after-reboot` | A boot 120 s after the last commit. `Date` = *W* − 60 s, and the head is current on `Date`. | *W* is 60 s fast, and the upstream is healthy. A slot on *W* would move the cursor, and cost 60 s of duties after the correction. | *W* is right. The upstream's clock is 60 s slow, so it lags by 5 slots. | `TestSlowUpstreamDoesNotRejectARightClockAfterADowntimeLongerThanItsError` |
+| `reboot-after-empty-epochs` | A boot. *W* = `Date` is three epochs after the last commit and the head. | Both clocks are three epochs fast, and the upstream is frozen. | The chain has halted, and the host was down. | `TestRightClockIsUsedAfterEpochsWithoutABlockOrACommit` |
+| The same, with a new store | An empty store and `--network`. No upstream answers. | *W* is 4 h fast, as with a hardware clock in local time. A slot would move the subscribers' cursors, and store a fence of 4 h. | *W* is right. No duty is known, so only slot events wait. | `TestRightClockOfANewStoreIsUsedInAnOutage` |
+| An accepted clock in an outage | An accepted *W* steps by 20 s. No upstream answers. | *W* was right, and the step is wrong. | *W* and the upstream were both off, or a virtual machine was paused. | `TestStepOfHoursIsNeverUsedDuringAnOutageOrWhenTheUpstreamSharesIt` has A |
+| `machine-pause-moves-a-fence` | A start without history 3 slots before an epoch. In its slot 1, *W*, `Date` and the heads step by 4 slots, and the counter does not. | All were 4 slots slow. The start was in this epoch, in which the lost store has attested. | The machine was paused for 4 slots. | `TestCorrectionOfASlowClockMovesAnEndedFence` is A, `TestPauseOfTheMachineMovesNoFence` is B |
+| `upgrade-revives-a-downtime-fence` | A store of 0.2.0 has the fence of a downtime across this epoch's start. That release did not store which root preceded it. | A standby attested in it under another root. | No standby ran. | `TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime` |
+
+## `lock-bars-earlier-attestations`
+
+The store has a lock that names slot 4, and a reorg moves the attestation to slot 3. The choice in slot 3 decides what a later boot may do, whose input is: that
+store without a record of slot 3, no marker, and an upstream that serves the locked root.
+
+- A: the node attested in slot 3, and a backup from before then was restored. The reorg was reverted, or the upstream never saw it. Slot 4 must not fire.
+- B: the host rebooted, and no reorg happened. Slot 4 should fire, which is the lock's purpose.
+
+So either slot 3 never fires, or every reboot costs its epoch. The model's mutant `the lock does not bind a complete history` is the trace of doing both. The
+lock waits until the previous epoch is justified, and the dependent root precedes that checkpoint. So slot 3 is lost only if the chain abandons a justified checkpoint.
