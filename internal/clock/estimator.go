@@ -114,11 +114,11 @@ func (e *Estimator) Read(sample Sample) Reading {
 			e.proveOffset(wallOffset)
 		}
 		votes = e.countVotes()
-		if e.isHoldoverWithoutEvidence(votes) {
-			e.replaceRecord()
-		}
 		e.updateDateOffset(votes)
 		e.acceptWallClock(votes)
+		if e.isHoldoverUnsupported(votes) {
+			e.replaceRecord()
+		}
 	}
 	e.updateReading(votes)
 	e.reading.SmallStep = 0

@@ -34,8 +34,8 @@ type tally struct {
 	// supportCount and objectionCount count the upstreams for and against the acceptance of the wall clock.
 	// consentCount counts the others whose Date fits it.
 	supportCount, objectionCount, consentCount int
-	// dateCount includes the refuted Date headers. undatedCurrentCount counts the undated votes with a current head.
-	dateCount, undatedCurrentCount int
+	// dateCount includes the refuted Date headers.
+	dateCount int
 	// undecidedCount counts the Date headers that fit until a timed probe shows otherwise.
 	undecidedCount int
 	// pendingUntil is the end of the last wait for an answer.
@@ -66,9 +66,6 @@ func (e *Estimator) countVotes() (t tally) {
 		}
 		if v == voteFits && u.isDateUndecided {
 			t.undecidedCount++
-		}
-		if v == voteUndated && s.hasCurrentHead(u, wall, now) {
-			t.undatedCurrentCount++
 		}
 		if v == voteBehind && s.getHeadAge(u, wall, now) > staleSlotCount*s.spec.SlotDuration {
 			t.hasSyncedObjector = t.hasSyncedObjector || s.hasCurrentHead(u, s.getDateBounds(u, now), now)
@@ -168,10 +165,11 @@ func (e *Estimator) supportsWall(u *upstream, v vote) bool {
 	case !e.isInHoldover:
 		return isCurrent
 	case v == voteFits:
-		// After a smaller step, the next head would be current anyway. After a larger one, the chain or the upstream
-		// has stalled once the head is too old for both clocks, by as much as they differ.
+		// After a smaller step, the next head would be current anyway. After a larger one, the chain or the
+		// upstreams have stalled once each head is too old for both clocks, by as much as they differ.
 		step, maxAge := e.wallOffset-e.record.Offset, GetMaxHeadAge(s.spec)
-		return isCurrent || step <= maxAge-s.spec.SlotDuration || s.getHeadAge(u, wall, now) > maxAge+2*step
+		isRecent := func(u *upstream) bool { return u.hasHead() && s.getHeadAge(u, wall, now) <= maxAge+2*step }
+		return isCurrent || step <= maxAge-s.spec.SlotDuration || s.countMembers(isRecent) == 0
 	case !isCurrent || !u.hasAnswered:
 		return false
 	}
@@ -185,10 +183,10 @@ func (t *tally) countVoters() int {
 	return t.counts[votePending] + t.counts[voteFits] + t.counts[voteBehind] + t.counts[voteAhead]
 }
 
-// mayBeFast reports whether the Date headers that are behind are a majority together with the pending ones. A current
-// head without a Date counts for the wall clock. So does a tie, unless only an objector's clock explains the heads.
+// mayBeFast reports whether the Date headers that are behind are a majority together with the pending ones. A tie
+// counts for the wall clock, unless only an objector's clock explains the heads.
 func (t *tally) mayBeFast() bool {
-	behindCount, voterCount := t.counts[voteBehind]+t.counts[votePending], t.countVoters()+t.undatedCurrentCount
+	behindCount, voterCount := t.counts[voteBehind]+t.counts[votePending], t.countVoters()
 	winsTie := t.hasSyncedObjector && t.supportCount == 0
 	return isMajority(behindCount, voterCount) || 2*behindCount == voterCount && winsTie
 }
@@ -267,11 +265,12 @@ func (e *Estimator) mayBecomeContradicted(t tally) bool {
 	return openCount > 0 && e.reading.Elapsed < e.steppedAt.Add(voteDuration)
 }
 
-// isHoldoverWithoutEvidence reports whether the holdover clock was never accepted, and no upstream reports anything. The
-// wall clock then has the same evidence as after a reboot.
-func (e *Estimator) isHoldoverWithoutEvidence(t tally) bool {
-	hasEvidence := e.record.State == Accepted || e.record.DateOffset != 0 || t.counts[voteAbsent] < len(e.upstreams.members)
-	return e.isInHoldover && !e.isReturning && !hasEvidence
+// isHoldoverUnsupported reports whether a step has left a clock that was never accepted, and each upstream is absent or
+// agrees with the wall clock. That has the same evidence as after a reboot. A slew shows that it is still wrong.
+func (e *Estimator) isHoldoverUnsupported(t tally) bool {
+	hasStepped := e.isInHoldover && e.steppedAt == e.upstreams.requestedAt && !e.isReturning
+	isUncontradicted := e.record.DateOffset == 0 && t.counts[voteAbsent]+t.counts[voteFits] == len(e.upstreams.members)
+	return hasStepped && e.record.State != Accepted && isUncontradicted
 }
 
 // mustAwaitVotes reports whether the process's first firing waits for answers that can outvote the wall clock.
