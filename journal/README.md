@@ -35,6 +35,8 @@ the fix, its cost and its test.
 | | [Unanswered requests](unanswered-requests.md) | Stalled responses, hung requests, polls under a rate limit and slow uploads |
 | | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |
 | | [Invariants of the vote](vote-invariants.md) | Stored suspensions, impaired upstreams, and what headers by root decide |
+| | [Failing seeds of the vote](vote-seeds.md) | Their causes, firings under another root, and a healthy node's requests |
+| | [Indistinguishable inputs](indistinguishable-inputs.md) | The two situations of each wrong answer that remains |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |
 | | [Style review](style-review.md) | The code beside raft's conventions, and which lists refuse an unset key |
 | | [Request controller](request-controller.md) | Hedges and concurrency from observed latency and rejections; replaces the overload rules below |

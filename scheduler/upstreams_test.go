@@ -82,12 +82,12 @@ func TestFailingEndpointDoesNotHoldUpOtherTypes(t *testing.T) {
 }
 
 // An upstream that freezes in the slot of the reorg has missed no block of its own branch, so it looks like a chain with
-// empty slots until it is 8 slots behind.
+// empty slots until it is 8 slots behind. One that has missed a block looks like one that lags beside a fork.
 func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 	for _, test := range []struct {
 		reorgSlot, firstSlot duty.Slot
 		reason               duty.Reason
-	}{{startSlot + 3, startSlot + 3, duty.ReasonReorg}, {startSlot + 2, startSlot + 10, duty.ReasonUnverified}} {
+	}{{startSlot + 3, startSlot + 10, duty.ReasonUnverified}, {startSlot + 2, startSlot + 10, duty.ReasonUnverified}} {
 		runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
 			f.startScheduler()
 			f.sleepUntil(startSlot+2, 0)

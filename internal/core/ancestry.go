@@ -19,7 +19,7 @@ type headerRequest struct {
 	block duty.Root
 	// holders are the upstreams that have named block or a descendant, and failed those whose request has failed.
 	holders, failed quorum.UpstreamSet
-	// startedAt and renewedAt are the first and the last step that needed the header.
+	// startedAt is the first step that needed the header, or the last addition to failed. renewedAt is the last step.
 	startedAt, renewedAt clock.Instant
 	// retryAt is when the failed upstreams are asked again.
 	retryAt clock.Instant
@@ -64,7 +64,8 @@ func (m *Machine) requestHeader(upstream int, block duty.Root) (isPending bool) 
 // answer and have done neither.
 func (m *Machine) listHeaderSources(r *headerRequest, holder int) (sources quorum.UpstreamSet) {
 	for upstream := range m.upstreams {
-		isAnswering := m.views.HasHead(upstream) && !m.upstreams[upstream].isDisconnected
+		u := &m.upstreams[upstream]
+		isAnswering := !u.isDisconnected && !u.hasFailedHead && m.identity.GetState(upstream) != identity.Foreign
 		if (upstream == holder || isAnswering) && !r.failed.Contains(upstream) && !m.refusesHeaders(upstream) {
 			sources |= 1 << upstream
 		}
@@ -142,6 +143,9 @@ func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *excha
 	if r := m.findHeaderRequest(attempt.BlockRoot); r != nil && response.StatusCode != exchange.StatusTooManyRequests {
 		if route := &m.upstreams[attempt.Upstream].headerRoute; r.holders.Contains(attempt.Upstream) {
 			route.failingSince = cmp.Or(route.failingSince, m.now.Elapsed)
+		}
+		if !r.failed.Contains(attempt.Upstream) {
+			r.startedAt = m.now.Elapsed
 		}
 		r.failed |= 1 << attempt.Upstream
 		r.retryAt = m.now.Elapsed.Add(m.views.GetLeaseDuration())

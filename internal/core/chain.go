@@ -145,6 +145,7 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
 		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned && !m.isStoredRootSuperseded(set) {
 			v.choice.Root, v.choice.IsFinal, v.choice.IsRestored = set.Root, set.IsFinal, true
+			m.blocks.SetEndSlot(set.Root, m.spec.FirstSlot(v.boundary))
 		}
 	}
 	if first, last := &m.votes[0], &m.votes[len(m.votes)-1]; first != last && !last.choice.Root.IsZero() {

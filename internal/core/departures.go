@@ -3,6 +3,7 @@ package core
 import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -10,7 +11,7 @@ import (
 func (m *Machine) addDepartureNeeds() {
 	for index := range m.votes {
 		v := &m.votes[index]
-		for upstream := 0; upstream < len(m.upstreams) && v.choice.Supporters == 0; upstream++ {
+		for upstream := 0; upstream < len(m.upstreams) && (v.choice.Supporters == 0 || v.choice.State == quorum.Suspended); upstream++ {
 			requests := m.views.UpdateDepartureCheck(upstream, v.boundary, m.getFinalRoot(v.boundary))
 			m.requestHeader(upstream, requests.Ancestor)
 			if !requests.Block.IsZero() {

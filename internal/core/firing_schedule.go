@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -77,6 +78,13 @@ func (m firingSchedule) GetRootState(dutyType duty.Type, slot duty.Slot, root du
 
 func (m firingSchedule) HasConflictingRoot(epoch duty.Epoch, root duty.Root) bool {
 	boundary := dutytable.GetDependency(m.spec, dutyset.AttesterEndpoint, epoch).Boundary
+	// An upstream that names two roots of the next boundary has a second branch, which can differ at this one too.
+	hasTwoBranches := func(report chainview.UpstreamRoot) bool {
+		return report.IsFinal && !report.Rival.IsProvisional && cmp.Or(report.Rival.Root, report.Root) != report.Root
+	}
+	if next := m.findVote(boundary + 1); next != nil && slices.ContainsFunc(next.election.Reports, hasTwoBranches) {
+		return true
+	}
 	v := m.findVote(boundary)
 	return v != nil && slices.ContainsFunc(v.election.Reports, func(report chainview.UpstreamRoot) bool {
 		// A load balancer's other backend appears only as the rival.

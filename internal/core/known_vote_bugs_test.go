@@ -8,15 +8,11 @@ import (
 
 func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
-		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
 		"incorrect-root-without-headers":           `got \[assigned  a255\]`,
 		"empty-committee-after-few-seats":          `got \[not_assigned `,
-		"two-incorrect-roots-agree":                `got \[assigned  b287\]`,
-		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
 		"stall-inside-a-gap":                       `at 352\+5s: got \[\]`,
-		"late-import-of-a-last-block":              `got \[343=b287,verified 344=b287,verified\]`,
 		"last-block-of-a-dead-second":              `at 353\+2s: got \[\]`,
 		"reorg-back-without-a-head-event":          `at 341\+4s: got \[\]`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
@@ -25,9 +21,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"lower-head-in-a-reconnect":                `at 341\+2s: got \[unresolved unverified\]`,
 		"stored-suspension-outlives-another-chain": `at 343\+0s: got \[\]`,
 		"absent-majority-suspends-a-split":         `got \[343=a287,verified\]`,
-		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
-		"flagged-reorg-beside-a-fork":              `got \[assigned  b287\]`,
 		"reorg-looks-like-a-replay":                `at 343\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

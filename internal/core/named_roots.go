@@ -41,16 +41,23 @@ type rootClaim struct {
 func (m *Machine) newClaim(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) *rootClaim {
 	c := &rootClaim{attempt: attempt, boundary: boundary, root: root, receivedAt: m.now.Elapsed, check: &branchCheck{}}
 	upstream, firstSlot := attempt.Upstream, m.spec.FirstSlot(boundary)
-	m.upstreams[upstream].eventRoots.served[boundary%2] = root
+	m.upstreams[upstream].eventRoots.served[boundary%2] = servedRoot{boundary, root}
 	head := m.views.GetHead(upstream)
 	headRoot, _ := m.blocks.FindLastBefore(head.Block, firstSlot, 1<<upstream)
 	if !headRoot.IsZero() && headRoot != root {
 		m.upstreams[upstream].eventRoots.isDoubted = true
 		c.isSuspect = m.now.Elapsed < m.upstreams[upstream].claimsDoubtedUntil && m.claimsEmptyEpoch(c)
 	}
+	// An event with exchanged roots and a response with an earlier root agree on the later boundary, but not on this.
+	if root == head.PreviousRoot && boundary+1 == m.spec.EpochOf(head.Slot) {
+		m.blocks.SetEndSlot(head.PreviousRoot, firstSlot)
+		m.blocks.SetEndSlot(head.CurrentRoot, m.spec.FirstSlot(boundary+1))
+	}
 	// Rows can be of a block that has arrived since head, unless head has passed the boundary.
 	isOfHead := m.hasHeadBeyond(c) || (headRoot == root && attempt.Kind == exchange.ProbeRoot)
-	if isOfHead || (m.isRootKnown(root) && !m.claimsEmptyEpoch(c)) {
+	// A known root has had its test, unless an event has named it.
+	isTested := m.blocks.FindEndSlot(root) != 0 || (root != head.CurrentRoot && root != head.PreviousRoot)
+	if isTested && (isOfHead || (m.isRootKnown(root) && !m.claimsEmptyEpoch(c))) {
 		c.verdict = blocktree.Confirmed
 	}
 	m.decideClaim(c)
@@ -67,7 +74,8 @@ func (m *Machine) claimsEmptyEpoch(c *rootClaim) bool {
 		return true
 	}
 	upstream, previousSlot := c.attempt.Upstream, m.spec.FirstSlot(c.boundary-1)
-	if root, _ := m.blocks.FindLastBefore(c.root, previousSlot, 1<<upstream); root != c.root {
+	root, _ := m.blocks.FindLastBefore(c.root, previousSlot, 1<<upstream)
+	if endSlot := m.blocks.FindEndSlot(c.root); root != c.root && (endSlot == 0 || endSlot > previousSlot) {
 		return false
 	}
 	held := m.views.GetUpstreamRoot(upstream, c.boundary).Root
@@ -105,13 +113,28 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 	upstream, firstSlot := c.attempt.Upstream, m.spec.FirstSlot(c.boundary)
 	header, isKnown := m.blocks.FindHeader(c.root)
 	switch {
-	case isKnown && header.Slot >= max(firstSlot, 1):
+	case isKnown && header.Slot >= max(firstSlot, 1), m.hasNamedFinalRootLate(c):
 		return blocktree.Refuted
 	case m.claimsEmptyEpoch(c):
 		return m.checkLaterHead(c)
 	}
+	if m.isFirstFinalClaim(c) {
+		switch root, isPending := m.resolveAncestor(upstream, m.views.GetHead(upstream).Block, c.boundary, 0); {
+		case isPending:
+			return blocktree.Unknown
+		case root == c.root:
+			m.blocks.SetEndSlot(c.root, firstSlot)
+			return blocktree.Confirmed
+		case !root.IsZero():
+			return blocktree.Refuted
+		}
+	}
+	if endSlot := m.blocks.FindEndSlot(c.root); endSlot != 0 && endSlot <= max(firstSlot, 1) {
+		return blocktree.Confirmed
+	}
 	tested := m.selectTestedClaim(c)
-	if _, isTested := m.blocks.FindHeader(tested.root); isKnown || isTested {
+	if _, isTested := m.blocks.FindHeader(tested.root); isTested {
+		m.blocks.SetEndSlot(c.root, firstSlot)
 		return blocktree.Confirmed
 	}
 	if m.now.Elapsed < c.receivedAt.Add(chainview.AnswerTimeout) && m.requestHeader(upstream, tested.root) {
@@ -120,11 +143,35 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 	return blocktree.Confirmed
 }
 
+// hasNamedFinalRootLate reports whether c replaces the final root in use, which the upstream has just named for the
+// next boundary. That root precedes both boundaries, so no branch has it as the root of only the later one.
+func (m *Machine) hasNamedFinalRootLate(c *rootClaim) bool {
+	finalRoot := m.getFinalRoot(c.boundary)
+	laterRoot := m.upstreams[c.attempt.Upstream].eventRoots.getServedRoot(c.boundary + 1)
+	if later := m.findVote(c.boundary + 1); later == nil || later.choice.Root == finalRoot {
+		return false
+	}
+	return !finalRoot.IsZero() && laterRoot == finalRoot && c.root != finalRoot
+}
+
+// isFirstFinalClaim reports whether a probe has just shown the upstream beyond the boundary of c, which has no final
+// root yet. The root of c can be the head of a backend that lags, and the headers from the boundary on are few.
+func (m *Machine) isFirstFinalClaim(c *rootClaim) bool {
+	head, firstSlot := m.views.GetHead(c.attempt.Upstream), m.spec.FirstSlot(c.boundary)
+	hasJustPassed := head.CurrentRoot.IsZero() && firstSlot <= head.Slot && head.Slot < firstSlot+chainview.LagLimit
+	isStarting := m.views.GetUpstreamRoot(c.attempt.Upstream, c.boundary).IsFirstRootAwaited
+	return hasJustPassed && !isStarting && m.getFinalRoot(c.boundary).IsZero()
+}
+
 // selectTestedClaim returns the claim whose header decides c. An upstream names both roots of a probe in the same way,
-// so the first one covers the other, unless its slot is outside the epoch before its boundary.
+// so the first one covers the other, unless its slot is outside the epoch before its boundary or a reorg has followed.
 func (m *Machine) selectTestedClaim(c *rootClaim) *rootClaim {
 	u := &m.upstreams[c.attempt.Upstream]
-	if u.firstClaim == nil || m.now.Elapsed >= u.firstClaim.receivedAt.Add(m.views.GetLeaseDuration()) {
+	since := m.now.Elapsed.Add(-m.views.GetLeaseDuration())
+	if v := m.findVote(c.boundary); v != nil {
+		since = max(since, v.replacedAt)
+	}
+	if u.firstClaim == nil || u.firstClaim.receivedAt <= since {
 		u.firstClaim = c
 	}
 	first := u.firstClaim
@@ -137,6 +184,11 @@ func (m *Machine) selectTestedClaim(c *rootClaim) *rootClaim {
 
 func (m *Machine) checkLaterHead(c *rootClaim) blocktree.Verdict {
 	upstream, head := c.attempt.Upstream, c.laterHead
+	// An empty epoch gives both of its boundaries one root, so an event with two roots is no evidence for it.
+	if e := &m.upstreams[upstream].eventRoots; e.last.CurrentRoot == c.root && e.last.PreviousRoot != c.root {
+		e.isDoubted = e.isDoubted || m.spec.EpochOf(e.last.Slot) == c.boundary
+		m.reviewEventRoots()
+	}
 	if head == nil && m.hasHeadBeyond(c) {
 		return blocktree.Confirmed
 	}
@@ -150,6 +202,9 @@ func (m *Machine) checkLaterHead(c *rootClaim) blocktree.Verdict {
 	root, isPending := m.resolveAncestor(upstream, head.Block, c.boundary, 1<<upstream)
 	if isPending {
 		return blocktree.Unknown
+	}
+	if root.IsZero() && m.upstreams[upstream].eventRoots.hasServedOtherRoot(c) {
+		return blocktree.Refuted
 	}
 	if root.IsZero() || root == c.root {
 		return blocktree.Confirmed
@@ -223,11 +278,29 @@ func (m *Machine) findSimilarHead(upstream int, slot duty.Slot) duty.Root {
 type eventRoots struct {
 	last blocktree.Event
 	// served holds the root of the upstream's last duty response for an even and for an odd boundary.
-	served [2]duty.Root
+	served [2]servedRoot
 	// isDoubted is true while the headers for last are fetched, because other evidence of the upstream contradicts it.
 	isDoubted bool
 	// isIncorrect is true from an event that is refuted until one that is confirmed.
 	isIncorrect bool
+}
+
+type servedRoot struct {
+	boundary duty.Epoch
+	root     duty.Root
+}
+
+// getServedRoot returns the root of the last duty response for boundary, or zero.
+func (e *eventRoots) getServedRoot(boundary duty.Epoch) duty.Root {
+	if served := e.served[boundary%2]; served.boundary == boundary {
+		return served.root
+	}
+	return duty.Root{}
+}
+
+// hasServedOtherRoot reports whether the last response for the boundary before that of c has named another root than c.
+func (e *eventRoots) hasServedOtherRoot(c *rootClaim) bool {
+	return cmp.Or(e.getServedRoot(c.boundary-1), c.root) != c.root
 }
 
 // acceptEventRoots reports whether event is evidence of its roots, and adds those of a head event to the block tree.
@@ -265,8 +338,8 @@ func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
 // checkLastEvent tests the roots of e.last against the headers, or without them against the upstream's duty responses.
 func (m *Machine) checkLastEvent(e *eventRoots) (_ blocktree.Verdict, missing duty.Root) {
 	verdict, missing := m.blocks.CheckEvent(m.spec, e.last)
-	parity := m.spec.EpochOf(e.last.Slot) % 2
-	served := [2]duty.Root{e.served[1-parity], e.served[parity]}
+	epoch := m.spec.EpochOf(e.last.Slot)
+	served := [2]duty.Root{e.getServedRoot(dutytable.GetPreviousEpoch(epoch)), e.getServedRoot(epoch)}
 	switch {
 	case verdict != blocktree.Unknown:
 		return verdict, missing

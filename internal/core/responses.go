@@ -197,7 +197,6 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 		if m.views == nil {
 			return
 		}
-		m.views.NoteFailureLatency(attempt.Upstream, attempt.SentAt)
 		if response.StatusCode == exchange.StatusServiceUnavailable { // The default status of nginx's rate limit.
 			m.views.MarkProbeRefused(attempt.Upstream)
 		} else {

@@ -134,7 +134,7 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 			m.requestProbe(event)
 			m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
 		} else if m.views != nil {
-			m.views.RequestProbe(event.Upstream) // The first probe can have preceded a reorg that the stream does not replay.
+			m.views.RequestHead(event.Upstream) // The first probe can have preceded a reorg that the stream does not replay.
 		}
 		s.state, s.openedAt = streamOpen, m.now.Elapsed
 	case m.identity.GetState(event.Upstream) == identity.Foreign:

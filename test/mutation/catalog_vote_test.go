@@ -16,7 +16,7 @@ func listVoteMutants() []mutant {
 	}
 	return []mutant{
 		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.canFetchFrom(upstream, v) {", "if m.canFetchFrom(upstream, v) && upstream == 0 {"),
-		newMutant("response with another root ends no lease", scriptsTest, evidence, "if isLeased {", "if false && isLeased {"),
+		newMutant("response with another root ends no lease", scriptsTest, evidence, "if isLeased ||", "if false && isLeased ||"),
 		newMutant("held response ends no lease", scriptsTest, chainData, "m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)", ""),
 		{
 			// Either change alone serves nothing stale: the hedge overrides its probe, and a single probe changes no final root.

@@ -8,6 +8,7 @@
 package blocktree
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -45,7 +46,9 @@ type Tree struct {
 
 type node struct {
 	// header is zero until an upstream has served it.
-	header    Header
+	header Header
+	// endSlot is a slot that the block precedes by at most an epoch, or zero. It outlasts the links.
+	endSlot   duty.Slot
 	links     []skipLink
 	updatedAt uint64
 }
@@ -70,6 +73,27 @@ func (t *Tree) FindHeader(block duty.Root) (Header, bool) {
 		return n.header, !n.header.Block.IsZero()
 	}
 	return Header{}, false
+}
+
+// SetEndSlot records that block is in the epoch that ends at endSlot, unless a slot of it is known already.
+func (t *Tree) SetEndSlot(block duty.Root, endSlot duty.Slot) {
+	if !block.IsZero() {
+		n := t.updateNode(block)
+		n.endSlot = cmp.Or(n.endSlot, endSlot)
+	}
+}
+
+// FindEndSlot returns a slot that block precedes, in or at the end of its epoch, or zero. It uses no skip link, so an
+// incorrect dependent root does not change the result.
+func (t *Tree) FindEndSlot(block duty.Root) duty.Slot {
+	switch n := t.nodes[block]; {
+	case n == nil:
+		return 0
+	case n.header.Block.IsZero():
+		return n.endSlot
+	default:
+		return n.header.Slot + 1
+	}
 }
 
 // RemoveLinks removes the skip links that only upstreams have named.

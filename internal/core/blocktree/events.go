@@ -25,6 +25,13 @@ func (t *Tree) AddEvent(spec *duty.ChainSpec, upstream int, event Event) {
 	t.addLink(upstream, event.Block, previousSlot, event.PreviousRoot)
 	t.addLink(upstream, event.Block, currentSlot, event.CurrentRoot)
 	t.addLink(upstream, event.Block, event.Slot+1, event.Block)
+	t.SetEndSlot(event.Block, event.Slot+1)
+	// One root that fits its boundary shows that the event has not exchanged the two.
+	if endSlot := t.FindEndSlot(event.PreviousRoot); endSlot != 0 && endSlot <= max(previousSlot, 1) {
+		t.SetEndSlot(event.CurrentRoot, currentSlot)
+	} else if t.FindEndSlot(event.CurrentRoot) > previousSlot {
+		t.SetEndSlot(event.PreviousRoot, previousSlot)
+	}
 }
 
 // CheckEvent tests the dependent roots of event against the headers. Confirmed means that the slots of both roots fit

@@ -15,7 +15,7 @@ import (
 //
 // A departure check requests the header of the block that was left, and then its ancestors down to the head's slot and
 // minAgreeingCount headers of the head. If the node has the block and its head is an ancestor, either of 1 and 3 fits,
-// so neither root is used.
+// so neither root is used until getStableTime. A node that has restarted has imported its own blocks again by then.
 
 type departureState uint8
 
@@ -86,7 +86,8 @@ func (s *Views) UpdateDepartureCheck(upstream int, boundary duty.Epoch, finalRoo
 	}
 }
 
-// reviewSuspicion accepts the reorg once the samples agree and the head is no ancestor of the block that was left.
+// reviewSuspicion accepts the reorg once the samples agree and the head is no ancestor of the block that was left,
+// or a header from getStableTime on still shows it.
 func (s *Views) reviewSuspicion(v *view, check *departureCheck) (requests DepartureRequests) {
 	verdict, missing := s.checkAncestor(v.head.Block, check.block)
 	requests.Ancestor = missing
@@ -97,11 +98,23 @@ func (s *Views) reviewSuspicion(v *view, check *departureCheck) (requests Depart
 	case check.headerCount < minAgreeingCount:
 		requests.HeadCount = minAgreeingCount - minRepeatedCount
 		requests.Since = check.sampledSince + minRepeatedCount
-	case verdict == blocktree.Refuted:
+	case verdict == blocktree.Refuted, v.headObservedAt >= v.getStableTime():
 		check.state = departureByReorg
 		s.acceptSilentReorg(v)
+	case s.now >= v.getStableTime():
+		requests.HeadCount = 1
+		requests.Since = v.getStableTime()
 	}
 	return requests
+}
+
+// getStableTime returns from when an unchanged head below the highest is not that of a node that catches up. It is
+// clock.Never for a head that is LagLimit slots lower, or whose view has had no higher one.
+func (v *view) getStableTime() clock.Instant {
+	if v.head.Slot >= v.highestHead.Slot || v.head.Slot+LagLimit <= v.highestHead.Slot {
+		return clock.Never
+	}
+	return max(v.headMovedAt.Add(AnswerTimeout), v.caughtUpAt)
 }
 
 // ApplyHeaderByRoot records whether the upstream has served or refused the header of block.

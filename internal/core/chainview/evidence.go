@@ -117,6 +117,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		}
 		e.isWithdrawn = true
 	}
+	v.reorgShownAt = 0
 	if isOld {
 		return
 	}
@@ -140,12 +141,16 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
 	}), observedBlock{event.OldHead, s.now})
-	v.reorg, v.reorgShownAt, v.probeMovedHeadAt = observedBlock{head.Block, observedAt}, 0, 0
+	v.reorg, v.probeMovedHeadAt = observedBlock{head.Block, observedAt}, 0
 	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), false)
 	v.missedBlock = importedBlock{} // The upstream has chosen this head over its children.
 	v.setOptimistic(event.IsOptimistic, s.now, false)
+	v.noteReorg()
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
+
+// noteReorg follows the flag of a message that has moved the view to another branch.
+func (v *view) noteReorg() { v.hasReorgedIntoFlag = v.hasReorgedIntoFlag || v.optimism == Flagged }
 
 // estimateOldSlot returns the slot of a chain_reorg's old head, which no event has named, from the view's last head before it.
 // If the stream has reconnected since observedAt, the node can have restarted behind that head.
@@ -218,6 +223,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 	// The late answer to a hedge must not outdate the one-index requests that the first answer has started.
 	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
+	if v.headObservedAt < v.headRequestedAt && (head != v.head || header.Block.IsZero()) {
+		v.probeRequestedAt = max(v.probeRequestedAt, v.headRequestedAt)
+	}
 	if head.Slot != v.head.Slot || head.Block != v.head.Block {
 		if v.probeMovedHeadAt = sentAt; isUnannounced && v.headObservedAt != 0 {
 			v.unannouncedSince = cmp.Or(v.unannouncedSince, s.now)
@@ -352,6 +360,7 @@ func (v *view) hasSameRoots(other *view) bool {
 func (v *view) setOptimistic(isOptimistic bool, now clock.Instant, isProbe bool) {
 	if !isOptimistic {
 		v.optimism, v.optimisticSince, v.flaggedEventAt = Validated, 0, 0
+		v.hasReorgedIntoFlag = false
 		return
 	}
 	if isProbe || v.optimism == Validated {
@@ -402,7 +411,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 		if from == fromDuties {
 			s.setServedRival(v, e, root, observedAt)
 		}
-		if isLeased {
+		if isLeased || from == fromOldEvent { // A response in flight can be older than the event.
 			s.endLeases(v, s.now)
 		}
 		return
@@ -421,6 +430,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 			if isFinal && e.isFinal && v.head.Block == v.regressedHead {
 				v.regressedHead, v.probedSlot = duty.Root{}, v.head.Slot // The lower head is that of a reorg.
 			}
+		}
+		if e.isFinal && isFinal && e.wasValidated {
+			v.noteReorg()
 		}
 		e.adoptRoot(root, s.slot, observedAt)
 		if e.replayEndSlot = s.findReplayEndSlot(v, e); v.missedBlock.at != 0 && isFinal {

@@ -1,6 +1,7 @@
 package chainview
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,7 +51,8 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		lead = 0
 	}
 	// Until a head has accepted the clock there is no boundary, and without a stream only a probe can show such a head.
-	probe := Probe{IsNeeded: v.headObservedAt == 0 || len(v.evidence) == 0, InvalidatedAt: v.invalidatedAt, HeaderReceivedAt: v.headerReceivedAt, DueAt: clock.Never}
+	probe := Probe{InvalidatedAt: v.invalidatedAt, HeaderReceivedAt: v.headerReceivedAt, DueAt: clock.Never}
+	probe.IsNeeded = v.headObservedAt < max(v.headRequestedAt, 1) || len(v.evidence) == 0
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		probe.DueAt = min(probe.DueAt, e.leaseEnd)
@@ -136,10 +138,14 @@ func (s *Views) NoteRefusedVariant(upstream int) {
 }
 
 // IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts,
-// or whether only events have shown it for a lease or during a split. Some servers flag every event, so events never show its start or its end.
+// or whether only events have shown it for a lease, since a reorg or during a split. Some servers flag every event,
+// so events never show its start or its end.
 func (s *Views) IsFlagProbed(upstream int) bool {
 	v := &s.views[upstream]
-	return (v.optimism == Flagged && (v.optimisticSince != 0 || s.isSplit(v))) || (v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration()))
+	if v.optimism == Flagged && (v.optimisticSince != 0 || v.hasReorgedIntoFlag || s.isSplit(v)) {
+		return true
+	}
+	return v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration())
 }
 
 // CountFlagProbes returns how many headers to request at once from an upstream whose flag delays a vote. The end of the flag can need
@@ -157,7 +163,7 @@ func (s *Views) CountFlagProbes(upstream int) int {
 func (s *Views) isSplit(v *view) bool {
 	return slices.ContainsFunc(s.views, func(other view) bool {
 		return slices.ContainsFunc(other.evidence, func(e evidence) bool {
-			return e.isFinal && e.awaitedUntil > s.now && e.root != v.findEvidence(e.boundary).root
+			return e.isFinal && e.awaitedUntil > s.now && e.root != cmp.Or(v.findEvidence(e.boundary).root, e.root)
 		})
 	})
 }
@@ -172,6 +178,9 @@ func (s *Views) NeedsStallProbe(upstream int) bool {
 
 // RequestProbe asks for a probe without ending a lease.
 func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt = s.now }
+
+// RequestHead asks for a header, and for the rest of a probe only if that shows another head.
+func (s *Views) RequestHead(upstream int) { s.views[upstream].headRequestedAt = s.now }
 
 // NoteStreamChange asks for a probe, because the stream has opened or closed and has no replay.
 func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
@@ -189,11 +198,6 @@ func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
 		}
 	}
 	s.RequestProbe(upstream)
-}
-
-// NoteFailureLatency precedes MarkProbeRefused or MarkProbeFailed for a request that was sent at sentAt.
-func (s *Views) NoteFailureLatency(upstream int, sentAt clock.Instant) {
-	s.views[upstream].hasFailedLate = s.now > sentAt.Add(AnswerTimeout)
 }
 
 // MarkProbeRefused records a failure that a rate limit can have caused. The upstream's pending votes await the retry.

@@ -152,6 +152,12 @@ func (s *Views) ApplyHeldRoot(upstream int, boundary duty.Epoch, root duty.Root,
 func (s *Views) ApplyHeldEvent(event *exchange.Event) {
 	v := &s.views[event.Upstream]
 	s.EndLeases(event.Upstream, s.now)
+	if event.Kind == exchange.ChainReorg && event.Block == v.heldBlock {
+		return // Its head event has named the roots.
+	}
+	if event.Kind == exchange.Head {
+		v.heldBlock = event.Block
+	}
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		if root, headSlot := s.getEventRoot(event, e.boundary); !root.IsZero() {

@@ -95,13 +95,15 @@ type UpstreamRoot struct {
 	Optimism         Optimism
 	// WasValidated is true if a head without the optimistic flag has had Root.
 	WasValidated bool
+	// MayBeInvalid is true if the upstream has left a validated branch for that of Root, and stays optimistic on it.
+	MayBeInvalid bool
 	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.
 	IsFlagUnchecked bool
 	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
 	IsFailing     bool
 	InvalidatedAt clock.Instant
-	// IsRefusing is true if the last probe has failed within AnswerTimeout, and the stream is open, so that the upstream still runs.
-	IsRefusing bool
+	// IsUnreachable is true if the last probe has failed, and no lease has begun since.
+	IsUnreachable bool
 }
 
 // evidence is what is known about one upstream's root of one boundary.

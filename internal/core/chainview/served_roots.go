@@ -49,7 +49,8 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isRival := isFinal && !finalRoot.IsZero() && root != finalRoot && !e.isWithdrawn
 	isHeldAsFinal := root == finalRoot || (root == e.root && e.isFinal)
 	namedRoot := s.getHeaderRoot(v, e)
-	isOldHead := isFinal && !isHeldAsFinal && root != namedRoot && s.isOldHeadSuspected(v, e, root)
+	isSuspected := s.isOldHeadSuspected(v, e, root) || (finalRoot.IsZero() && s.hasSeenLaterBlock(v, boundary, root))
+	isOldHead := isFinal && !isHeldAsFinal && root != namedRoot && isSuspected
 	isUnpaired := isRival && namedRoot == finalRoot
 	// A provisional root is the head.
 	isOfOtherHead := !isFinal && (root != e.root || e.isPassedBy(&v.head)) && !v.head.Block.IsZero() && root != v.head.Block
@@ -154,7 +155,9 @@ func (s *Views) getRepeatedCount(v *view) int {
 // hasSeenLaterBlock reports whether root is known, and the view has had a later head in the epoch before boundary.
 func (s *Views) hasSeenLaterBlock(v *view, boundary duty.Epoch, root duty.Root) bool {
 	highestSlot := v.highestSlots[(boundary-1)%2]
-	return s.spec.EpochOf(highestSlot)+1 == boundary && s.isKnownBefore(root, highestSlot)
+	header, hasHeader := s.tree.FindHeader(root)
+	isEarlier := s.isKnownBefore(root, highestSlot) || (hasHeader && header.Slot < highestSlot)
+	return s.spec.EpochOf(highestSlot)+1 == boundary && isEarlier
 }
 
 // hasBeenBehind reports whether a header of the last lease duration has moved the view's head back before the boundary of e.

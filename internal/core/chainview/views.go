@@ -76,6 +76,8 @@ type view struct {
 	// announcedSlot is the slot of the last head event, and announcedAt is when that was applied.
 	announcedSlot duty.Slot
 	announcedAt   clock.Instant
+	// heldBlock is that of the last head event that had to wait for a proof of the chain.
+	heldBlock duty.Root
 	// reorg is the last chain_reorg. It dates the head event of the same block.
 	reorg observedBlock
 	// reorgShownAt is when a header first showed the head of that chain_reorg, or zero.
@@ -116,6 +118,8 @@ type view struct {
 	// flaggedBlock is the last head that had the flag. flaggedEventAt is when an event last had it, or zero once it has ended.
 	flaggedBlock   duty.Root
 	flaggedEventAt clock.Instant
+	// hasReorgedIntoFlag is true if the flag has begun with a reorg, as it does on a branch with an invalid payload.
+	hasReorgedIntoFlag bool
 	// unflaggedCount is the number of headers in a row without the flag since it appeared.
 	unflaggedCount int
 
@@ -132,6 +136,8 @@ type view struct {
 	resumedAt clock.Instant
 	// probeRequestedAt is the date from which evidence is needed although the leases go on, as after a reconnect.
 	probeRequestedAt clock.Instant
+	// headRequestedAt is the same for a header that needs no duty response if it repeats head.
+	headRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
 	// streamLostAt is when the upstream last closed an open stream, or when none had been open for propagationTime.
@@ -144,8 +150,6 @@ type view struct {
 	interruptedSlot duty.Slot
 	// isFailing is true if the last probe has failed.
 	isFailing bool
-	// hasFailedLate is true if the last failure of a probe took over AnswerTimeout.
-	hasFailedLate bool
 }
 
 type observedBlock struct {
@@ -268,7 +272,9 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 	return UpstreamRoot{
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
-		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, IsRefusing: v.isFailing && !v.hasFailedLate && v.isStreamOpen, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
+		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
+		IsUnreachable:      v.isFailing && (e.leaseEnd <= s.now || e.observedAt < v.probeFailedAt),
+		MayBeInvalid:       v.optimism == Optimistic && v.hasReorgedIntoFlag && !e.wasValidated,
 		IsFlagUnchecked:    v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
 		IsRivalRecent:      e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
 		IsStalled:          s.isStalled(v) || s.isOnStalledBranch(v, e),
@@ -321,6 +327,7 @@ func (s *Views) NextDeadline() clock.Instant {
 	for index := range s.views {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
+		next = next.GetNext(s.now, v.getStableTime())
 		if v.missedBlock.at != 0 {
 			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()), getStallProbeTimeout(v.invalidatedAt))
 		}

@@ -61,7 +61,7 @@ func (e *Election) RetainAbsentVotes() {
 		r := &e.Reports[index]
 		if holders.Contains(index) && r.LeaseState == chainview.Absent && (2*holders.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot) {
 			r.LeaseState = chainview.Lapsed
-			if r.EarlyEventSlot < r.HeadSlot && !r.IsRefusing {
+			if r.EarlyEventSlot < r.HeadSlot {
 				e.silentVoters |= 1 << index
 			}
 		}
@@ -157,13 +157,13 @@ func isAhead(other, r *chainview.UpstreamRoot) bool {
 }
 
 // hasFinalMajority reports whether most configured upstreams hold the root of r as final. Their old heads then do not
-// count against them, because the canonical chain can be sparse beside a dense fork. An impaired view counts only for
-// rootInUse, because it can be replaying an orphan.
+// count against them, because the canonical chain can be sparse beside a dense fork. An impaired or stalled view counts
+// only for rootInUse, because it can be replaying an orphan.
 func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoot, rootInUse duty.Root) bool {
 	count := 0
 	for index := range reports {
 		other := &reports[index]
-		if other.Root != rootInUse && isImpaired(other) {
+		if other.Root != rootInUse && (isImpaired(other) || other.IsStalled) {
 			continue
 		}
 		isSlow := other.LeaseState == chainview.Lapsed && !other.IsFailing // Its probe can take longer than the lead of the renewal.

@@ -3,6 +3,7 @@ package quorum
 import (
 	"slices"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/chainview"
 )
 
@@ -16,22 +17,24 @@ func isTrusted(r *chainview.UpstreamRoot) bool {
 	return r.Optimism == chainview.Validated && !r.IsInconsistent
 }
 
-// lacksMandate reports whether the root of next can be that of a fork. Against healthy views it needs the unimpaired
-// votes of a majority of all upstreams, or as many as any other root including the first upstream's. Against any other
-// unimpaired view it needs one unimpaired vote.
+// lacksMandate reports whether the root of next can be that of a fork. Against views on another branch it needs
+// the unimpaired votes of a majority of all upstreams, or as many as any other root including the first upstream's. A
+// stalled view counts too, because it can be behind on the canonical branch. Against any other unimpaired view the root
+// needs one unimpaired vote.
 func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
-	var voters, healthyOpponents UpstreamSet
+	var voters, opponents UpstreamSet
 	isOpposed := false
 	for index, b := range ballots {
 		switch r := &e.Reports[index]; {
 		case isImpaired(r):
 		case b.rank != rankAbsent && e.isOpponent(index, next):
-			isOpposed = true
-			if !e.hasStoppedImporting(r) {
-				healthyOpponents |= 1 << index
-			}
+			opponents |= 1 << index
 		case b.isCounted && b.root == next.Root:
-			voters |= 1 << index
+			if r.WasValidated || !HasLeftRootOptimistically(r, e.Previous.Root) {
+				voters |= 1 << index
+			}
+		case b.isCounted && b.isLeased && !r.IsStalled: // Its head precedes the boundary, and need not be of the branch of next.
+			isOpposed = true
 		case r.IsRivalRecent && !r.IsFailing && !r.Rival.IsProvisional:
 			isOpposed = isOpposed || r.Rival.Root != next.Root
 		}
@@ -40,20 +43,37 @@ func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 	case next.Supporters == 0:
 		return false
 	case voters == 0:
-		return isOpposed
+		return isOpposed || opponents != 0
 	case voters.Contains(0):
-		return voters.countUpstreams() < e.countLargestGroup(healthyOpponents)
+		return voters.countUpstreams() < e.countLargestGroup(opponents)
 	default:
-		return healthyOpponents != 0 && 2*voters.countUpstreams() <= len(e.Reports)
+		return opponents != 0 && 2*voters.countUpstreams() <= len(e.Reports)
 	}
 }
 
-// countLargestGroup returns the greatest number of upstreams that hold one root.
+// mayBeInvalid reports whether root is held, but only by upstreams that have left a validated branch for it and stay
+// optimistic. An invalid fork and a reorg beside a syncing execution client give that same input.
+func (e *Election) mayBeInvalid(root duty.Root) (isHeld bool) {
+	for index := range e.Reports {
+		if r := &e.Reports[index]; r.Root == root {
+			if !r.MayBeInvalid {
+				return false
+			}
+			isHeld = true
+		}
+	}
+	return isHeld
+}
+
+// countLargestGroup returns the greatest number of upstreams that hold one root. An optimistic view outside that set
+// counts beside one in it, because its flag can be brief.
 func (e *Election) countLargestGroup(upstreams UpstreamSet) (largestCount int) {
 	for index := range e.Reports {
 		count := 0
 		for other := range e.Reports {
-			if upstreams.Contains(other) && e.Reports[other].Root == e.Reports[index].Root {
+			r := &e.Reports[other]
+			isCounted := upstreams.Contains(other) || (r.LeaseState == chainview.Leased && r.Optimism == chainview.Optimistic)
+			if isCounted && upstreams.Contains(index) && r.Root == e.Reports[index].Root {
 				count++
 			}
 		}
@@ -75,11 +95,6 @@ func (e *Election) isOpponent(upstream int, next *Choice) bool {
 	default:
 		return isDissenting(r, next, next.supportedSlot) && e.getRank(upstream) == rankCurrent
 	}
-}
-
-// hasStoppedImporting excludes a view that may still import its missed block in time.
-func (e *Election) hasStoppedImporting(r *chainview.UpstreamRoot) bool {
-	return r.IsStallConfirmed || (r.IsStalled && r.HeadSlot+1 < e.Slot)
 }
 
 // replacesAbsentHealthyView reports whether next would replace a final root only because a view that held it has

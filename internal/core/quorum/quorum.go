@@ -96,7 +96,7 @@ type Election struct {
 	Now            clock.Instant
 	Slot           duty.Slot
 	// silentVoters holds the absent views that RetainAbsentVotes has given a vote, and that can have been stopped:
-	// they announce no heads, and their stream has closed or their probes hang.
+	// they announce no heads.
 	silentVoters UpstreamSet
 }
 
@@ -143,7 +143,8 @@ func (e *Election) ChooseRoot() Choice {
 	case e.staysSuspended(&next):
 		next.State = Suspended
 	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, e.dependsOnAmbiguousStall(ballots, winner),
-		e.isHeldOnlyByFlags(ballots, &next), e.isAbandoned(&next), e.dependsOnSilentVoters(ballots, winner),
+		e.isHeldOnlyByFlags(ballots, &next), e.isAbandoned(&next), e.hasLostAllHolders(&next),
+		e.mayBeInvalid(next.Root), e.dependsOnSilentVoters(ballots, winner),
 		next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:
@@ -260,7 +261,7 @@ func (e *Election) isOldHeadUndecided(next *Choice) bool {
 // isDissenting reports whether r has left the root of next, whose supporters' newest head is in supportedSlot.
 func isDissenting(r *chainview.UpstreamRoot, next *Choice, supportedSlot duty.Slot) bool {
 	hasLeft := !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
-	isMerelyBehind := !r.IsFinal && r.HeadSlot < supportedSlot
+	isMerelyBehind := !r.IsFinal && !r.IsReorged && r.HeadSlot < supportedSlot
 	return hasLeft && !isMerelyBehind
 }
 

@@ -126,6 +126,23 @@ func (e *Election) isAbandoned(next *Choice) bool {
 	return next.IsFinal && slices.ContainsFunc(e.Reports, hasAbandoned) && !slices.ContainsFunc(e.Reports, isHolding)
 }
 
+// hasLostAllHolders reports whether an upstream that answers has left the root of next, and none that answers holds it.
+// A lease outlasts the failure of its upstream, but confirms nothing against later evidence.
+func (e *Election) hasLostAllHolders(next *Choice) (isOpposed bool) {
+	for index := range e.Reports {
+		switch r := &e.Reports[index]; {
+		case r.LeaseState == chainview.Absent, r.IsUnreachable:
+		case cmp.Or(r.Root, next.Root) != next.Root:
+			isOpposed = isOpposed || ((r.IsFinal || r.IsReorged) && e.isOpponent(index, next))
+		case r.IsWithdrawn && r.RootAfterReorg != next.Root:
+			isOpposed = true
+		default:
+			return false
+		}
+	}
+	return isOpposed
+}
+
 // isContested reports whether a view contradicts next, and next would lose if the awaited views followed it. Without
 // a contradiction, views that do not answer are an outage, which delays nothing.
 func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
@@ -173,8 +190,11 @@ func (e *Election) isAwaited(ballots []ballot, upstream int) bool {
 
 // staysSuspended reports whether the root of next was suspended, and no answer has confirmed it since.
 func (e *Election) staysSuspended(next *Choice) bool {
-	if e.Previous.State != Suspended || next.Supporters != 0 {
+	if e.Previous.State != Suspended {
 		return false
+	}
+	if next.Supporters != 0 { // An upstream that has missed a block of that branch would also miss its end.
+		return e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool { return r.IsOnStalledBranch })
 	}
 	return e.Previous.isContradicted || e.hasRival(next)
 }

@@ -35,7 +35,7 @@ func listVoteCases(slotDuration time.Duration) []voteCase {
 		{"endpoints_lag_the_stream", 1, 0.05, []string{formatFault("old_branch", "0", 120, "delay: 300ms"), deepReorg}},
 		{"only_the_second_announces_a_reorg", 2, 0.05, []string{formatFault("stream_stalled", "0", 138), deepReorg}},
 		{"first_imports_a_reorg_late", 2, 0.05, []string{formatFault("lagging", "0", 120, "delay: 400ms"), "kind: reorg, slot: 140, offset: 100ms, depth: 70"}},
-		{"first_is_frozen_before_a_reorg", 2, 0.05, []string{formatFault("frozen", "0", 138), deepReorg}},
+		{"first_is_frozen_before_a_reorg", 2, 6, []string{formatFault("frozen", "0", 138), deepReorg}},
 		{"stream_is_buffered", 1, 3, []string{formatFault("stream_buffered", "0", 120), deepReorg, "kind: reorg, slot: 147, depth: 70", "kind: reorg, slot: 158, depth: 70"}},
 		{"balancer_has_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 2")}},
 		{"balancer_streams_from_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 1")}},

@@ -1,0 +1,103 @@
+# Wrong answers that no scheduler could avoid
+
+Each entry names a known issue or a seed with a wrong firing or answer, one input, and two situations that give it. The scheduler must act in the same way in
+both, so it is wrong in B if it does what A requires. The last line says which rule makes A win. A model wrote this page, and no person has checked it.
+
+The rules are the three [outcomes](../docs/beacon-nodes.md#several-beacon-nodes), and "known duties fire through an outage". Where none decides, the
+scheduler must use neither root, so such a case is a bug and is not listed here. `a287` is the block of branch a in slot 287, and epoch 10 depends on R(9).
+
+## `incorrect-root-without-headers`; seeds 297 (200 slots), 10320, 10441, 10595 and 9801169
+
+- **Input:** A start, or no event since the last boundary. No upstream that answers serves a header by root. The head is in slot 340, and the
+  attester responses of epochs 10 and 11 name two unknown roots, x and y.
+- **A:** The upstream is healthy, x is R(9) and y is R(10). Epoch 10's duties must fire under x.
+- **B:** It names each root an epoch early: x is R(8) and y is R(9). The rows are right, but they are not those of x.
+- **Decided by** outcome 2. A root is opaque, and every other response is shifted in the same way. The next head event ends B, but A cannot wait for it:
+  a slot may be empty, and an upstream without headers must work no worse than in 0.3.0.
+
+## `fork-beside-empty-slots`
+
+- **Input:** Two upstreams. The first stays at a340, and the second moves to b340, then to b341 and on to b348.
+- **A:** The first has frozen, and b is canonical. From slot 348 on, duties must fire under b287.
+- **B:** The first is healthy in 8 empty slots, and b is a fork.
+- **Decided by** outcome 2, "8 slots behind". Outcome 1 asks for the opposite in B, so the two conflict, and the limit of 8 slots is their border.
+
+## `frozen-majority-keeps-an-orphan`
+
+- **Input:** Three upstreams at a340. Two stay there and serve duties, and the third moves to b340, b341 and on. None had a child of a340.
+- **A:** The two are healthy in empty slots, and b is a fork. Duties must fire under a287.
+- **B:** The two have frozen, and b is canonical.
+- **Decided by** outcome 3.
+
+## `fork-wins-beside-impaired-upstreams`
+
+- **Input:** Two upstreams, on a and on b. The first refuses every request from slot 342 on, and the second goes on importing b.
+- **A:** The first was on a fork and is down. Duties must fire under b287.
+- **B:** The first was healthy, and b is a fork.
+- **Decided by** outcome 2.
+
+## `balancers-outvote-a-healthy-upstream`
+
+- **Input:** Three upstreams without events or headers by root. All show the head a343. Two name b287 in every duty response, and one names a287.
+- **A:** The head descends from b287, and the one upstream takes its duties from a stale backend. Duties must fire under b287.
+- **B:** The head descends from a287, and the two take their duties from a backend on an orphan.
+- **Decided by** outcome 3, or for the first of two by outcome 1.
+- **Not covered:** a balancer that alternates between its backends does contradict itself. Where that is not seen within a lease, further requests could
+  show it, so that part of the issue is a bug. The plan `first_balancer_has_a_backend_on_an_optimistic_fork` has it.
+
+## `empty-committee-after-few-seats`
+
+- **Input:** In epoch 10, every upstream answers the payload committee of epoch 11 with status 200, the root R(10) and no rows.
+- **A:** No listed validator has a seat. Queries must answer `not_assigned`.
+- **B:** The servers lack that committee until their head is in epoch 11.
+- **Decided by** outcome 2. A repeated request in epoch 11 would save the firings of B, but not its earlier answers, and would cost every small list a request per epoch.
+
+## `misrouted-sync-response`
+
+- **Input:** Two upstreams with the same genesis, heads and roots. The first answers every sync request with committee x, and the second with y. Neither names a root.
+- **A:** The first is healthy. The duties of x must fire.
+- **B:** The first's sync requests reach another chain.
+- **Decided by** outcome 1.
+
+## `final-root-outlives-an-unseen-reorg`
+
+- **Input:** The stored root is a287. Every upstream shows the head of slot 286, and refuses headers by root.
+- **A:** They have restarted behind, and a287 is canonical. They serve nothing of epoch 10, which is an outage, so its known duties fire.
+- **B:** A reorg has orphaned a287.
+- **Decided by** the rule on outages, together with "no worse than in 0.3.0" for upstreams without headers. This is the weakest entry: an old head can
+  also be read as a contradiction, and neither root would then be used.
+
+## `failed-save-revives-an-orphan`
+
+- **Input:** The store holds a set under a287, and no upstream answers.
+- **A:** Nothing has happened since it was saved. Its duties must fire.
+- **B:** The previous process saw a reorg, and died before it could save that.
+- **Decided by** the rule on outages.
+
+## `short-pause-delays-a-reorg`
+
+- **Input:** A query arrives, and then a `chain_reorg`. No step is 500 ms overdue.
+- **A:** The reorg follows the query, which must be answered within 50 ms from the set in use.
+- **B:** The event had waited in the socket during a pause.
+- **Decided by** the brief's third promise. A network delay of the same length gives the same input.
+
+## `first-start-binds-a-wrong-chain`
+
+- **Input:** No `--network`. The store was filled from chain x, and the upstream now serves chain a.
+- **A:** The URL has become wrong. Nothing of a may fire.
+- **B:** The URL was wrong at first, and has been corrected.
+- **Decided by** "never wrong" before "never silent". In the first run, outcome 2 required the duties of x.
+
+## `first-upstream-misses-a-fork`
+
+- **Input:** Two upstreams. Only the second's spec has Gloas at epoch 11, and only the second has blocks from slot 352 on.
+- **A:** The fork was postponed, and the first is healthy in empty slots. The old offsets apply.
+- **B:** The first has missed the fork.
+- **Decided by** outcome 1, until the first is 8 slots behind.
+
+## Lost duties with the same input
+
+| Seed | Input | A | B |
+|-|-|-|-|
+| 10041 | A new disk on a chain of under 500 slots, whose only head is over an epoch old | The spec's slot duration is too short, so its duties are wrong | The chain has halted. Outcome 2 asks for duties here, and "never wrong" is given priority. |
+| 10587 | The first of two upstreams is 30 slots ahead on another branch, and then fails | The second is frozen on an orphan | The first was a fork beside empty slots. Outcome 2 asks for duties here, so this remains a bug. |
