@@ -201,19 +201,32 @@ func (g *gatewayCheck) checkReplays(q *quorumCheck, votes voteTimes, validator d
 		}
 		if count >= voteQuorum {
 			g.addViolation("P1 stored_not_delivered", subscriber.Operator, q.slot,
-				"%s passed the slot at %s without the %s duty of validator %d, which %d reachable replicas have fired",
-				subscriber.Name, g.formatTime(passedAt), q.key.dutyType, validator, count)
+				"%s passed the slot at %s without the %s duty of validator %d, which %d reachable replicas have fired (%s)",
+				subscriber.Name, g.formatTime(passedAt), q.key.dutyType, validator, count,
+				cmp.Or(g.findReport(index, q.slot, validator), "no event reports it"))
 		}
 	}
+}
+
+// findReport describes the event that tells the subscriber of a duty, or that the slot's duties are unknown. It returns
+// "" if there is none.
+func (g *gatewayCheck) findReport(subscriber int, slot duty.Slot, validator duty.ValidatorIndex) string {
+	for _, event := range slices.Concat(g.epoch.byDuty[dutyKey{slot, validator}], g.epoch.unresolved[slot]) {
+		if event.subscriber == subscriber {
+			return "it is " + formatStatus(event.Status, event.Reason)
+		}
+	}
+	if slices.Contains(g.streams[subscriber].unknownSlots, slot) {
+		return "the slot's duties are unknown"
+	}
+	return ""
 }
 
 // checkLossReport requires the first signer stream to get an event for a duty that was not performed, unless a replica
 // that the gateway can hear may have other duties. The event can also say that the duties are unknown.
 func (g *gatewayCheck) checkLossReport(q *quorumCheck, validator duty.ValidatorIndex) {
 	period := g.getSlotInterval(q.slot)
-	events := slices.Concat(g.epoch.byDuty[dutyKey{q.slot, validator}], g.epoch.unresolved[q.slot])
-	isReported := slices.Contains(g.streams[0].unknownSlots, q.slot) ||
-		slices.ContainsFunc(events, func(event *observation) bool { return event.subscriber == 0 })
+	isReported := g.findReport(0, q.slot, validator) != ""
 	// A node disables a type that has no window on any clock.
 	isDisabled := g.getWallWindow(q.key.dutyType, q.slot).getLength() < minActionTime
 	if _, hasPassed := g.findPassTime(0, q.slot); isReported || isDisabled || !hasPassed {
