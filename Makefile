@@ -49,7 +49,7 @@ test-real-time-race:
 	go test -race -p 1 -parallel 4 -skip '^TestRunReportsUpgrades' $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-scenarios: build
-	set -e; for name in fallback restarts test/scenarios/justified-reorg.yaml test/scenarios/chaos.yaml; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
+	set -e; for name in fallback restarts replicas test/scenarios/justified-reorg.yaml test/scenarios/chaos.yaml; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
 
 # 1,000 subscribers reconnect at once.
 test-chaos: build

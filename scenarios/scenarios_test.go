@@ -39,7 +39,7 @@ func TestFallbackHasEachFaultOnAFirstAndOnASecondUpstream(t *testing.T) {
 }
 
 func TestShortScenariosLastUnder50Seconds(t *testing.T) {
-	for _, name := range []string{"demo", "fallback", "restarts"} {
+	for _, name := range []string{"demo", "fallback", "restarts", "replicas"} {
 		if scenario := expandScenario(t, name, 1).Scenario; scenario.GetEndTime()-scenario.GetLaunchTime() > 46*time.Second {
 			t.Errorf("%s lasts %s without its setup and its check, expected at most 46s", name, scenario.GetEndTime()-scenario.GetLaunchTime())
 		}
