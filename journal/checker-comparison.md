@@ -43,7 +43,7 @@ The 543 include the rules on records, which `861022f` breaks by design.
 - **A record is judged by its last listing.** Repeated listings were merged into the first. If that fell into a stalled sync, it excused the record for good, so an abort that was never
   saved passed. None of the 9 seeds has that fault.
 
-## Errors of the new checker, from 600 seeds of 1,000 slots
+## Errors of the new checker, from seeds of 1,000 slots
 
 | Seeds | It required | Why that is wrong |
 |-|-|-|
@@ -52,6 +52,7 @@ The 543 include the rules on records, which `861022f` breaks by design.
 | 10096, 10172, 10317 | An abort that a corruption had destroyed | [No reader can decide it](fired-records.md#an-abort-that-is-lost). |
 | 10025 | No repeat after an unannounced standby, although only a backend that no request reached had the standby's root | The design gives up a root that the primary never sees. The rule now reads what was received, which also makes it stricter within the recovery time. The shrunk plan of this seed was a real repeat. |
 | 10050 | An added validator's attestation, before true time had reached the cursor that a fast clock had moved | A second node on this host shared that clock, and can have attested. |
+| 13085 | A firing within 1.1 s after most upstreams sent a `chain_reorg` and lost its head event | A deep reorg gives that input, so the firing may wait 3 s for an answer. |
 | 10141, 10315 | A resolved answer just after a `chain_reorg` that arrived slots late | A new reorg gives the same event, and makes the answer stale at once. The driver now records these events, and each is a cause for three request bounds. |
 
 A first fix of 10031 counted a head's age from the start of its slot. It would have passed a wiped node that delivers no slot beside an upstream exactly two epochs behind,
@@ -61,10 +62,14 @@ which is the fault that the checker was rewritten for. An existing test caught t
 
 The checker has no exemption for these, so they count as failures in every total.
 
-**Every upstream that answers names each dependent root an epoch early, none of them serves headers, and the process has had no head event with these roots** (seed 10441).
+**At a start, every upstream that answers names each dependent root an epoch early, none of them serves headers by root, and no head event has arrived.**
 
-1. The upstream is healthy, but a proxy refuses the header route. Its duty responses name two different roots. No block arrives for 11 s, so a firing is required before any event.
+1. The upstream is healthy, but a proxy refuses headers by root. Its duty responses name two different roots. The node must work as well as 0.3.0 did, which answers at once, and a
+   firing is required after three request bounds, also if no block arrives.
 2. Its responses name the roots of one epoch earlier. Any use of them is wrong.
 
 A root is opaque, and without a header or a head event nothing gives its slot. So both situations have the same input. If one upstream serves headers by root, or a head event
 has named the root, a scheduler can tell, and the seed is its fault.
+
+Judge the full seed, not its shrunk plan. Cropping turns any lasting fault into one that is there at the start. The shrunk plan of seed 10441 is this situation, and was first
+taken for the seed's cause. But the seed fails 35 slots into the fault, in a process that has had head events.
