@@ -14,6 +14,9 @@ const { values: flags } = parseArgs({
   },
 });
 
+/** @type {string[]} The lines that share the next write to stdout, which blocks. */
+const pendingLines = [];
+
 /**
  * Stands for consensus and partial signatures: it posts the event to a combiner, which responds once three operators
  * have posted it. Without --combiner-url it only prints the duty.
@@ -27,7 +30,8 @@ async function performDuty(event, signal) {
     const body = await response.text();
     if (!response.ok) throw new Error(`combiner: HTTP ${response.status}: ${body}`);
   }
-  console.log(`performed ${event.type} of slot ${event.slot} for validators ${event.definitions?.map((row) => row.validator_index)}`);
+  const line = `performed ${event.type} of slot ${event.slot} for validators ${event.definitions?.map((row) => row.validator_index)}`;
+  if (pendingLines.push(line) === 1) setImmediate(() => console.log(pendingLines.splice(0).join("\n")));
 }
 
 const baseUrl = flags.url.replace(/\/+$/, "");

@@ -16,6 +16,8 @@ export class Signer {
   #nextWrite;
   /** @type {Promise<number> | undefined} The request for dutyd's clock that is in progress. */
   #clockRequest;
+  /** The timeout of the last event, which the events of its type and slot share: each costs as much as parsing an event. */
+  #timeout = { name: "", signal: new AbortController().signal };
   #options;
 
   /**
@@ -47,7 +49,8 @@ export class Signer {
     try {
       if (!(await this.#isBeforeDeadline(event, slotEnd, slotDurationMs))) return console.error(`${name} arrived after its deadline`);
       // The deadline bounds only the start. An operator with a slow clock can fire as late as the slot's end.
-      await this.#options.performDuty(event, AbortSignal.timeout(2 * slotDurationMs));
+      if (this.#timeout.name !== name) this.#timeout = { name, signal: AbortSignal.timeout(2 * slotDurationMs) };
+      await this.#options.performDuty(event, this.#timeout.signal);
       await this.#saveCompletion(event.id, slotEnd, slotDurationMs);
     } catch (error) {
       console.error(`${name} failed: ${error}`);

@@ -40,10 +40,7 @@ const LastHistoryTimeout = 100 * time.Millisecond
 
 // hasAllRecords reports whether the replica's store has kept the slot.
 func (h *SlotHistory) hasAllRecords() bool {
-	if h.IsPartial || len(h.Events) == 0 {
-		return false
-	}
-	return h.Events[0].Reason != duty.ReasonNoRecord && h.Events[0].Reason != duty.ReasonStoreError
+	return len(h.Events) > 0 && h.Events[0].Reason != duty.ReasonNoRecord && h.Events[0].Reason != duty.ReasonStoreError
 }
 
 // RebuildSlot returns the duty events of an ended slot. The error is record.ErrNoRecord unless two replicas have all
@@ -53,7 +50,7 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 	var complete replicaSet
 	var completeVoters []Answer[bool]
 	for _, history := range histories {
-		if history.hasAllRecords() {
+		if history.hasAllRecords() && !history.IsPartial {
 			complete.add(history.Index)
 			completeVoters = append(completeVoters, Answer[bool]{Voter: history.Voter})
 		}
@@ -70,12 +67,11 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 		return coverage{complete: complete, unknown: allReplicas &^ complete}
 	})
 	slices.SortStableFunc(records, func(a, b record.Record) int { return compareRecords(spec, &a, &b) })
-	_, isComplete := findAgreement(completeVoters, isIdentical)
-	isOrderUnknown := !isComplete || !isOrderKnown(histories, records)
+	isOrderUnknown := !isOrderKnown(histories, records)
 	for index := range records {
 		records[index].IsOrderUnknown = isOrderUnknown
 	}
-	if !isComplete {
+	if _, isComplete := findAgreement(completeVoters, isIdentical); !isComplete {
 		return slices.DeleteFunc(records, func(r record.Record) bool { return r.Rows == nil }), record.ErrNoRecord
 	}
 	return records, nil
@@ -94,7 +90,7 @@ func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
 }
 
 // isOrderKnown reports whether any gateway has delivered the slot's firings in the order of compareRecords. That holds
-// if each replica that has voted has cast the same votes in that order.
+// if all replicas have their records, and each that has voted has cast the same votes in that order.
 func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
 	firings := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Header.Status != duty.Expired })
 	for _, history := range histories {
@@ -105,11 +101,11 @@ func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
 			isSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
 			return isSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
 		})
-		if len(votes) > 0 && !isEqual {
+		if !history.hasAllRecords() || (len(votes) > 0 && !isEqual) {
 			return false
 		}
 	}
-	return true
+	return len(histories) == Count
 }
 
 // slotTallies holds the tally of each type.

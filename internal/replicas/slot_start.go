@@ -22,8 +22,11 @@ type overdueSlot struct {
 	seenAt time.Time
 }
 
-// isAnnounced reports whether two replicas have reached slot.
+// isAnnounced reports whether two replicas have reached slot. Their votes show that after a disconnection too.
 func (m *Machine) isAnnounced(slot duty.Slot) bool {
+	if state := m.slots[slot]; state != nil && len(state.unpublished) > 0 {
+		return true
+	}
 	var answers []Answer[bool]
 	for index := range m.replicas {
 		if sender := &m.replicas[index]; sender.hasSentSlot && sender.slot >= slot {

@@ -36,8 +36,8 @@ func TestCursorRepeatsTheSlotInProgressAndResumesInAnEndedOne(t *testing.T) {
 	expectEvents(t, f.subscribe(options), "attester expired [3]")
 
 	successor := startFixture(t, slot+1)
-	successor.histories = []replicas.SlotHistory{
-		newHistory(0, duty.ReasonDeadline, newVote(1, 2, 3)), newHistory(2, duty.ReasonDeadline, newVote(1, 2, 3)),
+	for index := range replicas.Count {
+		successor.histories = append(successor.histories, newHistory(index, duty.ReasonDeadline, newVote(1, 2, 3)))
 	}
 	expectEvents(t, successor.subscribe(options), "attester expired [3]")
 	expectEvents(t, successor.subscribe(duty.SubscribeOptions{Cursor: options.Cursor}), "attester expired [3]", "102 late")
@@ -47,16 +47,19 @@ func TestCursorRepeatsTheSlotInProgressAndResumesInAnEndedOne(t *testing.T) {
 
 func TestCursorRepeatsAnEndedSlotWhoseOrderIsUnknown(t *testing.T) {
 	attestation, aggregation := newVote(1), withType(newVote(1), duty.Aggregator)
-	f := startFixture(t, slot+1)
 	// Replica 2 has let the aggregation overtake the attestation, for which a slow replica had to vote.
-	f.histories = []replicas.SlotHistory{
+	histories := []replicas.SlotHistory{
 		newHistory(0, duty.ReasonDeadline, attestation, aggregation),
 		newHistory(1, duty.ReasonDeadline, attestation, aggregation), newHistory(2, duty.ReasonDeadline, aggregation),
 	}
-	options := duty.SubscribeOptions{Cursor: eventlog.NewDutyID(slot, duty.Aggregator, 1)}
-	expectEvents(t, f.subscribe(options), "attester expired [1]", "aggregator expired [1]", "102 late")
-	options.ToSlot = new(slot)
-	expectEvents(t, f.subscribe(options))
+	for _, answerCount := range []int{3, 2} {
+		f := startFixture(t, slot+1)
+		f.histories = histories[:answerCount]
+		options := duty.SubscribeOptions{Cursor: eventlog.NewDutyID(slot, duty.Aggregator, 1)}
+		expectEvents(t, f.subscribe(options), "attester expired [1]", "aggregator expired [1]", "102 late")
+		options.ToSlot = new(slot)
+		expectEvents(t, f.subscribe(options))
+	}
 }
 
 func TestFiltersSelectRows(t *testing.T) {

@@ -118,6 +118,7 @@ func TestOneEarlyVoteWaitsForTheSecond(t *testing.T) {
 	f.receive(0, newEvent(duty.SlotEvent, slot+1), proposal)
 	f.advanceTo(slot+1, 0)
 	f.expectEvents()
+	f.disconnect(0)
 	f.receive(1, newEvent(duty.SlotEvent, slot+1), proposal)
 	f.expectEvents("102 on_time", "proposer fired [1]")
 }
