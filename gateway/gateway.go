@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -50,6 +52,8 @@ type Gateway struct {
 	// requests counts the goroutines of queries. requestMutex orders their start with the end of lifetime.
 	requests     sync.WaitGroup
 	requestMutex sync.RWMutex
+	// setQueries and listQueries bound the requests for all validators.
+	setQueries, listQueries *semaphore.Weighted
 }
 
 // New validates config and returns a gateway. It starts no goroutine and opens no connection.
@@ -60,6 +64,8 @@ func New(config Config) (*Gateway, error) {
 	config.MaxDrift = cmp.Or(config.MaxDrift, client.DefaultMaxDrift)
 	config.HTTPClient = cmp.Or(config.HTTPClient, newHTTPClient())
 	g := &Gateway{config: config, inputs: make(chan replicas.Input), chainKnown: make(chan struct{})}
+	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
+	g.listQueries = semaphore.NewWeighted(1)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
 		g.replicas[index] = &replica{index: index, baseURL: baseURL, httpClient: config.HTTPClient}

@@ -186,6 +186,22 @@ func TestQueryAnswersWithin50MillisecondsBesideHungReplicas(t *testing.T) {
 	}
 }
 
+func TestQueriesForAllValidatorsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _ := startGateway(t, &fakeReplicas{hungHosts: "abc"})
+		start, durations := time.Now(), make(chan time.Duration)
+		for range 3 {
+			go func() {
+				if result, err := g.ReadDuties(t.Context(), duty.Attester, slot, ""); result.Status != duty.Unresolved {
+					t.Errorf("the result is %+v with error %v, expected an unresolved one", result, err)
+				}
+				durations <- time.Since(start)
+			}()
+		}
+		harness.AssertContains(t, fmt.Sprint(<-durations, <-durations, <-durations), "10ms 30ms 30ms")
+	})
+}
+
 func TestCancellationEndsRunRequestsAndSubscriptions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fakeReplicas{hungHosts: "abc"}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
@@ -42,14 +43,25 @@ func (g *Gateway) ReadDuty(
 	}, replicas.MergeResults)
 }
 
-// ReadDuties is ReadDuty for the duties of one cluster, or of all validators if clusterID is empty.
+// ReadDuties is ReadDuty for the duties of one cluster, or of all validators if clusterID is empty. A query for all is
+// also unresolved if two others keep it waiting for 10 ms.
 func (g *Gateway) ReadDuties(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
 ) (duty.SetResult, error) {
 	if err := dutyType.Check(); err != nil {
 		return duty.SetResult{}, err
 	}
-	return mergeAnswers(ctx, g, queryTimeout, func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
+	deadline := time.Now().Add(queryTimeout)
+	if clusterID == "" {
+		waitContext, cancel := context.WithTimeout(ctx, maxSetQueryWait)
+		defer cancel()
+		if g.setQueries.Acquire(waitContext, 1) != nil {
+			return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}, g.checkAvailable(ctx)
+		}
+		defer g.setQueries.Release(1)
+	}
+	timeout := time.Until(deadline)
+	return mergeAnswers(ctx, g, timeout, func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
 		return replica.ReadDuties(ctx, dutyType, slot, clusterID)
 	}, replicas.MergeSetResults)
 }
@@ -65,6 +77,12 @@ func (g *Gateway) ReadStatus(ctx context.Context) (duty.NodeStatus, error) {
 // ListValidators returns the validators that two replicas list, in one cluster or in all if clusterID is empty.
 // The error wraps [duty.ErrUnavailable] if fewer than two answer.
 func (g *Gateway) ListValidators(ctx context.Context, clusterID string) ([]duty.ValidatorStatus, error) {
+	if clusterID == "" {
+		if err := g.listQueries.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer g.listQueries.Release(1)
+	}
 	answerCount := 0
 	validators, err := mergeAnswers(ctx, g, listTimeout,
 		func(ctx context.Context, replica *client.Client) ([]duty.ValidatorStatus, error) {

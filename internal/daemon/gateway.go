@@ -54,7 +54,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	api := httpapi.Options{
 		Scheduler: gatewayAPI{d.gateway, groupContext}, Token: &d.reloader.token,
-		Metrics: newMetricsHandler(registry), Logger: logger,
+		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true,
 	}
 	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),
 		"url", "http://"+d.listener.Addr().String())

@@ -61,7 +61,7 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	} else {
 		result = s.Scheduler.QueryClusterDuties(dutyType, slot, cluster)
 	}
-	if result.Definitions.Len() <= maxInlineRowCount {
+	if result.Definitions.Len() <= maxInlineRowCount || s.HasUnsharedSets {
 		writeBody(writer, http.StatusOK, result.AppendJSON(nil))
 		return nil
 	}

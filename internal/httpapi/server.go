@@ -55,6 +55,8 @@ type Options struct {
 	Scheduler Scheduler
 	// ReplicaID is sent with every response and in the status. A gateway has none.
 	ReplicaID string
+	// HasUnsharedSets is true if Scheduler allocates a new set for each query, which the page cache would only retain.
+	HasUnsharedSets bool
 	// Token must hold a value unless the listener is on a loopback address.
 	Token *Token
 	// ReadNextToken returns the token that Reload would install. It authorizes only POST /v1/reload.

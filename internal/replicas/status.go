@@ -77,7 +77,10 @@ func (m *Machine) setReadiness(status *duty.NodeStatus) {
 	if !status.Ready {
 		status.NotReadyReasons = []string{string(duty.ReasonNoQuorum) + ": " + summary}
 	}
-	if votingCount < Count && m.spec != nil {
+	hasFault := slices.ContainsFunc(status.Replicas, func(described duty.ReplicaStatus) bool {
+		return described.State != duty.ReplicaVoting && described.State != duty.ReplicaConnecting
+	})
+	if hasFault {
 		status.Warnings = []duty.Warning{{Kind: duty.WarningNoSpareReplica, Message: summary}}
 	}
 }
