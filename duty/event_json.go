@@ -24,28 +24,22 @@ func (e *Event) AppendJSON(buffer []byte) []byte {
 
 // AppendJSONPrefix appends the part of AppendJSON's output that precedes Validators.
 func (e *Event) AppendJSONPrefix(buffer []byte) []byte {
-	buffer = e.AppendJSONHeader(e.AppendJSONIdentity(buffer))
+	buffer = e.appendHeader(buffer)
 	if len(e.ClusterKeys) > 0 {
 		buffer = appendDecimals(append(buffer, `,"cluster_keys":[`...), e.ClusterKeys)
 	}
 	return buffer
 }
 
-// AppendJSONIdentity appends the first part of AppendJSONPrefix's output, which ends with the ID.
-func (e *Event) AppendJSONIdentity(buffer []byte) []byte {
+func (e *Event) appendHeader(buffer []byte) []byte {
 	buffer = appendDecimal(buffer, `{"slot":"`, uint64(e.Slot))
 	buffer = append(appendDecimal(buffer, `","epoch":"`, uint64(e.Epoch)), '"')
-	if !e.ID.IsZero() && !e.Kind.IsNotice() {
-		buffer, _ = e.ID.AppendText(append(buffer, `,"id":"`...))
-		buffer = append(buffer, '"')
-	}
-	return buffer
-}
-
-// AppendJSONHeader appends the part between the ID and ClusterKeys. A gateway's events of one batch share it.
-func (e *Event) AppendJSONHeader(buffer []byte) []byte {
 	if e.Kind.IsNotice() {
 		return e.appendNoticeFields(buffer)
+	}
+	if !e.ID.IsZero() {
+		buffer, _ = e.ID.AppendText(append(buffer, `,"id":"`...))
+		buffer = append(buffer, '"')
 	}
 	if e.Kind != SlotEvent {
 		buffer = appendString(buffer, `,"type":`, e.Type.String())

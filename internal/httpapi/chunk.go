@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"net"
 	"strconv"
@@ -22,8 +23,8 @@ type chunk struct {
 	buffer []byte
 	shared []byte
 	isLast bool
-	// header is nil, or the last event's output of AppendJSONHeader.
-	header []byte
+	// beforeID and afterID surround the ID in the last header that was encoded, which is most of an event's cost.
+	beforeID, afterID []byte
 
 	// vector and its backing array are fields so that a write allocates nothing.
 	vector      net.Buffers
@@ -58,35 +59,26 @@ func (p *chunkPool) releaseChunk(c *chunk) {
 // appendEvent appends one server-sent event, and reports whether the chunk can take another.
 func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
 	event := &delivery.Event
+	var id []byte
 	if !event.ID.IsZero() {
-		c.buffer, _ = event.ID.AppendText(append(c.buffer, "id: "...))
+		c.buffer = append(c.buffer, "id: "...)
+		start := len(c.buffer)
+		c.buffer, _ = event.ID.AppendText(c.buffer)
+		id = c.buffer[start:]
 		c.buffer = append(c.buffer, '\n')
 	}
-	c.buffer = append(append(c.buffer, "event: "...), event.Kind...)
-	c.appendPrefix(delivery)
+	if start := len(c.buffer); delivery.HasSameHeader {
+		c.buffer = append(append(append(c.buffer, c.beforeID...), id...), c.afterID...)
+	} else {
+		c.buffer = append(append(c.buffer, "event: "...), event.Kind...)
+		c.buffer = event.AppendJSONPrefix(append(c.buffer, "\ndata: "...))
+		c.beforeID, c.afterID, _ = bytes.Cut(c.buffer[start:], id)
+	}
 	if c.shared = delivery.GetSharedJSONSuffix(); c.shared != nil {
 		return false
 	}
 	c.buffer = append(event.AppendJSONSuffix(c.buffer), "\n\n"...)
 	return len(c.buffer) < targetChunkBytes
-}
-
-// appendPrefix encodes a header once for the events that share it. Its five times are most of an event's cost.
-func (c *chunk) appendPrefix(delivery *eventlog.Delivery) {
-	event := &delivery.Event
-	c.buffer = append(c.buffer, "\ndata: "...)
-	if !delivery.HasSameHeader {
-		c.header = nil
-		c.buffer = event.AppendJSONPrefix(c.buffer)
-		return
-	}
-	c.buffer = event.AppendJSONIdentity(c.buffer)
-	if start := len(c.buffer); c.header == nil {
-		c.buffer = event.AppendJSONHeader(c.buffer)
-		c.header = c.buffer[start:]
-	} else {
-		c.buffer = append(c.buffer, c.header...)
-	}
 }
 
 // getBuffers completes the chunk and returns its bytes. HTTP/1.0 has no chunk framing.
