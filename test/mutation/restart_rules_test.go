@@ -94,6 +94,8 @@ func listRestartMutants() []restartMutant {
 // events shows it. The key is that list.
 func listEventMutants() map[string]restartMutant {
 	return map[string]restartMutant{
+		`["5 fired [1 2 3]"]`: {"fence of an addition can precede the lock", "TestAdditionOnASlowClockIsFencedForTheLockedEpoch",
+			[]replacement{{"internal/core/firing/fence_times.go", "latest = f.coverLockedEpochs(latest)", ""}}},
 		`["3 fired [1 2]" "3 fired [1 2]"]`: {"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
 			{"internal/core/firing/recovery.go", "r.Header.Slot > f.history.firstSlot", "false"},
 		}},

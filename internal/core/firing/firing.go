@@ -116,10 +116,6 @@ func (f *Firer) ApplySavedState(s StateSaved) {
 	}
 	f.list.savedRegistry = s.Registry
 	f.applySavedSets(s.Sets)
-	// The next start applies the saved sets to each slot since the last commit, also to those that preceded a reorg.
-	if f.cursor.state != cursorUnset && !f.hasAnyDuties(f.cursor.slot) && f.hasDutiesSinceCommit() {
-		f.storage.requestCommit()
-	}
 }
 
 // Firer holds the package's state. A step is BeginStep, at most one input, ProcessDueWork and GetEffects.

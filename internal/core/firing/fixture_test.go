@@ -53,6 +53,8 @@ type fixture struct {
 
 	// events describes each published duty event.
 	events []string
+	// incarnation is that of the last slot event.
+	incarnation uint64
 }
 
 // newFixture returns a fixture at time now. The validator attests in the epoch's slot slotIndex.
@@ -155,6 +157,9 @@ func (f *fixture) applyEffects() {
 	}
 	for _, r := range effects.Publish {
 		header := &r.Header
+		if header.Kind == duty.SlotEvent {
+			f.incarnation = header.ID.Incarnation
+		}
 		if header.Kind != duty.DutyEvent || r.Rows == nil {
 			continue
 		}

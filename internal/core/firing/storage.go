@@ -121,16 +121,6 @@ func (f *Firer) hasUnsavedState() bool {
 	return !f.isDurable(f.storage.requested) || slices.ContainsFunc(f.locks, func(l lock) bool { return !f.isDurable(l.commit) && f.canWriteLock(l.Epoch) })
 }
 
-// hasDutiesSinceCommit reports whether a closed slot of the cursor's epoch, from that of the last commit on, has duties.
-func (f *Firer) hasDutiesSinceCommit() bool {
-	for slot := max(f.storage.lastSlot, f.spec.FirstSlot(f.getEpoch())); slot < f.cursor.slot; slot++ {
-		if f.hasAnyDuties(slot) {
-			return true
-		}
-	}
-	return false
-}
-
 // limitCommitEstimate bounds the time that is set aside for a commit. Due times are a third of a slot apart, so half of each gap stays free.
 func (f *Firer) limitCommitEstimate(estimate time.Duration) time.Duration {
 	return min(estimate, f.spec.SlotDuration/6)
