@@ -2,6 +2,14 @@ package main
 
 func (s *standbyState) isForkServed() bool { return s.fork == forkServed || s.fork == forkSeen }
 
+// getGuardedHost returns the host that can start with a marker after the other has run.
+func (m *standbyModel) getGuardedHost() int8 {
+	if m.origin == withoutInit {
+		return primary
+	}
+	return standby
+}
+
 // visitForkSteps visits the start and the end of the fork, and what the running process can learn of it.
 func (m *standbyModel) visitForkSteps(s standbyState, visit standbyVisitor) {
 	for root := int8(0); root < m.slotCount && s.fork == beforeFork; root++ {
@@ -23,10 +31,10 @@ func (m *standbyModel) visitForkSteps(s standbyState, visit standbyVisitor) {
 	}
 	next := s
 	next.hasSeenFork = true
-	if s.lastHost == primary {
+	if s.lastHost == m.getGuardedHost() {
 		next.fork = forkSeen
 	}
-	if store := &next.hosts[s.lastHost].store; m.revocation == revokesDurably && store.blockedRoots != 0 {
+	if store := &next.hosts[s.lastHost].store; m.revocation == revokesDurably && store.wasDownAtEpochStart {
 		// The upstreams now serve two roots, so at least one is not the permitted one.
 		store.barsEpoch = true
 	}
@@ -38,7 +46,7 @@ func (m *standbyModel) visitForkSteps(s standbyState, visit standbyVisitor) {
 // permitted root in memory.
 func (m *standbyModel) isBlockedByFork(s *standbyState) bool {
 	if s.hasSeenFork {
-		return m.revocation == revokesInMemory && s.hosts[s.lastHost].store.blockedRoots != 0
+		return m.revocation == revokesInMemory && s.hosts[s.lastHost].store.wasDownAtEpochStart
 	}
-	return s.lastHost == primary && s.isForkServed() && !m.hidesFork
+	return s.lastHost == m.getGuardedHost() && s.isForkServed() && !m.hidesFork
 }

@@ -49,7 +49,7 @@ type forkState int8
 const (
 	beforeFork forkState = iota
 	forkServed
-	// forkSeen means that the primary has seen the fork since the standby last ran.
+	// forkSeen means that the guarded host has seen the fork since the other last ran.
 	forkSeen
 	afterFork
 )
@@ -123,8 +123,8 @@ type standbyFaults struct {
 	// confirms an orphaned root is equal to a reverted reorg.
 	firesStoredSet                 [2]bool
 	hasEarlierOffset, takesBackups bool
-	// hasFork lets an upstream serve another root, which either host can elect. It answers before the primary's first lock
-	// or attestation, and lasts until the primary has seen it, unless hidesFork is true.
+	// hasFork lets an upstream serve another root, which either host can elect. It answers before the guarded host's
+	// first lock or attestation, and lasts until that host has seen it, unless hidesFork is true.
 	hasFork, hidesFork bool
 }
 
@@ -295,7 +295,7 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 	store.isNeverUsed, h.hasMarker, h.isInterrupted, h.stoppedAt = false, true, false, 0
 	store.applyRootChange()
 	s.isRunning, s.lastHost = true, hostIndex
-	if hostIndex == standby && s.fork == forkSeen {
+	if hostIndex != m.getGuardedHost() && s.fork == forkSeen {
 		s.fork = forkServed
 	}
 	s.awaitsVerifiedRoot = m.requiresVerifiedRoot && m.firesStoredSet[hostIndex] && store.wasDownAtEpochStart

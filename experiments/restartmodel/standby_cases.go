@@ -48,7 +48,7 @@ func listStandbyCases() (cases []standbyCase) {
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true, hidesFork: true}},
 		{"the manual is followed, a hidden fork", [...]bool{true, true, true, true},
 			standbyFaults{rootCount: 1, hasFork: true, hidesFork: true}},
-		{"recent init, a visible fork", [...]bool{true, false, false, false},
+		{"recent init, a visible fork", [...]bool{true, false, false, true},
 			standbyFaults{origin: afterRecentInit, rootCount: 1, hasFork: true}},
 		{"old init, no reorg", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 1}},
 		{"old init, any roots", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 3, revertsReorgs: true, firesStoredSet: both}},

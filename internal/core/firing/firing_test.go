@@ -3,6 +3,8 @@ package firing_test
 import (
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // Each script starts at 3 s, one second before the attestation of slot 0 is due.
@@ -116,6 +118,24 @@ func TestFenceOfAStart(t *testing.T) {
 			f.runUntil(4 * slotDuration)
 			f.assertEvents(test.expected)
 		})
+	}
+}
+
+func TestFirstStartAcrossAnEpochStartAttestsUnlessAnUpstreamIsForked(t *testing.T) {
+	for hasFork, expected := range map[bool][]string{
+		false: {"attester 2 fired at 28s", "aggregator 2 fired at 32s"},
+		true:  {"aggregator 2 fired at 32s", "attester 2 history_unknown"},
+	} {
+		f := newFixture(t, second, 2)
+		start := f.newStart(-second)
+		start.ListOrigin = stored.ListNeverUsed
+		start.Sets = nil
+		f.startProcess(start, 0)
+		f.hasConflictingRoot = hasFork
+		f.runUntil(2 * second)
+		f.hasConflictingRoot = false
+		f.runUntil(3 * slotDuration)
+		f.assertEvents(expected)
 	}
 }
 

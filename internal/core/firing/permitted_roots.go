@@ -75,7 +75,7 @@ func (f *Firer) updateRootPermissions() {
 		if !fence.hasPermittedRoot() || fence.LastEpoch < f.getEpoch() {
 			continue
 		}
-		if !fence.PermitsAnyRoot && f.coversEpoch(fence) && f.schedule.HasConflictingRoot(fence.LastEpoch, fence.PermittedRoot) {
+		if f.coversEpoch(fence) && f.isPermittedRootContested(fence) {
 			f.revokePermittedRoot(fence)
 			continue
 		}
@@ -86,11 +86,22 @@ func (f *Firer) updateRootPermissions() {
 	}
 }
 
+// isPermittedRootContested reports whether an upstream serves another root than the permitted one. After a first start,
+// that is the root in use.
+func (f *Firer) isPermittedRootContested(fence *fence) bool {
+	root := fence.PermittedRoot
+	if inUse := f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(fence.LastEpoch)); fence.PermitsAnyRoot && inUse != nil {
+		root = inUse.DependentRoot
+	}
+	return !root.IsZero() && f.schedule.HasConflictingRoot(fence.LastEpoch, root)
+}
+
 // revokePermittedRoot makes the fence block its whole epoch, also after a restart. A standby can have attested under any
 // root that an upstream serves, even one that loses this process's vote.
 func (f *Firer) revokePermittedRoot(fence *fence) {
 	delete(f.marker.storedRoots, fence.LastEpoch)
 	fence.PermittedRoot = duty.Root{}
+	fence.PermitsAnyRoot = false
 	fence.permission = permissionDenied
 	fence.commit = f.storage.requestCommit()
 	f.restrictionVersion++
