@@ -86,7 +86,9 @@ func New(config Config) (*Gateway, error) {
 	}
 	g.clock = host.New(g.faults)
 	g.machine = replicas.New(machineConfig)
-	g.log = eventlog.NewPerValidator(func() clock.Reading { return replicas.ReadClock(g.clock.Now().Wall, config.MaxDrift) })
+	g.log = eventlog.NewPerValidator(func() clock.Reading {
+		return replicas.ReadClock(g.clock.Now().Wall, config.MaxDrift)
+	})
 	g.logQueue, g.config.Logger = telemetry.NewLogQueue(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
 	g.telemetry = telemetry.NewGateway(g.config.Logger, g.GetStatus)
 	g.lifetime, g.stop = context.WithCancel(context.Background())

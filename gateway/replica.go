@@ -13,7 +13,7 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-var errNoReplicaID = errors.New("it sends no " + duty.ReplicaIDHeader + ", expected dutyd run of release 0.4.0 or later")
+var errNoReplicaID = errors.New("it sends no " + duty.ReplicaIDHeader + ", expected a node of release 0.4.0 or later")
 
 // replica is one URL of Config.Replicas.
 type replica struct {

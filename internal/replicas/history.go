@@ -72,7 +72,7 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 		records[index].IsOrderUnknown = isOrderUnknown
 	}
 	if _, isComplete := findAgreement(completeVoters, isIdentical); !isComplete {
-		return slices.DeleteFunc(records, func(r record.Record) bool { return r.Rows == nil }), record.ErrNoRecord
+		return records, record.ErrNoRecord
 	}
 	return records, nil
 }
@@ -92,7 +92,9 @@ func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
 // isOrderKnown reports whether any gateway has delivered the slot's firings in the order of compareRecords. That holds
 // if all replicas have their records, and each that has voted has cast the same votes in that order.
 func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
-	firings := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Header.Status != duty.Expired })
+	firings := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool {
+		return r.Header.Status != duty.Expired
+	})
 	for _, history := range histories {
 		votes := slices.DeleteFunc(slices.Clone(history.Events), func(event duty.Event) bool {
 			return event.Status != duty.Fired && event.Status != duty.Expired

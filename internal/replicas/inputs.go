@@ -49,12 +49,17 @@ type Effects struct {
 	WakeAt time.Time
 
 	notices *noticeSet
+	// hasRegainedReplica is true if a past slot may now be rebuilt from more histories.
+	hasRegainedReplica bool
 }
 
 // Apply passes the effects to a log of eventlog.NewPerValidator.
 func (e *Effects) Apply(log *eventlog.Log, archive eventlog.Archive) {
 	if e.Chain != nil {
 		log.Start(e.Chain, archive)
+	}
+	if e.hasRegainedReplica {
+		log.DropCachedSlots()
 	}
 	log.Publish(e.Publish)
 	if e.notices != nil {

@@ -96,6 +96,7 @@ func (m *Machine) hasPublishedSlot() bool { return m.nextSlot > m.firstSlot }
 func (m *Machine) getCurrentSlot() duty.Slot { return max(m.nextSlot, m.firstSlot+1) - 1 }
 
 func (r StatusReport) apply(m *Machine) {
+	m.effects.hasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
 	m.replicas[r.Index].setStatus(r)
 	m.hasChangedNotices = true
 	if m.spec != nil {
@@ -122,6 +123,7 @@ func isSameChain(a, b *duty.ChainSpec) bool {
 }
 
 func (c Connected) apply(m *Machine) {
+	m.effects.hasRegainedReplica = true
 	m.replicas[c.Index].stream = stream{Voter: Voter(c), isOpen: true, slot: m.getCurrentSlot()}
 }
 

@@ -131,7 +131,8 @@ func (s *noticeSet) queryUpcoming(dutyType duty.Type, slot duty.Slot, clusterID 
 			definitions = append(definitions, set.rows.Definitions[rowIndex])
 		}
 	}
-	result := duty.SetResult{Status: duty.Assigned, DependentRoot: set.root, Definitions: duty.WrapDefinitions(definitions)}
+	result := duty.SetResult{Status: duty.Assigned, DependentRoot: set.root}
+	result.Definitions = duty.WrapDefinitions(definitions)
 	if len(definitions) == 0 {
 		result.Status = duty.NotAssigned
 	}

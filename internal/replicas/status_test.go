@@ -101,7 +101,8 @@ func TestRequestsSkipReplicasThatCannotAnswer(t *testing.T) {
 // newAnswers gives each value a distinct replica.
 func newAnswers[T any](values ...T) (answers []replicas.Answer[T]) {
 	for index, value := range values {
-		answers = append(answers, replicas.Answer[T]{Voter: replicas.Voter{Index: index, ID: fmt.Sprint(index)}, Value: value})
+		voter := replicas.Voter{Index: index, ID: fmt.Sprint(index)}
+		answers = append(answers, replicas.Answer[T]{Voter: voter, Value: value})
 	}
 	return answers
 }
@@ -128,8 +129,9 @@ func TestQueryNeedsTwoEqualAnswers(t *testing.T) {
 	} {
 		var sets []duty.SetResult
 		for _, r := range c.results {
-			definitions := duty.WrapDefinitions([]duty.Definition{r.Definition})
-			sets = append(sets, duty.SetResult{Status: r.Status, Reason: r.Reason, DependentRoot: r.DependentRoot, Definitions: definitions})
+			set := duty.SetResult{Status: r.Status, Reason: r.Reason, DependentRoot: r.DependentRoot}
+			set.Definitions = duty.WrapDefinitions([]duty.Definition{r.Definition})
+			sets = append(sets, set)
 		}
 		actual, _ := replicas.MergeResults(newAnswers(c.results...))
 		set, _ := replicas.MergeSetResults(newAnswers(sets...))

@@ -169,8 +169,14 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 			"one vote and a wiped replica", histories{complete(0, vote), newHistory(1, duty.ReasonNoRecord)},
 			[]string{unknown, "attester unconfirmed no_quorum [1]"},
 		},
-		{"one replica twice", histories{complete(0, vote), duplicate}, []string{unknown, "attester unconfirmed no_quorum [1]"}},
-		{"no answer", nil, []string{unknown}},
+		{
+			"one replica twice", histories{complete(0, vote), duplicate},
+			[]string{unknown, "attester unconfirmed no_quorum [1]"},
+		},
+		{"no answer", nil, []string{
+			unknown, "proposer unconfirmed no_quorum []", "attester unconfirmed no_quorum []",
+			"aggregator unconfirmed no_quorum []",
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			f := startFixture(t, slot+1)
@@ -178,4 +184,13 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 			expectEvents(t, f.subscribe(duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)}), c.expected...)
 		})
 	}
+}
+
+func TestPastSlotIsRebuiltAgainWhenAReplicaReturns(t *testing.T) {
+	f, options := startFixture(t, slot+1), duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)}
+	f.histories = []replicas.SlotHistory{newHistory(0, duty.ReasonDeadline, newVote(1))}
+	expectEvents(t, f.subscribe(options), "101 missed no_record", "attester unconfirmed no_quorum [1]")
+	f.histories = append(f.histories, newHistory(1, duty.ReasonDeadline, newVote(1)))
+	f.step(replicas.Connected{Index: 1, ID: "id1"})
+	expectEvents(t, f.subscribe(options), "101 missed deadline", "attester expired [1]")
 }

@@ -71,7 +71,10 @@ func TestVotes(t *testing.T) {
 			nil, []string{"attester missed reorg [1]"},
 		},
 		{"one unresolved replica", inputs{from(0, unresolved)}, nil, nil},
-		{"two unresolved replicas", inputs{from(0, unresolved), from(1, unresolved)}, nil, []string{"attester missed unresolved []"}},
+		{
+			"two unresolved replicas", inputs{from(0, unresolved), from(1, unresolved)},
+			nil, []string{"attester missed unresolved []"},
+		},
 		{
 			"no replica", inputs{down(0), down(1), down(2)},
 			nil, []string{"proposer missed no_quorum []", "attester missed no_quorum []", "aggregator missed no_quorum []"},
@@ -149,7 +152,10 @@ func TestAnnouncedDutyWithoutAVoteIsMissed(t *testing.T) {
 		notice   duty.Event
 		expected []string
 	}{
-		{"unverified", newEpochNotice(duty.Unresolved, duty.ReasonUnverified, 0), []string{"attester missed no_quorum [1 2]"}},
+		{
+			"unverified", newEpochNotice(duty.Unresolved, duty.ReasonUnverified, 0),
+			[]string{"attester missed no_quorum [1 2]"},
+		},
 		{"another root", newEpochNotice(duty.Resolved, "", 2), nil},
 		{"reorg", newEpochNotice(duty.Unresolved, duty.ReasonReorg, 0), []string{"attester missed no_quorum []"}},
 	} {
