@@ -54,7 +54,12 @@ func (c *Chain) GetSpec() *duty.ChainSpec {
 		AltairForkEpoch: config.AltairEpoch, FuluForkEpoch: config.FuluEpoch, GloasForkEpoch: config.GloasEpoch,
 	}
 	for dutyType, due := range dueBasisPoints {
-		spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = c.convertBasisPoints(due.beforeGloas), c.convertBasisPoints(due.gloas)
+		spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = c.convertBasisPoints(due.beforeGloas, 0), c.convertBasisPoints(due.gloas, 0)
+	}
+	if config.ShortSlotDuration != 0 {
+		spec.SlotSchedule = duty.SlotSchedule{
+			{SlotDuration: config.SlotDuration}, {Epoch: config.ShortSlotEpoch, SlotDuration: config.ShortSlotDuration},
+		}
 	}
 	return spec
 }
@@ -67,12 +72,12 @@ func (c *Chain) GetElapsed(instant time.Time) time.Duration { return instant.Sub
 
 // GetSlot returns the slot in progress at time at, or 0 before genesis.
 func (c *Chain) GetSlot(at time.Duration) duty.Slot {
-	return duty.Slot(max(at, 0) / c.config.SlotDuration)
+	return c.config.GetSlot(max(at, 0))
 }
 
 // GetSlotStart returns the time at which slot starts.
 func (c *Chain) GetSlotStart(slot duty.Slot) time.Duration {
-	return time.Duration(slot) * c.config.SlotDuration
+	return c.config.GetSlotStart(slot)
 }
 
 // GetEpoch returns the epoch of slot.
@@ -88,9 +93,9 @@ func (c *Chain) GetFirstSlot(epoch duty.Epoch) duty.Slot {
 // GetOffset returns the offset into the slot at which dutyType is due in epoch, rounded to milliseconds.
 func (c *Chain) GetOffset(dutyType duty.Type, epoch duty.Epoch) time.Duration {
 	if epoch >= c.config.GloasEpoch {
-		return c.convertBasisPoints(dueBasisPoints[dutyType].gloas)
+		return c.convertBasisPoints(dueBasisPoints[dutyType].gloas, epoch)
 	}
-	return c.convertBasisPoints(dueBasisPoints[dutyType].beforeGloas)
+	return c.convertBasisPoints(dueBasisPoints[dutyType].beforeGloas, epoch)
 }
 
 // GetDueTime returns the ideal instant of dutyType in slot.
@@ -98,8 +103,9 @@ func (c *Chain) GetDueTime(dutyType duty.Type, slot duty.Slot) time.Duration {
 	return c.GetSlotStart(slot) + c.GetOffset(dutyType, c.GetEpoch(slot))
 }
 
-func (c *Chain) convertBasisPoints(basisPoints int64) time.Duration {
-	return time.Duration((basisPoints*c.config.SlotDuration.Milliseconds()+5000)/10000) * time.Millisecond
+func (c *Chain) convertBasisPoints(basisPoints int64, epoch duty.Epoch) time.Duration {
+	slotDuration := c.config.GetSlotDuration(c.GetFirstSlot(epoch))
+	return time.Duration((basisPoints*slotDuration.Milliseconds()+5000)/10000) * time.Millisecond
 }
 
 // dueBasisPoints holds the consensus specification's offsets, in 1/10,000 of a slot, and the prefixes of their keys.

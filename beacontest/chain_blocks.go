@@ -101,7 +101,7 @@ func (c *Chain) getArrivalTime(owner *branch, slot duty.Slot) time.Duration {
 		minBasisPoints, rangeBasisPoints = 4000, 7000
 	}
 	basisPoints := minBasisPoints + computeHash(domainBlockDelay, owner.id, uint64(slot))%rangeBasisPoints
-	return c.GetSlotStart(slot) + c.config.SlotDuration/10000*time.Duration(basisPoints)
+	return c.GetSlotStart(slot) + c.config.GetSlotDuration(slot)/10000*time.Duration(basisPoints)
 }
 
 // findHeadSlot returns the slot of the head of b, which must exist at time at. A branch is created with its first

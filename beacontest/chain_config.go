@@ -31,6 +31,9 @@ type ChainConfig struct {
 	AltairEpoch duty.Epoch `json:"altair_epoch" yaml:"altair_epoch"`
 	FuluEpoch   duty.Epoch `json:"fulu_epoch" yaml:"fulu_epoch"`
 	GloasEpoch  duty.Epoch `json:"gloas_epoch" yaml:"gloas_epoch"`
+	// From ShortSlotEpoch on, slots last ShortSlotDuration, unless that is zero. This is the fork of EIP-8198.
+	ShortSlotEpoch    duty.Epoch    `json:"short_slot_epoch,omitempty" yaml:"short_slot_epoch,omitempty"`
+	ShortSlotDuration time.Duration `json:"short_slot_duration_ns,omitempty" yaml:"short_slot_duration,omitempty"`
 
 	EpochsPerSyncPeriod  uint64 `json:"epochs_per_sync_period" yaml:"epochs_per_sync_period" range:"1 to inf"`
 	SyncCommitteeSize    uint64 `json:"sync_committee_size" yaml:"sync_committee_size"`
@@ -74,12 +77,43 @@ func NewChainConfig(seed uint64, genesisTime time.Time, validatorCount uint64) C
 	}
 }
 
+// GetSlotDuration returns the duration of slot.
+func (c *ChainConfig) GetSlotDuration(slot duty.Slot) time.Duration {
+	if c.ShortSlotDuration == 0 || duty.Epoch(uint64(slot)/c.SlotsPerEpoch) < c.ShortSlotEpoch {
+		return c.SlotDuration
+	}
+	return c.ShortSlotDuration
+}
+
+// GetSlotStart returns the time from genesis to the start of slot.
+func (c *ChainConfig) GetSlotStart(slot duty.Slot) time.Duration {
+	duration := c.GetSlotDuration(slot)
+	return time.Duration(slot)*duration + c.computeShift(duration)
+}
+
+// GetSlot returns the slot in progress at a time since genesis, which must not be negative.
+func (c *ChainConfig) GetSlot(at time.Duration) duty.Slot {
+	duration := c.GetSlotDuration(duty.Slot(at / c.SlotDuration))
+	return duty.Slot((at - c.computeShift(duration)) / duration)
+}
+
+// computeShift returns how much longer the slots before ShortSlotEpoch last than as many of duration.
+func (c *ChainConfig) computeShift(duration time.Duration) time.Duration {
+	return time.Duration(uint64(c.ShortSlotEpoch)*c.SlotsPerEpoch) * (c.SlotDuration - duration)
+}
+
 func (c *ChainConfig) validate() error {
 	errs := []error{
 		bounds.CheckFields(*c),
 		bounds.CheckRange("validator_count", c.ValidatorCount, 1, maxValidatorCount),
 		bounds.CheckCondition(c.GenesisTime.Unix() >= 0 && c.GenesisTime.Nanosecond() == 0, "genesis_time %s is not a whole second since the Unix epoch", c.GenesisTime),
 		bounds.CheckCondition(c.SlotDuration%time.Millisecond == 0, "slot_duration %s is not a multiple of 1ms", c.SlotDuration),
+		bounds.CheckRange("short_slot_duration", c.ShortSlotDuration, 0, max(c.SlotDuration-1, 0)),
+		bounds.CheckCondition(c.ShortSlotDuration%time.Millisecond == 0,
+			"short_slot_duration %s is not a multiple of 1ms", c.ShortSlotDuration),
+		bounds.CheckCondition((c.ShortSlotEpoch == 0) == (c.ShortSlotDuration == 0),
+			"short_slot_epoch is %d and short_slot_duration is %s, expected both or neither to be 0",
+			c.ShortSlotEpoch, c.ShortSlotDuration),
 		bounds.CheckCondition(c.AltairEpoch <= c.FuluEpoch && c.FuluEpoch <= c.GloasEpoch,
 			"altair_epoch %d, fulu_epoch %d and gloas_epoch %d are not in ascending order", c.AltairEpoch, c.FuluEpoch, c.GloasEpoch),
 	}

@@ -45,8 +45,8 @@ type NodeConfig struct {
 	// NamesEarlierForkRoot names the previous epoch's boundary as the dependent root of the Gloas fork epoch's payload
 	// committees, although they depend on that epoch's own.
 	NamesEarlierForkRoot bool `json:"names_earlier_fork_root,omitempty" yaml:"names_earlier_fork_root,omitempty"`
-	// Before UpgradeTime, the spec schedules Gloas at OutdatedGloasEpoch, or never if that is zero. Blocks and duties
-	// follow the chain's schedule throughout.
+	// Before UpgradeTime, the spec schedules Gloas at OutdatedGloasEpoch, or never if that is zero, and has no
+	// change of the slot duration. Blocks and duties follow the chain's schedule throughout.
 	UpgradeTime        time.Duration `json:"upgrade_time_ns,omitempty" yaml:"upgrade_time,omitempty" range:"0s to inf"`
 	OutdatedGloasEpoch duty.Epoch    `json:"outdated_gloas_epoch,omitempty" yaml:"outdated_gloas_epoch,omitempty"`
 	// MissingEndpoints are answered with status 404.

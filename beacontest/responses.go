@@ -44,8 +44,13 @@ func (s nodeState) getSpec() map[string]string {
 	}
 	if s.from < s.config.UpgradeTime {
 		config.GloasEpoch = cmp.Or(s.config.OutdatedGloasEpoch, duty.FarFutureEpoch)
+		config.ShortSlotDuration = 0
 	}
 	spec := map[string]string{"CONFIG_NAME": "dutysim"}
+	if config.ShortSlotDuration != 0 {
+		spec["EIP8198_FORK_EPOCH"] = strconv.FormatUint(uint64(config.ShortSlotEpoch), 10)
+		spec["SLOT_DURATION_MS_EIP8198"] = strconv.FormatInt(config.ShortSlotDuration.Milliseconds(), 10)
+	}
 	for key, value := range map[string]uint64{
 		"SLOT_DURATION_MS": uint64(config.SlotDuration.Milliseconds()), "SLOTS_PER_EPOCH": config.SlotsPerEpoch,
 		"EPOCHS_PER_SYNC_COMMITTEE_PERIOD": config.EpochsPerSyncPeriod, "SYNC_COMMITTEE_SIZE": config.SyncCommitteeSize, "PTC_SIZE": config.PayloadCommitteeSize,

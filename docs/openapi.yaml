@@ -440,12 +440,20 @@ components:
         genesis_time: {$ref: "#/components/schemas/Time"}
         genesis_validators_root: {$ref: "#/components/schemas/Root"}
         slot_duration_ns: {$ref: "#/components/schemas/Nanoseconds"}
+        slot_schedule:
+          type: array
+          description: Absent unless a fork changes the slot duration. `slot_duration_ns` above is that of the current epoch.
+          items:
+            type: object
+            properties:
+              epoch: {$ref: "#/components/schemas/Decimal"}
+              slot_duration_ns: {$ref: "#/components/schemas/Nanoseconds"}
         slots_per_epoch: {$ref: "#/components/schemas/Decimal"}
         epochs_per_sync_committee_period: {$ref: "#/components/schemas/Decimal"}
         altair_fork_epoch: {$ref: "#/components/schemas/Decimal"}
         fulu_fork_epoch: {$ref: "#/components/schemas/Decimal"}
         gloas_fork_epoch: {$ref: "#/components/schemas/Decimal"}
-        offsets_ns: {type: array, items: {$ref: "#/components/schemas/Nanoseconds"}, description: In the order of DutyType.}
+        offsets_ns: {type: array, items: {$ref: "#/components/schemas/Nanoseconds"}, description: "In the order of DutyType, for slots of the duration of epoch 0."}
         gloas_offsets_ns: {type: array, items: {$ref: "#/components/schemas/Nanoseconds"}}
     ClockStatus:
       type: object

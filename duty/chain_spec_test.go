@@ -1,6 +1,8 @@
 package duty_test
 
 import (
+	"encoding/json"
+	"errors"
 	"testing"
 	"time"
 
@@ -63,5 +65,31 @@ func TestOffsetChangesAtGloasFork(t *testing.T) {
 		if actual := spec.Offset(duty.Attester, epoch); actual != expected {
 			t.Errorf("offset in epoch %d = %s, expected %s", epoch, actual, expected)
 		}
+	}
+}
+
+func TestSlotTimesFollowTheSlotSchedule(t *testing.T) {
+	spec := duty.ChainSpec{GenesisTime: time.Unix(1000, 0), SlotDuration: time.Hour, SlotsPerEpoch: 4}
+	spec.GloasOffsets[duty.Attester] = 3 * time.Second
+	spec.SlotSchedule = duty.SlotSchedule{
+		{0, 12 * time.Second}, {2, 10 * time.Second}, {3, 16 * time.Second}, {1 << 63, time.Second},
+	}
+	start := spec.GenesisTime
+	for epoch, duration := range []time.Duration{12e9, 12e9, 10e9, 16e9, 16e9} {
+		if offset := spec.Offset(duty.Attester, duty.Epoch(epoch)); offset != duration/4 {
+			t.Errorf("the offset in epoch %d is %s, expected %s", epoch, offset, duration/4)
+		}
+		for slot := duty.Slot(4 * epoch); slot < duty.Slot(4*epoch+4); slot++ {
+			end := start.Add(duration)
+			if !spec.SlotStart(slot).Equal(start) || spec.SlotAt(start) != slot || spec.SlotAt(end.Add(-1)) != slot {
+				t.Errorf("slot %d starts at %s, expected [%s, %s)", slot, spec.SlotStart(slot), start, end)
+			}
+			start = end
+		}
+	}
+	encoded, err := json.Marshal(spec)
+	var decoded duty.ChainSpec
+	if err := errors.Join(err, json.Unmarshal(encoded, &decoded)); err != nil || decoded.SlotSchedule != spec.SlotSchedule {
+		t.Errorf("%s decodes to %v with error %v, expected %v", encoded, decoded.SlotSchedule, err, spec.SlotSchedule)
 	}
 }

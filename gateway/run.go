@@ -50,13 +50,14 @@ func (g *Gateway) Run(ctx context.Context) error {
 
 func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	wall := g.clock.Now().Wall
+	_, wasChainKnown := g.machine.GetStreamOptions()
 	effects := g.machine.Step(wall, input)
 	effects.Apply(g.log, replicas.ArchiveFunc(g.rebuildSlot))
 	status := g.machine.GetStatus(wall)
 	g.status.Store(&status)
 	options, _ := g.machine.GetStreamOptions()
 	g.streamOptions.Store(&options)
-	if effects.Chain != nil {
+	if effects.Chain != nil && !wasChainKnown {
 		close(g.chainKnown)
 	}
 	for _, published := range effects.Publish {

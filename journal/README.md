@@ -12,10 +12,12 @@ the fix, its cost and its test.
 | | [Commit lead](commit-lead.md) | Saving a batch ahead of its due time, and why that is off by default |
 | | [Cursor log](cursor-log.md) | One event log with a cursor per subscriber, instead of queues |
 | | [Notices](notices.md) | Notices are present state, not log records; one interface for the library and the client |
+| | [Gloas](gloas.md) | Proposer preferences and payloads are notices; the port to Lodestar 2.2.0 |
 | Time | [Interval clock](interval-clock.md) | Time as an interval, and the evidence that confirms a clock after a start or a step |
 | | [Clock check](clock-check.md) | Heads decide whether a clock is used; replaces the votes on slots |
 | | [Wall clock](wall-clock.md) | No other clock replaces the wall clock; the counterexample behind each remaining rule |
 | | [Indistinguishable clock cases](indistinguishable-clock-cases.md) | The two situations behind each open issue of the clock and the fences |
+| | [Slot schedule](slot-schedule.md) | Following a fork to shorter slots |
 | | [Time sources](time-sources.md) | The estimator that narrows the interval from NTP or the kernel |
 | | [Timers](timers.md) | The runtime's timer plus a timerfd, without a busy-wait |
 | | [Steady cost](steady-cost.md) | Fewer wake-ups per slot, and less memory per lookup |

@@ -27,11 +27,7 @@ func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan 
 	notices = append(notices, eventlog.ListEpochNotices(status, listVersion)...)
 	upcoming, delay := eventlog.ListUpcomingNotices(status, d.QueryClusterDuties)
 	if isGloasNear && len(upcoming) > 0 {
-		// The notice changes in each slot, so a query that was unresolved at its delivery is repeated.
-		notices = append(notices, eventlog.Notice{
-			Kind: duty.ProposerPreferencesNotice, Type: duty.Proposer, SnapshotVersion: status.SnapshotVersion,
-			Slot: max(status.Slot+1, spec.FirstSlot(spec.GloasForkEpoch)), EndSlot: spec.FirstSlot(status.Epoch + 2),
-		})
+		notices = append(notices, eventlog.NewPreferencesNotice(spec, status.Slot, status.SnapshotVersion))
 	}
 	d.log.SetNotices(spec, append(notices, upcoming...), d.QueryClusterDuties)
 	return time.After(delay)

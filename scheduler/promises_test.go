@@ -109,6 +109,7 @@ func (f *fixture) checkSlots(observed *history.History, firstSlot, endSlot duty.
 		firstSlot, endSlot-firstSlot, chain.SlotDuration, math.MaxInt, chain.SlotDuration, chain.SlotsPerEpoch,
 		chain.EpochsPerSyncPeriod, chain.ValidatorCount, cmp.Or(f.config.MaxDrift, scheduler.DefaultMaxDrift), f.config.CommitLead, len(f.nodes)))
 	require.NoError(f.t, err)
+	scenario.Chain.ShortSlotEpoch, scenario.Chain.ShortSlotDuration = chain.ShortSlotEpoch, chain.ShortSlotDuration
 	scenario.Faults = slices.DeleteFunc(slices.Clone(f.run.clockSteps), func(fault plan.FaultConfig) bool { return fault.Slot >= uint64(endSlot) })
 	runPlan, err := plan.Expand(scenario)
 	require.NoError(f.t, err)

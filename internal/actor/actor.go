@@ -80,7 +80,8 @@ type Actor struct {
 	// publishedID is that of the last published event.
 	publishedID duty.EventID
 	// logChain is the chain of the event log, whose slot times also change with only the slot duration.
-	logChain identity.Chain
+	logChain        identity.Chain
+	logSlotSchedule duty.SlotSchedule
 	// hasStoredList is false until the first list of an initialized store is committed.
 	hasStoredList        atomic.Bool
 	reloads              []Reload

@@ -77,19 +77,28 @@ func (a *Actor) sampleClock() clock.Sample {
 }
 
 func (a *Actor) installSnapshot(snapshot *core.Snapshot) {
-	if spec := snapshot.Spec; spec != nil && identity.NewChain(spec) != a.logChain {
-		if a.logChain != (identity.Chain{}) {
-			a.gap.resolver = nil
-			a.gap.storedState = stored.State{}
-		}
-		a.logChain = identity.NewChain(spec)
-		a.log.Start(spec, &a.archive)
+	if snapshot.Spec != nil {
+		a.updateLogChain(snapshot.Spec)
 	}
 	a.stateWriter.setRegistry(snapshot.Registry)
 	a.publishSnapshot(snapshot)
 	if current := a.archive.current.Load(); snapshot.Spec != nil && (current == nil || current.Spec != snapshot.Spec) {
 		a.updateArchive()
 	}
+}
+
+func (a *Actor) updateLogChain(spec *duty.ChainSpec) {
+	chain := identity.NewChain(spec)
+	if chain == a.logChain && spec.SlotSchedule == a.logSlotSchedule {
+		return
+	}
+	if chain != a.logChain && a.logChain != (identity.Chain{}) {
+		a.gap.resolver = nil
+		a.gap.storedState = stored.State{}
+	}
+	a.logChain = chain
+	a.logSlotSchedule = spec.SlotSchedule
+	a.log.Start(spec, &a.archive)
 }
 
 func (a *Actor) applyUpstreamEffects(effects *core.Effects) {

@@ -68,11 +68,7 @@ func parseSpec(values map[string]string) (*exchange.Parameters, error) {
 		FuluForkEpoch:                parser.getForkEpoch("FULU_FORK_EPOCH"),
 		GloasForkEpoch:               parser.getForkEpoch("GLOAS_FORK_EPOCH"),
 	}
-	for epoch, duration := range durations {
-		if epoch != duty.FarFutureEpoch && duration != spec.SlotDuration {
-			spec.SlotDurationChangeEpoch = min(cmp.Or(spec.SlotDurationChangeEpoch, epoch), epoch)
-		}
-	}
+	spec.SlotSchedule = parser.buildSlotSchedule(spec.SlotDuration, durations)
 	parser.setOffsets(spec)
 	switch {
 	case parser.err != nil:
@@ -144,6 +140,25 @@ func (p *specParser) listSlotDurations() map[duty.Epoch]time.Duration {
 		p.err = cmp.Or(p.err, entryParser.err)
 	}
 	return durations
+}
+
+// buildSlotSchedule omits the durations that are not scheduled or change nothing.
+func (p *specParser) buildSlotSchedule(
+	first time.Duration, durations map[duty.Epoch]time.Duration,
+) (schedule duty.SlotSchedule) {
+	entries := []duty.SlotScheduleEntry{{SlotDuration: first}}
+	for _, epoch := range slices.Sorted(maps.Keys(durations)) {
+		if epoch != duty.FarFutureEpoch && durations[epoch] != entries[len(entries)-1].SlotDuration {
+			entries = append(entries, duty.SlotScheduleEntry{Epoch: epoch, SlotDuration: durations[epoch]})
+		}
+	}
+	if len(entries) > len(schedule) {
+		const format = "the slot duration changes %d times, expected at most %d"
+		p.err = cmp.Or(p.err, fmt.Errorf(format, len(entries)-1, len(schedule)-1))
+	} else if len(entries) > 1 {
+		copy(schedule[:], entries)
+	}
+	return schedule
 }
 
 // setOffsets leaves the offset of proposals at 0.

@@ -8,6 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const (
@@ -100,19 +101,27 @@ func TestSyncStatusStandsInForTheHeader(t *testing.T) {
 }
 
 func TestScheduledSlotDurationIsParsed(t *testing.T) {
-	for members, expected := range map[string]duty.Epoch{
-		`"SLOT_DURATION_SCHEDULE":[]`: 0,
-		`"SLOT_DURATION_SCHEDULE":[{"EPOCH":"0","SLOT_DURATION_MS":"2000"},{"EPOCH":"18446744073709551615","SLOT_DURATION_MS":"1000"}]`:             0,
-		`"SLOT_DURATION_SCHEDULE":[{"EPOCH":"5","SLOT_DURATION_MS":"2000"},{"EPOCH":9,"SLOT_DURATION_MS":500},{"EPOCH":7,"SLOT_DURATION_MS":1000}]`: 7,
-		`"SLOT_DURATION_MS":"1000","SLOT_DURATION_SCHEDULE":[{"EPOCH":"0","SLOT_DURATION_MS":"2000"},{"EPOCH":"7","SLOT_DURATION_MS":"1000"}]`:      7,
-		`"SLOT_DURATION_MS_EIP7782":"1000"`:                          0,
-		`"SLOT_DURATION_MS_EIP7782":"1000","EIP7782_FORK_EPOCH":"8"`: 8,
+	for members, expected := range map[string]string{
+		`"SLOT_DURATION_SCHEDULE":[]`: "[]",
+		`"SLOT_DURATION_SCHEDULE":[{"EPOCH":"0","SLOT_DURATION_MS":"2000"},{"EPOCH":"18446744073709551615","SLOT_DURATION_MS":"1000"}]`:             "[]",
+		`"SLOT_DURATION_SCHEDULE":[{"EPOCH":"5","SLOT_DURATION_MS":"2000"},{"EPOCH":9,"SLOT_DURATION_MS":500},{"EPOCH":7,"SLOT_DURATION_MS":1000}]`: "[{7 1s} {9 500ms}]",
+		`"SLOT_DURATION_MS":"1000","SLOT_DURATION_SCHEDULE":[{"EPOCH":"0","SLOT_DURATION_MS":"2000"},{"EPOCH":"7","SLOT_DURATION_MS":"1000"}]`:      "[{7 1s}]",
+		`"SLOT_DURATION_MS_EIP7782":"1000"`:                          "[]",
+		`"SLOT_DURATION_MS_EIP7782":"1000","EIP7782_FORK_EPOCH":"8"`: "[{8 1s}]",
 	} {
 		response := fetchSpec(t, minimalSpec+","+members)
-		if spec := response.Parameters; response.Err != nil || spec.SlotDuration != 2*time.Second || spec.SlotDurationChangeEpoch != expected {
-			t.Errorf("%s: spec = %+v with error %v, expected 2 s slots until epoch %d", members, spec, response.Err, expected)
+		require.NoError(t, response.Err)
+		spec := response.Parameters
+		changes := fmt.Sprint(spec.SlotSchedule.ListStartedChanges(duty.FarFutureEpoch))
+		if spec.SlotDuration != 2*time.Second || changes != expected {
+			t.Errorf("%s: spec = %+v, expected 2 s slots with the changes %s", members, spec, expected)
 		}
 	}
+	longSchedule := minimalSpec
+	for epoch := 1; epoch <= 6; epoch++ {
+		longSchedule += fmt.Sprintf(`,"F%d_FORK_EPOCH":"%[1]d","SLOT_DURATION_MS_F%[1]d":"%[1]d00"`, epoch)
+	}
+	checkFailure(t, fetchSpec(t, longSchedule), 200, "changes 6 times, expected at most 5")
 	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[7]`), 200, "SLOT_DURATION_SCHEDULE is not an array of objects")
 	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[{"EPOCH":"7"}]`), 200, "SLOT_DURATION_SCHEDULE.SLOT_DURATION_MS is not an unsigned")
 }

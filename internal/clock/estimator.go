@@ -283,7 +283,7 @@ func (e *Estimator) findObstacle(votes tally) string {
 // and Accepted.Earliest at the last commit. Both are zero if unknown.
 func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommit time.Time) {
 	s := &e.upstreams
-	if s.spec != nil && (!s.spec.GenesisTime.Equal(spec.GenesisTime) || s.spec.SlotDuration != spec.SlotDuration) {
+	if s.spec != nil && !s.spec.HasSameSlots(spec, e.reading.Wall) {
 		e.ResetUpstreams(len(s.members))
 		if e.record.State != Accepted {
 			e.record.State = Unused

@@ -56,5 +56,5 @@ func (e *Estimator) getWindowSlack() time.Duration {
 			lastOffset = max(lastOffset, spec.Offset(dutyType, epoch))
 		}
 	}
-	return spec.SlotDuration - lastOffset - minWindow
+	return spec.GetSlotDuration(epoch) - lastOffset - minWindow
 }

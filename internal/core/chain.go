@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
@@ -39,14 +38,22 @@ func (m *Machine) updateChain() {
 	if m.identity.SelectChain(&m.now, len(m.votes) > 0 && m.schedule.FindSet(dutyset.ProposerEndpoint, m.getEpoch()) != nil) {
 		m.replaceChain(wasBound)
 	}
-	if len(m.votes) > 0 {
-		m.updateReturningUpstreams()
-		m.identity.UpdateParameters(m.getEpoch(), m.hasVoteOnParameters)
+	if len(m.votes) > 0 || m.identity.IsBound() && m.savedState.HeadSlot > 0 {
+		previous := m.identity.GetSpec()
+		m.updateParameters()
+		// A change of the slot duration that is learned or taken back after its epoch has begun renumbers the present.
+		if spec := m.identity.GetSpec(); spec != previous && !previous.HasSameSlots(spec, m.now.Latest) {
+			m.replaceChain(wasBound)
+		}
 	}
+	m.identity.UpdateSlotDuration(m.now.Latest)
 	if spec := m.identity.GetSpec(); spec != m.spec {
 		m.spec = spec
 		m.clock.SetChain(spec, m.savedState.HeadSlot, m.config.Start.LastEarliest)
 		m.rereadClock()
+		if m.views != nil {
+			m.views.SetSpec(spec)
+		}
 	}
 	if m.spec == nil {
 		return
@@ -64,16 +71,17 @@ func (m *Machine) updateChain() {
 	}
 }
 
-// hasSlotDurationChanged reports whether the chain may have started to count slots of a duration that the spec lacks.
-func (m *Machine) hasSlotDurationChanged() bool {
-	return m.spec != nil && m.spec.SlotDurationChangeEpoch != 0 && m.spec.EpochOf(m.getSlot()) >= m.spec.SlotDurationChangeEpoch
-}
-
-// getFiringReading returns the reading for the firer, which emits nothing while the clock does not tell the slot.
-func (m *Machine) getFiringReading() clock.Reading {
-	reading := m.now
-	reading.Confirmed = reading.Confirmed && !m.hasSlotDurationChanged()
-	return reading
+// updateParameters does not wait for a confirmed clock after a restart, because every head is early under a stored spec
+// that lacks a fork to shorter slots.
+func (m *Machine) updateParameters() {
+	if len(m.votes) == 0 {
+		m.identity.UpdateParameters(m.identity.GetSpec().EpochOf(m.savedState.HeadSlot), m.identity.MayGiveSpec)
+		return
+	}
+	m.updateReturningUpstreams()
+	m.identity.UpdateParameters(m.getEpoch(), func(upstream int) bool {
+		return m.hasVoteOnParameters(upstream) || m.identity.IsCurrentInScheduleConflict(upstream, &m.now)
+	})
 }
 
 // observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec or branch.

@@ -18,15 +18,6 @@ func TestForkThatTheFirstOfTwoUpstreamsMissesStartsOnTime(t *testing.T) {
 	(&host{}).runLines("nodes 2", "set 1 gloas=11", "start", "import 351 0,1:a", "import 353 1:a", "expect-status chain .* gloas=11")
 }
 
-// The first slot of the epoch starts at the same time under either duration.
-func TestSlotsGoOnAfterAScheduledChangeOfTheSlotDuration(t *testing.T) {
-	knownbug.ExpectFailure(t, "slot-duration-change-stops-firing", `panic: got \[\]`)
-	h := &host{}
-	h.runLines("nodes 1")
-	h.nodes[0].spec.SlotDurationChangeEpoch = 11
-	h.runLines("start", "import 351 0:a", "reset", "import 352 0:a", "expect-fired proposer 352=a319")
-}
-
 // The responses equal those of a healthy first upstream beside a faulty second one.
 func TestProxyThatMisroutesEverySyncRequestSuppliesNoCommittee(t *testing.T) {
 	knownbug.ExpectFailure(t, "misrouted-sync-response", `got \[assigned  b\]`)

@@ -130,7 +130,7 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 		return &m.effects
 	}
 	m.readClock(sample, m.now.Elapsed+1)
-	m.firer.BeginStep(m.getFiringReading())
+	m.firer.BeginStep(m.now)
 	if m.identity == nil {
 		m.startIdentity()
 	} else if m.now.Elapsed > m.wakeAt.Add(PauseThreshold+m.now.SmallStep) {
@@ -156,7 +156,7 @@ func (m *Machine) readClock(sample clock.Sample, minElapsed clock.Instant) {
 // rereadClock reflects new evidence about the clock in the reading of this step.
 func (m *Machine) rereadClock() {
 	m.readClock(m.now.Sample, m.now.Elapsed)
-	m.firer.SetReading(m.getFiringReading())
+	m.firer.SetReading(m.now)
 }
 
 func (m *Machine) handlePause() {

@@ -77,17 +77,15 @@ func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 	case spec == nil || m.spec == nil:
 	case m.identity.GetState(index) == identity.Foreign:
 		status.LastError = fmt.Sprintf("the node serves %s, expected %s", identity.NewChain(spec), identity.NewChain(m.spec))
-	case spec.SlotDurationChangeEpoch != 0:
-		status.LastError = describeSlotDurationChange(spec)
+	case spec.SlotSchedule != m.spec.SlotSchedule:
+		status.LastError = fmt.Sprintf("the slot duration changes at %v, but the beacon nodes' vote gives %v",
+			spec.SlotSchedule.ListStartedChanges(duty.FarFutureEpoch),
+			m.spec.SlotSchedule.ListStartedChanges(duty.FarFutureEpoch))
 	case spec.FuluForkEpoch != m.spec.FuluForkEpoch || spec.GloasForkEpoch != m.spec.GloasForkEpoch:
 		status.LastError = fmt.Sprintf("FULU_FORK_EPOCH is %d and GLOAS_FORK_EPOCH is %d, but the beacon nodes' vote gives %d and %d",
 			spec.FuluForkEpoch, spec.GloasForkEpoch, m.spec.FuluForkEpoch, m.spec.GloasForkEpoch)
 	}
 	return status
-}
-
-func describeSlotDurationChange(spec *duty.ChainSpec) string {
-	return fmt.Sprintf("the spec changes the slot duration of %s in epoch %d, and this release of dutyd fires nothing from then on", spec.SlotDuration, spec.SlotDurationChangeEpoch)
 }
 
 func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
@@ -201,9 +199,6 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 		}
 		return []string{"starting: no beacon node has provided the chain's genesis and spec"}
 	}
-	if m.hasSlotDurationChanged() {
-		return []string{"chain: " + describeSlotDurationChange(m.spec)}
-	}
 	if !m.now.Confirmed {
 		const waiting = "waiting for a beacon node's head, or a time source, to confirm this host's clock"
 		reasons = append(reasons, "clock: "+cmp.Or(m.clock.GetStatus().Suspect, waiting))
@@ -224,7 +219,7 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 // fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once its fence has ended,
 // or has barred only attestations for the time of a lease.
 func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
-	if len(m.votes) == 0 || len(m.schedule.GetRegistry().GetIndices()) == 0 || m.hasSlotDurationChanged() {
+	if len(m.votes) == 0 || len(m.schedule.GetRegistry().GetIndices()) == 0 {
 		return nil
 	}
 	status, epoch := m.firer.GetStatus(), m.getEpoch()

@@ -40,8 +40,8 @@ type Cursor struct {
 	resume func()
 	// noticeSequence is that of the last notice that was delivered or filtered out.
 	noticeSequence uint64
-	// preferenceRoots holds the dependent root of the last proposer_preferences notice of each future slot.
-	preferenceRoots map[duty.Slot]duty.Root
+	// proposals holds the last proposer_preferences notice of each future slot.
+	proposals map[duty.Slot]announcedProposal
 
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot       atomic.Uint64

@@ -124,21 +124,41 @@ func newNoticeEvent(spec *duty.ChainSpec, kind duty.EventKind, slot duty.Slot) d
 	return duty.Event{Kind: kind, Slot: slot, Epoch: spec.EpochOf(slot), SlotStart: spec.SlotStart(slot)}
 }
 
-// findNewProposal returns the first proposal in the notice's slots that the cursor has not delivered under its present
-// dependent root.
+// announcedProposal is what a cursor has delivered of one slot's proposal.
+type announcedProposal struct {
+	root duty.Root
+	// cluster is zero unless the cursor delivers cluster keys.
+	cluster duty.ClusterKey
+}
+
+// findNewProposal returns the first proposal in the notice's slots that the cursor has not delivered as it is now.
 func (c *Cursor) findNewProposal(list *noticeList, notice Notice) (event duty.Event, isFound bool) {
-	if c.preferenceRoots == nil {
-		c.preferenceRoots = map[duty.Slot]duty.Root{}
+	if c.proposals == nil {
+		c.proposals = map[duty.Slot]announcedProposal{}
 	}
-	maps.DeleteFunc(c.preferenceRoots, func(slot duty.Slot, _ duty.Root) bool { return slot < notice.Slot })
+	maps.DeleteFunc(c.proposals, func(slot duty.Slot, _ announcedProposal) bool { return slot < notice.Slot })
 	for ; notice.Slot < notice.EndSlot; notice.Slot++ {
 		event, isAssigned := c.buildAssignment(list, notice)
-		if isAssigned && c.preferenceRoots[notice.Slot] != event.DependentRoot {
-			c.preferenceRoots[notice.Slot] = event.DependentRoot
+		proposal := announcedProposal{root: event.DependentRoot}
+		if len(event.ClusterKeys) > 0 {
+			proposal.cluster = event.ClusterKeys[0]
+		}
+		if isAssigned && c.proposals[notice.Slot] != proposal {
+			c.proposals[notice.Slot] = proposal
 			return event, true
 		}
 	}
 	return event, false
+}
+
+// NewPreferencesNotice returns the notice of the proposals that follow currentSlot in its epoch and the next, from Gloas
+// on. A cursor queries them again whenever currentSlot or version changes.
+func NewPreferencesNotice(spec *duty.ChainSpec, currentSlot duty.Slot, version uint64) Notice {
+	endEpoch := spec.EpochOf(currentSlot) + 2
+	return Notice{
+		Kind: duty.ProposerPreferencesNotice, Type: duty.Proposer, SnapshotVersion: version,
+		Slot: max(currentSlot+1, spec.FirstSlot(min(spec.GloasForkEpoch, endEpoch))), EndSlot: spec.FirstSlot(endEpoch),
+	}
 }
 
 // buildAssignment queries the duties of the notice's type and slot.

@@ -10,7 +10,7 @@ import (
 type Subscription struct {
 	Upstream int
 	// IsFallback selects the topic head_v2 instead of head. Both are never listed together: Prysm rejects a subscription
-	// with one unknown topic, and Lodestar 1.5.1 never answers it.
+	// with one unknown topic.
 	IsFallback bool
 	// JoinsTopics names the topics in one parameter, for a server that reads only the first.
 	JoinsTopics bool

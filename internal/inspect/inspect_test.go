@@ -273,7 +273,7 @@ func TestGapsExcludeProposalsAndUnresolvedSlots(t *testing.T) {
 		slots = append(slots, SlotDuties{Slot: duty.Slot(slot), SlotStart: getStart(slot), Counts: counts})
 	}
 	expected := []Gap{{1, 2, getStart(1), getStart(3), true}, {4, 6, getStart(4), getStart(7), false}, {8, 8, getStart(8), getStart(9), false}}
-	if gaps := listGaps(slots, 12*time.Second); !reflect.DeepEqual(gaps, expected) {
+	if gaps := listGaps(slots, &duty.ChainSpec{GenesisTime: getStart(0), SlotDuration: 12 * time.Second}); !reflect.DeepEqual(gaps, expected) {
 		t.Errorf("gaps are %+v, expected %+v", gaps, expected)
 	}
 }

@@ -66,7 +66,7 @@ func FetchUpcoming(ctx context.Context, node *client.Client, cluster string) (Up
 		}
 		upcoming.Slots = append(upcoming.Slots, duties)
 	}
-	if gaps := listGaps(upcoming.Slots, status.Chain.SlotDuration); len(gaps) > 0 {
+	if gaps := listGaps(upcoming.Slots, status.Chain); len(gaps) > 0 {
 		longest := slices.MaxFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.LastSlot-a.FirstSlot, b.LastSlot-b.FirstSlot) })
 		upcoming.NextGap, upcoming.LongestGap = &gaps[0], &longest
 	}
@@ -100,7 +100,7 @@ func (s *SlotDuties) addResult(dutyType duty.Type, result *duty.SetResult) {
 	}
 }
 
-func listGaps(slots []SlotDuties, slotDuration time.Duration) (gaps []Gap) {
+func listGaps(slots []SlotDuties, spec *duty.ChainSpec) (gaps []Gap) {
 	for _, duties := range slots {
 		proposalCount, isResolved := duties.Counts[duty.Proposer]
 		followsGap := len(gaps) > 0 && gaps[len(gaps)-1].LastSlot+1 == duties.Slot
@@ -108,7 +108,7 @@ func listGaps(slots []SlotDuties, slotDuration time.Duration) (gaps []Gap) {
 			if !followsGap {
 				gaps = append(gaps, Gap{FirstSlot: duties.Slot, Start: duties.SlotStart})
 			}
-			gaps[len(gaps)-1].LastSlot, gaps[len(gaps)-1].End = duties.Slot, duties.SlotStart.Add(slotDuration)
+			gaps[len(gaps)-1].LastSlot, gaps[len(gaps)-1].End = duties.Slot, spec.SlotStart(duties.Slot+1)
 		} else if followsGap {
 			gaps[len(gaps)-1].EndsAtProposal = isResolved
 		}

@@ -41,7 +41,7 @@ type Received struct {
 
 // Effects is the result of one step.
 type Effects struct {
-	// Chain is set in the step that learns it.
+	// Chain is set in the step that learns it, and when its forks change.
 	Chain *duty.ChainSpec
 	// Publish holds slot events and batches of duties, in order.
 	Publish []record.Record

@@ -36,6 +36,9 @@ type Machine struct {
 	head duty.Block
 	// listVersions counts, by type and parity of the epoch, the notices that a replica repeats when its list changes.
 	listVersions [duty.TypeCount][2]int
+	// proposals holds the future proposals on which two replicas agree. proposalsVersion counts its changes.
+	proposals        map[duty.Slot]*report
+	proposalsVersion uint64
 
 	// These fields belong to the step in progress.
 	now               clock.Reading
@@ -86,7 +89,9 @@ func (m *Machine) Step(wall time.Time, input Input) Effects {
 func (m *Machine) GetStreamOptions() (options duty.SubscribeOptions, ok bool) {
 	return duty.SubscribeOptions{
 		Name: "gateway", FromSlot: new(m.getCurrentSlot()), ClusterKeys: true,
-		Notices: []duty.EventKind{duty.EpochNotice, duty.UpcomingNotice, duty.HeadNotice},
+		Notices: []duty.EventKind{
+			duty.EpochNotice, duty.UpcomingNotice, duty.HeadNotice, duty.PayloadNotice, duty.ProposerPreferencesNotice,
+		},
 	}, m.spec != nil
 }
 
@@ -99,16 +104,15 @@ func (r StatusReport) apply(m *Machine) {
 	m.effects.hasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
 	m.replicas[r.Index].setStatus(r)
 	m.hasChangedNotices = true
-	if m.spec != nil {
-		return
-	}
 	var chains []Answer[*duty.ChainSpec]
 	for index := range m.replicas {
 		if polled := &m.replicas[index]; polled.status != nil && polled.status.Chain != nil {
 			chains = append(chains, Answer[*duty.ChainSpec]{Voter{index, polled.statusID}, polled.status.Chain})
 		}
 	}
-	if spec, isAgreed := findAgreement(chains, isSameChain); isAgreed {
+	if m.spec != nil {
+		m.followForks(chains)
+	} else if spec, isAgreed := findAgreement(chains, isSameChain); isAgreed {
 		m.spec = spec
 		m.effects.Chain = spec
 		m.incarnation = uint64(m.now.Wall.UnixNano())
@@ -117,9 +121,26 @@ func (r StatusReport) apply(m *Machine) {
 	}
 }
 
+// followForks adopts the spec of two replicas of the chain in use, which changes when a fork is scheduled or begins.
+func (m *Machine) followForks(chains []Answer[*duty.ChainSpec]) {
+	spec, isAgreed := findAgreement(chains, func(a, b *duty.ChainSpec) bool {
+		return isSameChain(a, m.spec) && isSameChain(b, m.spec) && hasSameForks(a, b)
+	})
+	if isAgreed && !hasSameForks(spec, m.spec) {
+		m.spec = spec
+		m.effects.Chain = spec
+	}
+}
+
+func hasSameForks(a, b *duty.ChainSpec) bool {
+	hasSameSlots := a.SlotSchedule == b.SlotSchedule && a.SlotDuration == b.SlotDuration
+	hasSameEpochs := a.AltairForkEpoch == b.AltairForkEpoch && a.FuluForkEpoch == b.FuluForkEpoch
+	return hasSameSlots && hasSameEpochs && a.GloasForkEpoch == b.GloasForkEpoch
+}
+
 func isSameChain(a, b *duty.ChainSpec) bool {
 	hasSameGenesis := a.GenesisTime.Equal(b.GenesisTime) && a.GenesisValidatorsRoot == b.GenesisValidatorsRoot
-	return hasSameGenesis && a.SlotDuration == b.SlotDuration && a.SlotsPerEpoch == b.SlotsPerEpoch
+	return hasSameGenesis && a.GetSlotDuration(0) == b.GetSlotDuration(0) && a.SlotsPerEpoch == b.SlotsPerEpoch
 }
 
 func (c Connected) apply(m *Machine) {
@@ -145,6 +166,10 @@ func (r Received) apply(m *Machine) {
 		m.removeUnusedSlots()
 	case duty.HeadNotice:
 		sender.head = duty.Block{Slot: event.Slot, Root: event.BlockRoot}
+	case duty.PayloadNotice:
+		sender.payload = duty.Block{Slot: event.Slot, Root: event.BlockRoot}
+	case duty.ProposerPreferencesNotice:
+		m.addProposal(sender, &report{Voter: sender.Voter, Event: *event})
 	case duty.EpochNotice:
 		m.addEpochNotice(sender, event)
 	case duty.DutyEvent, duty.UpcomingNotice:

@@ -15,6 +15,7 @@ type noticeSet struct {
 	notices      []eventlog.Notice
 	upcomingSlot duty.Slot
 	upcoming     [duty.TypeCount]upcomingSet
+	proposals    map[duty.Slot]*report
 }
 
 type upcomingSet struct {
@@ -63,6 +64,10 @@ func (m *Machine) buildNotices() *noticeSet {
 	}
 	if !m.head.Root.IsZero() {
 		set.notices = append(set.notices, eventlog.Notice{Kind: duty.HeadNotice, Slot: m.head.Slot, Root: m.head.Root})
+		payloads := collectAnswers(m, func(sender *replica) (duty.Block, bool) { return m.head, sender.payload == m.head })
+		if _, isAgreed := findAgreement(payloads, isIdentical); isAgreed {
+			set.notices = append(set.notices, eventlog.Notice{Kind: duty.PayloadNotice, Slot: m.head.Slot, Root: m.head.Root})
+		}
 	}
 	currentEpoch := m.spec.EpochOf(m.getCurrentSlot())
 	for epoch := currentEpoch; epoch <= currentEpoch+1; epoch++ {
@@ -74,13 +79,55 @@ func (m *Machine) buildNotices() *noticeSet {
 	}
 	for dutyType := range duty.TypeCount {
 		upcoming := m.findUpcoming(&m.getSlotState(m.nextSlot).tallies[dutyType])
+		if upcoming.rows == nil {
+			continue
+		}
 		set.upcoming[dutyType] = upcoming
 		set.notices = append(set.notices, eventlog.Notice{
 			Kind: duty.UpcomingNotice, Slot: m.nextSlot, Type: dutyType, Root: upcoming.root, DutyCount: upcoming.rows.Len(),
 		})
 	}
+	if currentEpoch+1 >= m.spec.GloasForkEpoch {
+		m.updateProposals()
+		set.proposals = m.proposals
+		set.notices = append(set.notices, eventlog.NewPreferencesNotice(m.spec, m.getCurrentSlot(), m.proposalsVersion))
+	}
 	return set
 }
+
+// addProposal keeps two epochs around the added slot, which bounds the memory on any clock.
+func (m *Machine) addProposal(sender *replica, added *report) {
+	if sender.proposals == nil {
+		sender.proposals = map[duty.Slot]*report{}
+	}
+	added.isMatched = make([]bool, len(added.Validators))
+	sender.proposals[added.Slot] = added
+	maps.DeleteFunc(sender.proposals, func(slot duty.Slot, _ *report) bool {
+		return max(slot, added.Slot)-min(slot, added.Slot) >= m.spec.FirstSlot(2)
+	})
+}
+
+// updateProposals counts a replica's proposal only while its epoch notice has the same root, because no notice
+// retracts a proposal.
+func (m *Machine) updateProposals() {
+	proposals := map[duty.Slot]*report{}
+	for slot := m.nextSlot; slot < m.spec.FirstSlot(m.spec.EpochOf(m.nextSlot)+2); slot++ {
+		answers := collectAnswers(m, func(sender *replica) (*report, bool) {
+			known := sender.proposals[slot]
+			epochNotice := sender.epochs[epochKey{m.spec.EpochOf(slot), duty.Proposer}]
+			return known, known != nil && epochNotice == getOutcome(duty.Resolved, "", known.DependentRoot)
+		})
+		if proposal, isAgreed := findAgreement(answers, hasCommonRow); isAgreed {
+			proposals[slot] = proposal
+		}
+	}
+	if !maps.Equal(proposals, m.proposals) {
+		m.proposals = proposals
+		m.proposalsVersion++
+	}
+}
+
+func hasCommonRow(first, second *report) bool { return len(findCommonRows(first, second)) > 0 }
 
 func (m *Machine) buildEpochNotice(key epochKey) eventlog.Notice {
 	notice, isAgreed := findAgreement(collectAnswers(m, func(sender *replica) (outcome, bool) {
@@ -121,7 +168,13 @@ func (m *Machine) findUpcoming(counted *tally) (largest upcomingSet) {
 // queryUpcoming is an eventlog.QueryFunc.
 func (s *noticeSet) queryUpcoming(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
 	set := s.upcoming[dutyType]
-	if slot != s.upcomingSlot || set.rows == nil {
+	if slot != s.upcomingSlot {
+		set.rows = nil
+	}
+	if proposal := s.proposals[slot]; dutyType == duty.Proposer && proposal != nil && set.rows == nil {
+		set = upcomingSet{proposal.DependentRoot, proposal.selectRows([]int{0})}
+	}
+	if set.rows == nil {
 		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
 	}
 	definitions := set.rows.Definitions

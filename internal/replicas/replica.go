@@ -25,11 +25,13 @@ type stream struct {
 	isOpen bool
 	err    string
 	// slot is that of the last slot event if hasSentSlot is true, and otherwise the requested one.
-	slot        duty.Slot
-	hasSentSlot bool
-	head        duty.Block
+	slot          duty.Slot
+	hasSentSlot   bool
+	head, payload duty.Block
 	// epochs holds the last notice of each type and epoch.
 	epochs map[epochKey]outcome
+	// proposals holds the last proposer_preferences notice of each future slot.
+	proposals map[duty.Slot]*report
 }
 
 type epochKey struct {

@@ -7,4 +7,4 @@
 - **Tried:** An exit was rejected: with the epoch stored, no later process would live to hear of a postponement.
 - **Cost:** No slot events from that epoch on. Misses of the last slot before it are not reported.
 - **Test:** `TestNothingIsPublishedFromAScheduledChangeOfTheSlotDuration`, `TestScheduledSlotDurationIsParsed`.
-- **Open:** Slots of two durations are not implemented. `TestSlotsGoOnAfterAScheduledChangeOfTheSlotDuration` is an expected failure.
+- **Later:** dutyd [follows the change](../slot-schedule.md), which replaced this fix and its first test.

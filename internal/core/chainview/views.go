@@ -199,6 +199,17 @@ func (s *Views) RemoveEvents(upstream int) {
 	s.RemoveView(upstream)
 }
 
+// SetSpec replaces the spec by one of the same chain. A shorter slot duration also shortens the current leases.
+func (s *Views) SetSpec(spec *duty.ChainSpec) {
+	s.spec = spec
+	for index := range s.views {
+		for boundaryIndex := range s.views[index].evidence {
+			e := &s.views[index].evidence[boundaryIndex]
+			e.leaseEnd = min(e.leaseEnd, e.observedAt.Add(s.GetLeaseDuration()))
+		}
+	}
+}
+
 // GetLeaseDuration returns how long evidence confirms a root.
 func (s *Views) GetLeaseDuration() time.Duration { return s.spec.SlotDuration + AnswerTimeout }
 

@@ -82,7 +82,7 @@ func GetPreviousEpoch(epoch duty.Epoch) duty.Epoch { return max(epoch, 1) - 1 }
 
 // HasWindow reports whether a duty is due before its deadline without the help of time sources.
 func HasWindow(spec *duty.ChainSpec, dutyType duty.Type, epoch duty.Epoch, maxDrift time.Duration) bool {
-	return max(spec.Offset(dutyType, epoch), maxDrift) < spec.SlotDuration-maxDrift
+	return max(spec.Offset(dutyType, epoch), maxDrift) < spec.GetSlotDuration(epoch)-maxDrift
 }
 
 // ErrNoWindow is wrapped by the errors of CheckWindows.
@@ -99,8 +99,12 @@ func ApplyOffsets(
 	return spec, CheckWindows(&spec, maxDrift)
 }
 
-// CheckWindows refuses a configuration in which a required duty type cannot fire, in any scheduled fork.
-func CheckWindows(spec *duty.ChainSpec, maxDrift time.Duration) error {
+// CheckWindows refuses a configuration in which a required duty type cannot fire, in any scheduled fork. It ignores a
+// change of the slot duration, which must be followed even if it disables a type.
+func CheckWindows(chainSpec *duty.ChainSpec, maxDrift time.Duration) error {
+	spec := new(*chainSpec)
+	spec.SlotDuration = spec.GetSlotDuration(0)
+	spec.SlotSchedule = duty.SlotSchedule{}
 	for _, epoch := range [...]duty.Epoch{0, duty.FarFutureEpoch - 1} {
 		for dutyType := range duty.TypeCount {
 			if table[dutyType].isRequired && !HasWindow(spec, dutyType, epoch, maxDrift) {

@@ -32,6 +32,6 @@ func (f *Firer) getFirstRetainedSlot() duty.Slot {
 	if f.now.Record.State != clock.Accepted {
 		slot -= min(slot, f.spec.FirstSlot(2))
 	}
-	retainedSlotCount := duty.Slot(f.config.Retention / f.spec.SlotDuration)
-	return min(slot-min(retainedSlotCount, slot), f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.spec.EpochOf(slot))))
+	retainedSince := f.spec.SlotStart(slot + 1).Add(-f.config.Retention - 1)
+	return min(f.spec.SlotAt(retainedSince), f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.spec.EpochOf(slot))))
 }

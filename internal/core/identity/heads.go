@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -34,17 +35,34 @@ func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 		return
 	}
 	isOfThisChain := t.GetState(upstream) == Matching
-	if isCurrent(*h, t.spec, now) {
-		t.newestCurrentSlot = max(t.newestCurrentSlot, slot)
+	// An upstream with another slot schedule numbers slots differently, so its lag is measured by its head's time.
+	ownSpec, slotInUse := t.spec, slot
+	if isOfThisChain && t.nodes[upstream].spec.SlotSchedule != t.spec.SlotSchedule {
+		ownSpec = t.nodes[upstream].spec
+		slotInUse = t.spec.SlotAt(ownSpec.SlotStart(slot))
+	}
+	if isCurrent(*h, ownSpec, now) {
+		t.newestCurrentSlot = max(t.newestCurrentSlot, slotInUse)
 	}
 	if isOfThisChain && isPast(*h, t.spec, now) && !t.IsOnOtherFork(upstream, t.spec.EpochOf(slot)) {
 		t.newestForkSlot = max(t.newestForkSlot, slot)
 	}
-	if isOfThisChain && slot+quorum.LagLimit <= t.newestCurrentSlot {
+	if isOfThisChain && slotInUse+quorum.LagLimit <= t.newestCurrentSlot {
 		t.nodes[upstream].laggingUntil = t.epoch + 2
-	} else if followsClosely && isCurrent(*h, t.spec, now) {
+	} else if followsClosely && isCurrent(*h, ownSpec, now) {
 		t.nodes[upstream].laggingUntil = 0 // It has caught up, as after a restart.
 	}
+}
+
+// IsCurrentInScheduleConflict reports whether the upstreams have different slot schedules, and this one's head is
+// current under its own. It then has a vote on the parameters, although no view takes a head that seems early.
+func (t *Tracker) IsCurrentInScheduleConflict(upstream int, now *clock.Reading) bool {
+	own := &t.nodes[upstream]
+	if t.GetState(upstream) != Matching || !own.head.isKnown {
+		return false
+	}
+	hasOtherSchedule := func(n node) bool { return n.spec != nil && n.spec.SlotSchedule != own.spec.SlotSchedule }
+	return slices.ContainsFunc(t.nodes, hasOtherSchedule) && isCurrent(own.head, own.spec, now)
 }
 
 // refutesSlotDuration reports whether the head fits the slot duration of spec and not that in use. A late head also fits
@@ -60,7 +78,7 @@ func (t *Tracker) NeedsForeignHead(upstream int) bool {
 	if t.GetState(upstream) != Foreign || spec == nil || !t.config.Required.matches(spec) {
 		return false
 	}
-	return !t.isBound || (spec.GenesisTime.Equal(t.spec.GenesisTime) && spec.SlotDuration != t.spec.SlotDuration)
+	return !t.isBound || (spec.GenesisTime.Equal(t.spec.GenesisTime) && spec.SlotDuration != t.spec.GetSlotDuration(0))
 }
 
 // headFit says how well a head supports a slot duration. An old head is no evidence against one, because an upstream
@@ -111,7 +129,8 @@ func isPast(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 // excludesLongerSlots reports whether a head that is past under spec is early under any longer duration in
 // milliseconds. Its age is then a lag, and not the effect of a slot duration that is too short.
 func excludesLongerSlots(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
-	longer := duty.ChainSpec{GenesisTime: spec.GenesisTime, SlotDuration: spec.SlotDuration + time.Millisecond}
+	longer := *spec
+	longer.GenesisTime = spec.GenesisTime.Add(time.Duration(h.slot) * time.Millisecond) // 1 ms for each earlier slot
 	return !isPast(h, &longer, now)
 }
 

@@ -52,6 +52,22 @@ func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) 
 	_ = t.adoptSpec(&voted) // A spec that leaves no window does not replace one that works.
 }
 
+// MayGiveSpec is false for an upstream that has failed without giving its spec.
+func (t *Tracker) MayGiveSpec(upstream int) bool {
+	return t.nodes[upstream].spec != nil || !t.nodes[upstream].hasFailed
+}
+
+// UpdateSlotDuration sets SlotDuration of the spec in use to that at instant, so that timeouts follow a fork.
+func (t *Tracker) UpdateSlotDuration(instant time.Time) {
+	if t.spec == nil || t.spec.SlotSchedule[0].SlotDuration == 0 {
+		return
+	}
+	if duration := t.spec.GetSlotDuration(t.spec.EpochOf(t.spec.SlotAt(instant))); duration != t.spec.SlotDuration {
+		t.spec = new(*t.spec)
+		t.spec.SlotDuration = duration
+	}
+}
+
 // GetPossibleGloasEpoch returns the Gloas epoch that would win if the upstreams without a vote still had their last spec. If
 // it precedes that of the spec in use, either the fork has been postponed or the voters have missed it.
 func (t *Tracker) GetPossibleGloasEpoch() duty.Epoch { return t.possibleGloasEpoch }
@@ -94,7 +110,7 @@ func (t *Tracker) voteOnParameters(base *duty.ChainSpec, getVote func(upstream i
 	voted.AltairForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.AltairForkEpoch })
 	voted.FuluForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.FuluForkEpoch })
 	voted.GloasForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.GloasForkEpoch })
-	voted.SlotDurationChangeEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.SlotDurationChangeEpoch })
+	voted.SlotSchedule = selectValue(votes, func(s *duty.ChainSpec) duty.SlotSchedule { return s.SlotSchedule })
 	voted.Offsets = selectValue(votes, func(s *duty.ChainSpec) offsets { return s.Offsets })
 	voted.GloasOffsets = selectValue(votes, func(s *duty.ChainSpec) offsets { return s.GloasOffsets })
 	return &voted
@@ -129,12 +145,13 @@ func (t *Tracker) IsOnOtherFork(upstream int, epoch duty.Epoch) bool {
 	return spec != nil && countStartedForks(spec, epoch) != countStartedForks(t.spec, epoch)
 }
 
-// countStartedForks counts the forks that change a dependent root and, according to spec, have started by epoch.
+// countStartedForks counts the forks that change a dependent root or the slot duration and, according to spec, have
+// started by epoch.
 func countStartedForks(spec *duty.ChainSpec, epoch duty.Epoch) (forkCount int) {
 	for _, forkEpoch := range [...]duty.Epoch{spec.FuluForkEpoch, spec.GloasForkEpoch} {
 		if epoch >= forkEpoch {
 			forkCount++
 		}
 	}
-	return forkCount
+	return forkCount + len(spec.SlotSchedule.ListStartedChanges(epoch))
 }

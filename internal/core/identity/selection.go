@@ -27,7 +27,7 @@ type Chain struct {
 
 // NewChain returns the chain that spec describes.
 func NewChain(spec *duty.ChainSpec) Chain {
-	return Chain{spec.GenesisValidatorsRoot, spec.GenesisTime.Unix(), spec.SlotDuration, spec.SlotsPerEpoch}
+	return Chain{spec.GenesisValidatorsRoot, spec.GenesisTime.Unix(), spec.GetSlotDuration(0), spec.SlotsPerEpoch}
 }
 
 func (c Chain) String() string {

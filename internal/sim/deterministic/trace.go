@@ -28,7 +28,7 @@ type Trace struct {
 }
 
 func (s *simulation) formatTime(at time.Duration) string {
-	return fmt.Sprintf("%d+%06.3f", s.chain.GetSlot(at), (at % s.plan.Scenario.Chain.SlotDuration).Seconds())
+	return fmt.Sprintf("%d+%06.3f", s.chain.GetSlot(at), (at - s.chain.GetSlotStart(s.chain.GetSlot(at))).Seconds())
 }
 
 // formatRoot returns the first bytes of root, and its block's slot.

@@ -103,9 +103,9 @@ func (p *Plan) findTriggerTime(random *rand.Rand, trigger Trigger, fault Fault) 
 func (p *Plan) findDueTime(trigger Trigger, operator int, notBefore time.Duration) time.Duration {
 	scenario := p.Scenario
 	for slot := scenario.GetSlotAt(notBefore); slot <= scenario.GetLastSlot(); slot++ {
-		interval := scenario.Chain.SlotDuration / 3
+		interval := scenario.Chain.GetSlotDuration(slot) / 3
 		if duty.Epoch(uint64(slot)/scenario.Chain.SlotsPerEpoch) >= scenario.Chain.GloasEpoch {
-			interval = scenario.Chain.SlotDuration / 4
+			interval = scenario.Chain.GetSlotDuration(slot) / 4
 		}
 		// These are the offsets of proposals, attestations and aggregations.
 		offsets := []time.Duration{0, interval.Round(time.Millisecond), (2 * interval).Round(time.Millisecond)}

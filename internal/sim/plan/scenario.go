@@ -192,12 +192,12 @@ func (s *Scenario) GetLastSlot() duty.Slot { return duty.Slot(s.FirstSlot + s.Sl
 
 // GetSlotStart returns the time from genesis to the start of slot.
 func (s *Scenario) GetSlotStart(slot duty.Slot) time.Duration {
-	return time.Duration(slot) * s.Chain.SlotDuration
+	return s.Chain.GetSlotStart(slot)
 }
 
 // GetSlotAt returns the slot in progress at a time since genesis.
 func (s *Scenario) GetSlotAt(sinceGenesis time.Duration) duty.Slot {
-	return duty.Slot(sinceGenesis / s.Chain.SlotDuration)
+	return s.Chain.GetSlot(sinceGenesis)
 }
 
 // GetLaunchTime returns the time since genesis at which the operators are launched.
