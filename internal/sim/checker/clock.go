@@ -77,7 +77,7 @@ func (m *model) isTooShortForSources(slot duty.Slot) bool {
 	if m.truth.IsEnabled(duty.PayloadAttester, epoch) {
 		lastType = duty.PayloadAttester
 	}
-	return m.truth.GetOffset(lastType, epoch)+2*m.scenario.Daemon.MaxDrift+minActionTime > m.scenario.Chain.SlotDuration
+	return m.truth.GetOffset(lastType, epoch)+2*m.scenario.Daemon.MaxDrift+minActionTime > m.scenario.Chain.GetSlotDuration(slot)
 }
 
 // clockSegment is a period in which a wall clock's error is linear.
