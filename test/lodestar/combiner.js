@@ -11,10 +11,12 @@ import { connectValidatorClient } from "./validator_client.js";
 /** @import { ServerResponse } from "node:http" */
 /** @import { Share } from "./validator_client.js" */
 /**
+ * One validator's duty. A node's event has all validators of its slot, and a gateway's has one.
  * @typedef {object} Session
  * @property {Map<number, ServerResponse>} responses
  * @property {() => Promise<void>} publishDuty
- * @property {Promise<string>} [errorMessage]
+ * @property {PromiseWithResolvers<void>} completion
+ * @property {boolean} isSigned
  */
 
 const QUORUM_SIZE = 3;
@@ -23,46 +25,52 @@ const prepareDuty = await connectValidatorClient(beaconUrl);
 /** @type {Map<string, Session>} */
 const sessions = new Map();
 /** Publications are sequential, so that an attestation follows the import of its slot's block. */
-let lastPublication = Promise.resolve("");
+let lastPublication = Promise.resolve();
 
 /**
  * @param {"share" | "signature" | "publication"} kind
- * @param {Share} event
+ * @param {Share} share
  * @param {number} [operator]
  * @returns {void}
  */
-function printRecords(kind, { notice, type, slot, definitions = [] }, operator) {
-  for (const { validator_index: validator } of definitions) {
-    console.log(JSON.stringify({ kind, operator, type: notice ?? type, slot, validator }));
-  }
+function printRecord(kind, { notice, type, slot, definitions }, operator) {
+  console.log(JSON.stringify({ kind, operator, type: notice ?? type, slot, validator: definitions[0].validator_index }));
 }
 
 /**
+ * Resolves once the duty is published.
  * @param {number} operator
- * @param {Share} event
+ * @param {Share} share It has one definition.
  * @param {ServerResponse} response
  * @returns {Promise<void>}
  */
-async function addShare(operator, event, response) {
-  printRecords("share", event, operator);
-  const key = JSON.stringify([event.type, event.slot, event.definitions, event.notice && event.dependent_root]);
+function addShare(operator, share, response) {
+  printRecord("share", share, operator);
+  const key = JSON.stringify([share.type, share.slot, share.definitions, share.notice && share.dependent_root]);
   /** @type {Session} */
-  const session = sessions.get(key) ?? { responses: new Map(), publishDuty: prepareDuty(event) };
+  const session = sessions.get(key) ?? {
+    responses: new Map(), publishDuty: prepareDuty(share), completion: Promise.withResolvers(), isSigned: false,
+  };
   sessions.set(key, session);
   session.responses.set(operator, response);
-  if (!session.errorMessage) {
-    if ([...session.responses.values()].filter((open) => !open.closed).length < QUORUM_SIZE) return;
-    printRecords("signature", event);
-    const publication = lastPublication.then(session.publishDuty).then(() => printRecords("publication", event));
-    session.errorMessage = publication.then(() => "", String);
-    if (!event.notice) lastPublication = session.errorMessage; // An epoch's preferences must not delay a block.
+  if (!session.isSigned && [...session.responses.values()].filter((open) => !open.closed).length >= QUORUM_SIZE) {
+    session.isSigned = true;
+    printRecord("signature", share);
+    const publication = lastPublication.then(session.publishDuty).then(() => printRecord("publication", share));
+    session.completion.resolve(publication);
+    const settled = publication.catch((error) => console.error(`${key}: ${error}`));
+    if (!share.notice) lastPublication = settled; // An epoch's preferences must not delay a block.
   }
-  const errorMessage = await session.errorMessage;
-  if (errorMessage && event.notice) console.error(`${event.notice} of slot ${event.slot}: ${errorMessage}`);
-  for (const waiting of session.responses.values()) waiting.writeHead(errorMessage ? 502 : 200).end(errorMessage);
-  session.responses.clear();
+  return session.completion.promise;
 }
 
-createServer((request, response) => {
-  json(request).then((event) => addShare(Number(request.url?.slice(1)), /** @type {Share} */ (event), response), () => response.destroy());
+createServer(async (request, response) => {
+  try {
+    const event = /** @type {Share} */ (await json(request));
+    const shares = event.definitions.map((definition) => ({ ...event, definitions: [definition] }));
+    await Promise.all(shares.map((share) => addShare(Number(request.url?.slice(1)), share, response)));
+    response.end();
+  } catch (error) {
+    response.writeHead(502).end(String(error));
+  }
 }).listen(Number(port), "127.0.0.1", () => console.error("combiner is listening"));

@@ -22,6 +22,8 @@ const (
 
 	// From deathSlot on, each duty needs all three remaining operators.
 	deathSlot = 16
+	// Operator 1 has replicas. One is down across the start of epoch 1, and another from lastReplicaLossSlot on.
+	replicaLossSlot, replicaReturnSlot, lastReplicaLossSlot = 28, 36, 70
 	// A signer restarts before the quorum of this slot's block, and another after that of the next constant's.
 	unfinishedDutySlot, completedDutySlot = 40, 50
 	// The chain has no block during the reboot, so the rebooted dutyd finds a head that is 10 s old.
@@ -50,7 +52,9 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 	combiner.WaitForOutput("combiner is listening")
 	var operators []*operator
 	for index, clockOffset := range []time.Duration{maxDrift, -maxDrift, maxDrift, -maxDrift} {
-		operators = append(operators, startOperator(t, clockOffset, node.url, validatorsPath, fmt.Sprintf("http://127.0.0.1:%s/%d", combinerPort, index)))
+		combinerURL := fmt.Sprintf("http://127.0.0.1:%s/%d", combinerPort, index)
+		operators = append(operators, startOperator(t, clockOffset, index == 1, combinerURL,
+			"--beacon-nodes", node.url, "--validators", validatorsPath))
 	}
 	firstSlot := 1
 	if time.Until(node.genesisTime) < slotDuration { // The host was too slow to start everything before genesis.
@@ -59,6 +63,13 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 
 	node.waitForSlot(ctx, t, deathSlot)
 	operators[3].powerOff()
+
+	// The replica is killed half a slot later, when its proposal is due.
+	node.waitForSlot(ctx, t, replicaLossSlot)
+	time.Sleep(2 * maxDrift)
+	operators[1].replicas[0].powerOff()
+	node.waitForSlot(ctx, t, replicaReturnSlot)
+	operators[1].replicas[0].powerOn()
 
 	// Operator 0 fires a proposal 1 s before operator 1, so its share has no quorum yet.
 	node.waitForSlot(ctx, t, unfinishedDutySlot)
@@ -69,6 +80,10 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 	node.waitForSlot(ctx, t, completedDutySlot)
 	operators[1].signer.WaitForOutput(fmt.Sprintf("performed attester of slot %d ", completedDutySlot))
 	operators[1].restartSigner()
+
+	// From here on, each duty needs the vote of the replica that has returned.
+	node.waitForSlot(ctx, t, lastReplicaLossSlot)
+	operators[1].replicas[1].powerOff()
 
 	node.waitForSlot(ctx, t, powerOffSlot)
 	operators[2].powerOff()

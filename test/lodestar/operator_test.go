@@ -4,11 +4,13 @@ package lodestar
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,57 +19,98 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// operator is one host with a dutyd and the example signer. Both have the host's clock error.
+// operator is the example signer with one dutyd, or with a gateway and its replicas. All have the same clock error.
 type operator struct {
-	t                                *testing.T
-	daemonArguments, signerArguments []string
-	runtimeDirectory                 string
-	clockOffset                      time.Duration
-	daemon, signer                   *harness.Process
-	token, combinerURL               string
-	stopPreferences                  func()
+	t                            *testing.T
+	clockOffset                  time.Duration
+	token, tokenPath, faultPath  string
+	combinerURL, signerStatePath string
+	// source is the node or the gateway that the signer reads.
+	source          *daemon
+	replicas        []*daemon
+	signer          *harness.Process
+	stopPreferences func()
 }
 
-// startOperator starts a signer that posts its shares to combinerURL, and a dutyd with an empty store.
-func startOperator(t *testing.T, clockOffset time.Duration, beaconURL, validatorsPath, combinerURL string) *operator {
-	t.Helper()
-	directory, address := t.TempDir(), harness.FindFreeAddress(t)
-	o := &operator{t: t, clockOffset: clockOffset, runtimeDirectory: filepath.Join(directory, "runtime")}
-	o.token, o.combinerURL = "token-of-the-operator-at-"+address, combinerURL
-	directories := []string{"--data-dir", filepath.Join(directory, "data"), "--runtime-dir", o.runtimeDirectory}
-	harness.RunCommand(t, "", *dutydPath, append([]string{"init"}, directories...)...)
+// daemon is a dutyd process that can be started again.
+type daemon struct {
+	t                     *testing.T
+	url, runtimeDirectory string
+	arguments             []string
+	process               *harness.Process
+}
 
-	tokenPath := harness.WriteFile(t, directory, "token", o.token+"\n")
-	faultPath := harness.WriteFile(t, directory, "faults.json", fmt.Sprintf(`{"clock_offset_ms": %d}`, clockOffset.Milliseconds()))
-	o.daemonArguments = slices.Concat([]string{
-		"run", "--listen", address, "--auth-token-file", tokenPath, "--fault-file", faultPath, "--beacon-nodes", beaconURL, "--validators", validatorsPath,
-	}, directories)
-	o.signerArguments = []string{
-		"--import", "./clock_offset.js", "../../examples/signer/main.js", "--url", "http://" + address, "--auth-token-file", tokenPath,
-		"--state-file", filepath.Join(directory, "signer.json"), "--combiner-url", combinerURL,
+// startOperator starts a signer that posts its shares to combinerURL, and nodes with empty stores and nodeArguments.
+func startOperator(
+	t *testing.T, clockOffset time.Duration, hasReplicas bool, combinerURL string, nodeArguments ...string,
+) *operator {
+	t.Helper()
+	directory := t.TempDir()
+	o := &operator{t: t, clockOffset: clockOffset, combinerURL: combinerURL, token: rand.Text()}
+	o.signerStatePath = filepath.Join(directory, "signer.json")
+	o.tokenPath = harness.WriteFile(t, directory, "token", o.token+"\n")
+	faults := fmt.Sprintf(`{"clock_offset_ms": %d}`, clockOffset.Milliseconds())
+	o.faultPath = harness.WriteFile(t, directory, "faults.json", faults)
+	if hasReplicas {
+		var urls []string
+		for range 3 {
+			replica := o.newNode(nodeArguments)
+			replica.powerOn()
+			o.replicas, urls = append(o.replicas, replica), append(urls, replica.url)
+		}
+		o.source = o.newDaemon("gateway", "--replicas", strings.Join(urls, ","), "--replica-token-files", o.tokenPath)
+	} else {
+		o.source = o.newNode(nodeArguments)
 	}
 	o.powerOn()
 	return o
 }
 
+func (o *operator) newDaemon(arguments ...string) *daemon {
+	address := harness.FindFreeAddress(o.t)
+	arguments = append(arguments, "--listen", address, "--auth-token-file", o.tokenPath, "--fault-file", o.faultPath)
+	return &daemon{t: o.t, url: "http://" + address, arguments: arguments}
+}
+
+func (o *operator) newNode(arguments []string) *daemon {
+	runtimeDirectory := filepath.Join(o.t.TempDir(), "runtime")
+	directories := []string{"--data-dir", o.t.TempDir(), "--runtime-dir", runtimeDirectory}
+	harness.RunCommand(o.t, "", *dutydPath, append([]string{"init"}, directories...)...)
+	node := o.newDaemon(slices.Concat([]string{"run"}, directories, arguments)...)
+	node.runtimeDirectory = runtimeDirectory
+	return node
+}
+
 // powerOn returns once dutyd listens.
+func (d *daemon) powerOn() {
+	d.process = harness.StartProcess(d.t, exec.Command(*dutydPath, d.arguments...))
+	harness.WaitForOK(d.t, d.url+"/livez")
+}
+
+// powerOff also deletes the runtime directory, which a reboot empties.
+func (d *daemon) powerOff() {
+	d.process.Kill()
+	require.NoError(d.t, os.RemoveAll(d.runtimeDirectory))
+}
+
+// powerOn starts the signer's host.
 func (o *operator) powerOn() {
 	o.startSigner()
-	o.daemon = harness.StartProcess(o.t, exec.Command(*dutydPath, o.daemonArguments...))
-	o.stopPreferences = followNotices(o.t, o.daemon.WaitForURL(), o.token, duty.ProposerPreferencesNotice,
+	o.source.powerOn()
+	o.stopPreferences = followNotices(o.t, o.source.url, o.token, duty.ProposerPreferencesNotice,
 		func(ctx context.Context, notice duty.Event) { postShare(ctx, o.t, o.combinerURL, notice) })
 }
 
-// powerOff kills both processes and deletes the runtime directory, which a reboot empties.
 func (o *operator) powerOff() {
-	o.daemon.Kill()
+	o.source.powerOff()
 	o.signer.Kill()
 	o.stopPreferences()
-	require.NoError(o.t, os.RemoveAll(o.runtimeDirectory))
 }
 
 func (o *operator) startSigner() {
-	command := exec.Command("node", o.signerArguments...)
+	command := exec.Command("node", "--import", "./clock_offset.js", "../../examples/signer/main.js",
+		"--url", o.source.url, "--auth-token-file", o.tokenPath,
+		"--state-file", o.signerStatePath, "--combiner-url", o.combinerURL)
 	command.Env = append(os.Environ(), fmt.Sprint("CLOCK_OFFSET_MS=", o.clockOffset.Milliseconds()))
 	o.signer = harness.StartProcess(o.t, command)
 }

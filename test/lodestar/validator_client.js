@@ -10,11 +10,11 @@ const { ssz } = types;
 /** @typedef {Record<string, string>} Definition */
 /** @typedef {(slot: number, definition: Definition, dependentRoot: string) => Promise<void>} Publisher */
 /** @typedef {import("../../examples/signer/events.js").DutyEvent} DutyEvent */
-/** @typedef {DutyEvent & { dependent_root: string, notice?: string }} Share A fired duty event or a notice. */
+/** @typedef {DutyEvent & { definitions: Definition[], dependent_root: string, notice?: string }} Share */
 
 /**
- * Returns a function that prepares a share's duties. Its result signs them with the interop keys, and publishes them to
- * a Fulu or Gloas node.
+ * Returns a function that prepares the duty of a share with one definition. Its result signs the duty with the interop
+ * key, and publishes it to a Fulu or Gloas node.
  * @param {string} baseUrl
  * @returns {Promise<(event: Share) => () => Promise<void>>}
  */
@@ -129,16 +129,14 @@ export async function connectValidatorClient(baseUrl) {
     aggregator: publishAggregate,
     proposer_preferences: publishPreferences,
   };
-  return ({ notice, type, slot, definitions = [], dependent_root: root }) => {
+  return ({ notice, type, slot, definitions: [definition], dependent_root: root }) => {
     const kind = notice ?? type;
     if (kind === "proposer") {
       // Production takes 500 ms, so it starts at the first share, as at the leader of a consensus round.
-      const production = produceBlock(Number(slot), definitions[0]);
+      const production = produceBlock(Number(slot), definition);
       production.catch(() => {}); // The publication throws it.
       return async () => (await production)();
     }
-    return async () => {
-      await Promise.all(definitions.map((definition) => publishers[kind](Number(slot), definition, root)));
-    };
+    return () => publishers[kind](Number(slot), definition, root);
   };
 }
