@@ -54,7 +54,8 @@ func (c *Chain) GetSpec() *duty.ChainSpec {
 		AltairForkEpoch: config.AltairEpoch, FuluForkEpoch: config.FuluEpoch, GloasForkEpoch: config.GloasEpoch,
 	}
 	for dutyType, due := range dueBasisPoints {
-		spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = c.convertBasisPoints(due.beforeGloas, 0), c.convertBasisPoints(due.gloas, 0)
+		spec.Offsets[dutyType] = c.convertBasisPoints(due.beforeGloas, 0)
+		spec.GloasOffsets[dutyType] = c.convertBasisPoints(due.gloas, 0)
 	}
 	if config.ShortSlotDuration != 0 {
 		spec.SlotSchedule = duty.SlotSchedule{

@@ -89,7 +89,8 @@ func TestSlotTimesFollowTheSlotSchedule(t *testing.T) {
 	}
 	encoded, err := json.Marshal(spec)
 	var decoded duty.ChainSpec
-	if err := errors.Join(err, json.Unmarshal(encoded, &decoded)); err != nil || decoded.SlotSchedule != spec.SlotSchedule {
+	err = errors.Join(err, json.Unmarshal(encoded, &decoded))
+	if err != nil || decoded.SlotSchedule != spec.SlotSchedule {
 		t.Errorf("%s decodes to %v with error %v, expected %v", encoded, decoded.SlotSchedule, err, spec.SlotSchedule)
 	}
 }

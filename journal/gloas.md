@@ -16,7 +16,7 @@ The options were weighed by reading the code. Only the chosen ones were built.
 
 ## Lodestar 2.2.0
 
-Both tests now run side by side, and take 286 s instead of 285 s and about 220 s in sequence. The fork is at epoch 2 of 4.
+Both tests now run side by side, and take 286 s. In sequence they took about 505 s, by their slot counts. The fork is at epoch 2 of 4.
 
 | Run, on 32 loaded cores | Result |
 |-|-|

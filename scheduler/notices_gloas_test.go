@@ -41,7 +41,7 @@ func (f *fixture) assertPreferences(notices []delivery, firstSlot, endSlot duty.
 		root := chain.GetBoundaryRoot(chain.GetHead(f.getElapsed()), chain.GetEpoch(slot)-1)
 		proposers := f.listAssigned(duty.Proposer, slot, f.getElapsed())
 		if notice.Slot != slot || notice.DependentRoot != root || !slices.Equal(notice.Validators, proposers) {
-			f.t.Fatalf("notice is %+v, expected slot %d, root %s and validators %v", notice.Event, slot, root, proposers)
+			f.t.Fatalf("notice is %+v, expected slot %d, root %s, validators %v", notice.Event, slot, root, proposers)
 		}
 		if !notice.receivedAt.Before(notice.SlotStart) {
 			f.t.Fatalf("notice of slot %d arrived at %s, expected before %s", slot, notice.receivedAt, notice.SlotStart)

@@ -29,7 +29,9 @@ func configureLateUpgrade(config *beacontest.Config) {
 	configureShortSlots(config)
 	upgradeTime := config.Chain.GetSlotStart(startSlot + 4)
 	config.UpgradeTime = upgradeTime
-	config.Faults = []beacontest.Fault{{Kind: beacontest.FaultCutOff, Start: upgradeTime - time.Second, End: upgradeTime}}
+	config.Faults = []beacontest.Fault{
+		{Kind: beacontest.FaultCutOff, Start: upgradeTime - time.Second, End: upgradeTime},
+	}
 }
 
 // replaceUpstream serves a node of config at the URL of one upstream. The fixture's ground truth stays.
@@ -44,7 +46,9 @@ func runWithMissedFork(t *testing.T, upstreamCount, outdatedIndex int, check fun
 	runWithFixture(t, upstreamCount, configureShortSlots, func(_ *testing.T, f *fixture) {
 		config := beacontest.Config{Chain: f.getChain().GetConfig()}
 		config.UpgradeTime = math.MaxInt64
-		config.Faults = []beacontest.Fault{{Kind: beacontest.FaultFrozen, Start: config.Chain.GetSlotStart(boundarySlot)}}
+		config.Faults = []beacontest.Fault{
+			{Kind: beacontest.FaultFrozen, Start: config.Chain.GetSlotStart(boundarySlot)},
+		}
 		f.replaceUpstream(outdatedIndex, config)
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+40, 0)
@@ -71,7 +75,7 @@ func TestDutiesFireAcrossAChangeOfTheSlotDuration(t *testing.T) {
 		f.assertFired(startSlot+1, boundarySlot+40, defaultTypes...)
 		f.assertSlotTimes(0)
 		if status := f.scheduler.GetStatus(); !status.Ready || status.Chain.SlotDuration != 10*time.Second {
-			t.Errorf("ready is %t and the slot duration %s, expected true and 10s", status.Ready, status.Chain.SlotDuration)
+			t.Errorf("ready is %t with slots of %s, expected true and 10s", status.Ready, status.Chain.SlotDuration)
 		}
 	})
 }

@@ -151,8 +151,8 @@ func (c *Cursor) findNewProposal(list *noticeList, notice Notice) (event duty.Ev
 	return event, false
 }
 
-// NewPreferencesNotice returns the notice of the proposals that follow currentSlot in its epoch and the next, from Gloas
-// on. A cursor queries them again whenever currentSlot or version changes.
+// NewPreferencesNotice returns the notice of the proposals that follow currentSlot in its epoch and the next, from
+// Gloas on. A cursor queries them again whenever currentSlot or version changes.
 func NewPreferencesNotice(spec *duty.ChainSpec, currentSlot duty.Slot, version uint64) Notice {
 	endEpoch := spec.EpochOf(currentSlot) + 2
 	return Notice{

@@ -273,7 +273,8 @@ func TestGapsExcludeProposalsAndUnresolvedSlots(t *testing.T) {
 		slots = append(slots, SlotDuties{Slot: duty.Slot(slot), SlotStart: getStart(slot), Counts: counts})
 	}
 	expected := []Gap{{1, 2, getStart(1), getStart(3), true}, {4, 6, getStart(4), getStart(7), false}, {8, 8, getStart(8), getStart(9), false}}
-	if gaps := listGaps(slots, &duty.ChainSpec{GenesisTime: getStart(0), SlotDuration: 12 * time.Second}); !reflect.DeepEqual(gaps, expected) {
+	spec := &duty.ChainSpec{GenesisTime: getStart(0), SlotDuration: 12 * time.Second}
+	if gaps := listGaps(slots, spec); !reflect.DeepEqual(gaps, expected) {
 		t.Errorf("gaps are %+v, expected %+v", gaps, expected)
 	}
 }

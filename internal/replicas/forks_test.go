@@ -39,12 +39,16 @@ func runWithForkFixture(t *testing.T, notices []duty.EventKind, test func(*forkF
 		for index := range replicas.Count {
 			f.applyInput(replicas.Connected{Index: index, ID: fmt.Sprint(index)})
 		}
-		var err error
-		f.cursor, err = f.log.Subscribe(duty.SubscribeOptions{Notices: notices})
-		require.NoError(t, err)
-		defer f.cursor.Close()
+		f.openCursor(notices)
 		test(f)
 	})
+}
+
+func (f *forkFixture) openCursor(notices []duty.EventKind) {
+	cursor, err := f.log.Subscribe(duty.SubscribeOptions{Notices: notices})
+	require.NoError(f.t, err)
+	f.t.Cleanup(cursor.Close)
+	f.cursor = cursor
 }
 
 func (f *forkFixture) applyInput(input replicas.Input) {
@@ -71,7 +75,8 @@ func (f *forkFixture) sendEvent(event duty.Event, indices ...int) {
 // sendProposal sends the notices of a replica that has resolved the epoch of slot under root.
 func (f *forkFixture) sendProposal(slot duty.Slot, root byte, validator duty.ValidatorIndex, indices ...int) {
 	firstSlot := f.spec.FirstSlot(f.spec.EpochOf(slot))
-	epochNotice := duty.Event{Kind: duty.EpochNotice, Slot: firstSlot, Status: duty.Resolved, DependentRoot: duty.Root{root}}
+	epochNotice := duty.Event{Kind: duty.EpochNotice, Slot: firstSlot, Status: duty.Resolved}
+	epochNotice.DependentRoot = duty.Root{root}
 	f.sendEvent(epochNotice, indices...)
 	f.sendEvent(newProposal(duty.ProposerPreferencesNotice, duty.Assigned, slot, root, validator), indices...)
 }
@@ -92,7 +97,8 @@ func (f *forkFixture) assertEvents(expected ...string) {
 	defer cancel()
 	var actual []string
 	for event, err := f.cursor.Next(ctx); err == nil; event, err = f.cursor.Next(ctx) {
-		if root := max(event.DependentRoot[0], event.BlockRoot[0]); event.Kind.IsNotice() || event.Status == duty.Fired {
+		if event.Kind.IsNotice() || event.Status == duty.Fired {
+			root := max(event.DependentRoot[0], event.BlockRoot[0])
 			actual = append(actual, fmt.Sprintf("%s %d %c %d", event.Kind, event.Slot, root, event.Validators))
 		}
 	}
@@ -117,11 +123,8 @@ func TestPreferencesNeedTwoReplicasWithTheirRoot(t *testing.T) {
 
 		// Under root d, slot 9 has no proposal.
 		f.sendProposal(10, 'd', 9, 0, 1)
-		var err error
 		f.cursor.Close()
-		f.cursor, err = f.log.Subscribe(duty.SubscribeOptions{Notices: []duty.EventKind{duty.ProposerPreferencesNotice}})
-		require.NoError(t, err)
-		defer f.cursor.Close()
+		f.openCursor([]duty.EventKind{duty.ProposerPreferencesNotice})
 		f.assertEvents("proposer_preferences 6 a [7]", "proposer_preferences 10 d [9]")
 	})
 }
@@ -139,7 +142,9 @@ func TestPayloadNeedsTwoReplicasAndTheAgreedHead(t *testing.T) {
 
 func TestRunningGatewayFollowsTheSlotScheduleOfTwoReplicas(t *testing.T) {
 	runWithForkFixture(t, nil, func(f *forkFixture) {
-		f.spec.SlotSchedule = duty.SlotSchedule{{SlotDuration: 12 * time.Second}, {Epoch: 2, SlotDuration: 10 * time.Second}}
+		f.spec.SlotSchedule = duty.SlotSchedule{
+			{SlotDuration: 12 * time.Second}, {Epoch: 2, SlotDuration: 10 * time.Second},
+		}
 		f.reportSpec(0)
 		if schedule := f.machine.GetStatus(time.Now()).Chain.SlotSchedule; schedule != (duty.SlotSchedule{}) {
 			t.Errorf("the schedule is %v after one replica's report, expected none", schedule)

@@ -64,9 +64,12 @@ func (m *Machine) buildNotices() *noticeSet {
 	}
 	if !m.head.Root.IsZero() {
 		set.notices = append(set.notices, eventlog.Notice{Kind: duty.HeadNotice, Slot: m.head.Slot, Root: m.head.Root})
-		payloads := collectAnswers(m, func(sender *replica) (duty.Block, bool) { return m.head, sender.payload == m.head })
+		payloads := collectAnswers(m, func(sender *replica) (duty.Block, bool) {
+			return m.head, sender.payload == m.head
+		})
 		if _, isAgreed := findAgreement(payloads, isIdentical); isAgreed {
-			set.notices = append(set.notices, eventlog.Notice{Kind: duty.PayloadNotice, Slot: m.head.Slot, Root: m.head.Root})
+			notice := eventlog.Notice{Kind: duty.PayloadNotice, Slot: m.head.Slot, Root: m.head.Root}
+			set.notices = append(set.notices, notice)
 		}
 	}
 	currentEpoch := m.spec.EpochOf(m.getCurrentSlot())

@@ -34,7 +34,8 @@ let lastPublication = Promise.resolve();
  * @returns {void}
  */
 function printRecord(kind, { notice, type, slot, definitions }, operator) {
-  console.log(JSON.stringify({ kind, operator, type: notice ?? type, slot, validator: definitions[0].validator_index }));
+  const validator = definitions[0].validator_index;
+  console.log(JSON.stringify({ kind, operator, type: notice ?? type, slot, validator }));
 }
 
 /**

@@ -92,7 +92,8 @@ func (p *Plan) GetFixedScenario() *Scenario {
 	fixed.Faults, fixed.RandomFaults = nil, nil
 	for _, fault := range p.Faults {
 		config := FaultConfig{
-			Kind: fault.Kind, Slot: uint64(fixed.GetSlotAt(fault.Start)), Offset: fault.Start - fixed.GetSlotStart(fixed.GetSlotAt(fault.Start)),
+			Kind: fault.Kind, Slot: uint64(fixed.GetSlotAt(fault.Start)),
+			Offset:  fault.Start - fixed.GetSlotStart(fixed.GetSlotAt(fault.Start)),
 			Targets: fault.Targets, External: fault.External, Parameters: fault.Parameters,
 		}
 		if fault.End != fixed.GetEndTime()+permanentFaultMargin {
