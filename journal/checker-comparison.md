@@ -48,7 +48,7 @@ The 543 include the rules on records, which `861022f` breaks by design.
 | Seeds | It required | Why that is wrong |
 |-|-|-|
 | 10031 | Slots after a boot whose newest head became over two epochs old before the process had to see it | That moves the cursor beyond the clock's third invariant. |
-| 10589 | The report of a downtime's miss under a root that a reorg replaced before the start | A miss is derived from the canonical assignment. |
+| 10589, 13388 | The report of a miss in a downtime or a pause, under a root that a reorg or a fork had replaced by its end | Such a miss is derived from the assignment that is then in use. |
 | 10096, 10172, 10317 | An abort that a corruption had destroyed | [No reader can decide it](fired-records.md#an-abort-that-is-lost). |
 | 10025 | No repeat after an unannounced standby, although only a backend that no request reached had the standby's root | The design gives up a root that the primary never sees. The rule now reads what was received, which also makes it stricter within the recovery time. The shrunk plan of this seed was a real repeat. |
 | 10050 | An added validator's attestation, before true time had reached the cursor that a fast clock had moved | A second node on this host shared that clock, and can have attested. |

@@ -84,9 +84,15 @@ func TestRemovalWaitsOnlyForTheRecordThatABlockedDiskHolds(t *testing.T) {
 	}
 }
 
-func TestMissOfADowntimeNeedsNoReportOnceItsRootIsOrphaned(t *testing.T) {
+func TestMissOfADowntimeNeedsNoReportOnceAnotherRootIsInUse(t *testing.T) {
 	const kill = "{kind: kill, targets: [0], slot: 125, duration: 4s}"
-	for faults, isRequired := range map[string]bool{kill: true, kill + ", {kind: reorg, slot: 126, offset: 1s, depth: 70}": false} {
+	const pause = "{kind: pause, targets: [0], slot: 125, duration: 4s}"
+	for faults, isRequired := range map[string]bool{
+		kill:  true,
+		pause: true,
+		kill + ", {kind: reorg, slot: 126, offset: 1s, depth: 70}":                             false,
+		pause + ", {kind: upstream, mode: minority_fork, targets: [0], slot: 126, offset: 1s}": false,
+	} {
 		r := generateRun(t, "faults=["+faults+"]")
 		r.removeFirings(duty.Attester, 125, 0)
 		if actual := r.hasViolation("miss_not_reported"); actual != isRequired {

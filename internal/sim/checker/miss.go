@@ -39,9 +39,12 @@ func (q *quorumCheck) checkReport(counts *tally) {
 	isUnknown := mayLoseRecords || slices.Contains(stream.unknownSlots, q.slot) ||
 		counts.clock.cursorAhead.overlaps(period)
 	isSettled := q.getSettledPeriods(counts.timeline, q.key, q.slot, period).covers(period)
-	// The misses of a downtime are derived from the assignment that is canonical after it.
-	if !counts.running.covers(period) {
-		isSettled = isSettled && q.root.end >= q.findRecoveryEnd(counts.timeline, counts.active, period.end)
+	// The misses of a downtime or a pause are derived from the assignment that is in use after it.
+	if isSettled && q.key.hasRoot() && !counts.responsive.covers(period) {
+		resumed, _ := counts.responsive.findFirstFit(period.end, 0)
+		derivation := interval{resumed.start, q.findRecoveryEnd(counts.timeline, counts.responsive, period.end)}
+		isSettled = q.root.end >= derivation.end &&
+			!counts.upstreams.hasOtherRoot(q.truth.getBoundary(q.key), q.root.root, derivation)
 	}
 	if isSettled && !isUnknown && !counts.unlisted.overlaps(period) {
 		q.addViolation("P1 miss_not_reported", counts.operator, q.slot, "no event reports %d %s duties of class %q",
