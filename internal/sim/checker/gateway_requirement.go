@@ -104,7 +104,7 @@ func (g *gatewayCheck) getGatewayRequirement(votes voteTimes) gatewayRequirement
 	if isCached {
 		return result
 	}
-	result = gatewayRequirement{exemption: "no_window", requiredAt: infinity, votedAt: infinity}
+	result = gatewayRequirement{requiredAt: infinity, votedAt: infinity}
 	period := g.getSlotInterval(votes.slot)
 	for _, t := range g.timelines {
 		window := intervalSet{{period.start, g.findDeadline(t, votes.slot)}}
@@ -117,20 +117,28 @@ func (g *gatewayCheck) getGatewayRequirement(votes voteTimes) gatewayRequirement
 	if result.requiredAt == g.findSecondVoteTime(votes) {
 		result.votedAt = result.requiredAt
 	}
-	recent := interval{period.start - 2*reconnectTime, period.end}
-	switch {
-	case result.requiredAt != infinity:
-		result.exemption = ""
-	case !g.timelines[0].responsive.covers(recent):
-		result.exemption = "gateway_down"
-	case slices.ContainsFunc(replicaIndices, func(replica int) bool {
-		isInTime := votes.times[replica] != 0 && votes.times[replica] < g.findDeadline(g.timelines[0], votes.slot)
-		return isInTime && !g.reachable[replica].covers(recent)
-	}):
-		result.exemption = "replica_unreachable"
-	}
+	result.exemption = g.classifyRequirement(votes, result.requiredAt)
 	g.epoch.requiredTimes[votes] = result
 	return result
+}
+
+// classifyRequirement returns why the first gateway may lack a duty, or "" if it is required.
+func (g *gatewayCheck) classifyRequirement(votes voteTimes, requiredAt time.Duration) missClass {
+	deadline, timelyCount := g.findDeadline(g.timelines[0], votes.slot), 0
+	for _, votedAt := range votes.times {
+		if votedAt != 0 && votedAt+minActionTime <= deadline {
+			timelyCount++
+		}
+	}
+	switch {
+	case requiredAt != infinity:
+		return ""
+	case timelyCount < voteQuorum:
+		return "no_window"
+	case !g.timelines[0].responsive.covers(interval{g.getSlotInterval(votes.slot).start - 2*reconnectTime, deadline}):
+		return "gateway_down"
+	}
+	return "replica_unreachable"
 }
 
 // findDeadline returns the true time at which the wall clock of t passes the deadline of slot.
