@@ -74,8 +74,30 @@ func (c *checker) checkGateways(observed *history.History) (err error) {
 	if err := g.readSources(g.checkClientRecord); err != nil {
 		return err
 	}
+	g.limitReplays()
 	g.checkStreamEnds()
 	return nil
+}
+
+// limitReplays ends the range of each subscriber that is behind, if the replay in the last slot can have waited for a
+// replica: one that has only just failed, or one of two that have.
+func (g *gatewayCheck) limitReplays() {
+	catchUp := g.getSlotInterval(g.scenario.GetLastSlot())
+	catchUp.start -= responseTimeout
+	reachableCount := 0
+	for _, reachable := range g.reachable {
+		if reachable.covers(catchUp) {
+			reachableCount++
+		}
+	}
+	if reachableCount >= voteQuorum && reachableCount+g.countUnreachable(catchUp) == plan.ReplicaCount {
+		return
+	}
+	for index, subscriber := range g.plan.Subscribers {
+		if stream := &g.streams[index]; subscriber.Delay > 0 {
+			stream.lastSlot = max(stream.nextSlot, stream.firstSlot) - 1
+		}
+	}
 }
 
 func (g *gatewayCheck) buildLinks() {
