@@ -237,13 +237,14 @@ func (g *gatewayCheck) checkLossReport(q *quorumCheck, validator duty.ValidatorI
 	isReported := g.findReport(0, q.slot, validator) != ""
 	// A node disables a type that has no window on any clock.
 	isDisabled := g.getWallWindow(q.key.dutyType, q.slot).getLength() < minActionTime
-	if _, hasPassed := g.findPassTime(0, q.slot); isReported || isDisabled || !hasPassed {
+	passedAt, hasPassed := g.findPassTime(0, q.slot)
+	if isReported || isDisabled || !hasPassed {
 		return
 	}
 	for replica := range plan.ReplicaCount {
 		t := q.getTimeline(replica, validator)
 		isSettled := q.getSettledPeriods(t, q.key, q.slot, period).covers(period) && !t.unlisted.overlaps(period)
-		if !isSettled && !g.unreachable[replica].covers(period) {
+		if !isSettled && !g.unreachable[replica].covers(interval{period.start, max(passedAt, period.end)}) {
 			return
 		}
 	}
