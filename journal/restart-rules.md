@@ -51,11 +51,35 @@ An attestation that waits for the confirmation is reported as missed at its dead
   attestation is still a root that it had not seen.
 - **The fence of moved attestations blocked other duties** for the whole slot of the start (1 of 35 seeds). It now ends at that slot's start.
 
-## Open: a standby on a wrong clock
+## A standby with a fast clock
 
-Of 1,200 short plans with a handover on a clock that is 1.5 to 20 s off, 11 repeat a duty in release 0.3.0 and 14 now, five of them newly. In four, a standby
-that is 2 to 2.7 s fast fires an aggregation or a sync message early, which the fence of whole slots covered. `experiments/restartmodel/plans` has the five.
-Untried: block other types until 3 s after the start, which still meets the target of 6 s.
+With the fence of due duties alone, a standby that was 1.5 s or more fast fired an aggregation or a sync message early, and the returning primary repeated it.
+The whole slots of 0.3.0 had covered that. The first generator of handover plans was lost, and `experiments/handoverplans` replaces it.
+
+| Plans with a repeat, of 3,600 | 0.3.0 | Due duties only | With a margin of 4 s | And the [clock's vote](wall-clock.md#second-pass) |
+|-|-|-|-|-|
+| From seed 1, traced | 22 | 71, of which 50 new | 21, none new | 14, none new |
+| From seed 50000001, not traced | 33 | | | 23, none new |
+
+The third figure of the first row is from the 72 plans that repeated in either earlier column.
+
+- **Chosen:** in the slots that the fence reaches, it also blocks duties that are due up to 4 s after its end. The model shows that this equals whole slots for a
+  standby that is up to 4.5 s fast, and that 4.5 s would block a duty that is due 6 s after the start. The cost: after a downtime of over 1 s, each aggregation and
+  sync duty of the start's slot is lost in 4 more seconds of 12. Proposals and attestations lose nothing more.
+- **Not enough:** a better vote on the standby. A clock that is 1.5 s fast beside an upstream that is 0.5 s fast gives the input of two right clocks.
+- **Not built:** blocking until the primary's own `Date` vote ends. The primary's clock is right, so its vote says nothing about the standby's.
+
+## The lock's root and a fork in the model
+
+| Case | Result |
+|-|-|
+| A lock names, by its root, a validator that was unlisted when it was written | **Repeated.** The validator attests on a peer, is added on a slow clock, and its fence ends before the epoch. After a second reboot and the loss of the locked set, the lock exempts it. This reproduced on the real actor. An addition's fence now covers each locked epoch: safe in 10.2 million states. |
+| A fork that answers before the primary's first attestation | Safe in 4.5 million states, and in 6.5 million with a backup. It repeats without the revocation, or if that is not stored. |
+| The same at a first start after `init` | **Repeated**, because any root was permitted. Two served roots now revoke that too: safe in 3.4 million states. |
+| A fork that the primary does not see in time | Repeats, as the design accepts. Safe with the manual's step. |
+
+Long seed 10025 repeated behind a load balancer with one forked backend, whose root was only the view's rival. A rival now revokes too. In 1,000 runs of five
+variants of that plan, 25 still repeat. In none of them did an input name the standby's root before the second firing, and the same holds for the seed itself.
 
 ## Result
 
@@ -72,3 +96,4 @@ Each is of a behaviour that this design gives up, and keeps its fault.
 | `TestRandomHandoversNeverRepeatADuty` | Any roots, markers kept | Any roots with the manual's step, and one root with markers kept |
 | `TestEpochThatAStandbyFenceBarsIsNotLocked`, `TestStoredFenceOfADowntimeKeepsItsCause` | The downtime alone blocked the epoch | A reorg in the downtime blocks it |
 | `TestDowntimeIncludesAPauseOfTheCounter` | A pause of 19 slots after `init` blocked the epoch | It blocks one slot, and an added pause of 51 slots blocks the epoch |
+| `TestDowntimeBlocksAttestationsByWholeSlotsAndOtherTypesByDueTime`, now `TestDowntimeBlocksTheDutiesOfItsLastSlot`, and one row of `TestWhichFiringsAreRequired` | At 2 s slots, a duty that was due just after the fence fired | A constant of the mechanism: it is blocked. `TestFenceOfAStart` and a new row have the boundary at 12 s slots. |

@@ -58,20 +58,61 @@ The handovers are plans of 30 slots with one to three upstreams: a standby, a re
 upstream hangs, freezes or shares the error. The package went from 1,692 lines to 1,600 of at most 120 columns, and by 14% in bytes. A second pass found no rule
 that could go without a counterexample of the table above.
 
+## Second pass
+
+| Change | Cause | Effect by itself |
+|-|-|-|
+| `Date` headers that are far ahead stop nothing | They silenced a right clock without a current head in 1% of long seeds | Those seeds pass. A slow boot beside frozen upstreams now fires late, as in an outage: one of 1,200 seeds with steps gained 153 late firings. |
+| For 6 s after a boot, a pending, undecided or leading `Date` postpones the acceptance | The first `Date` hid an error of 2 s | 7 of 21 handovers no longer repeat. A sole upstream that is 1.2 s slow is now detected each time, not one time in five. |
+| Slow `Date` headers delay a duty by 1 s less | That detection cost each aggregation at 2 s slots | Slots still open on the `Date`, and the margin of the downtime fence covers the rest. |
+| A step of a provisional clock counts as a reboot if no upstream contradicts it | A correction in an outage since the boot stayed `spanning` | It fires after 3 s. So does a wrong step there, within the bounds of a reboot. |
+| A current head without a `Date` no longer counts against slow `Date` headers | Debugging seed 599 repeated, and 0.3.0 did not | No test needed the rule. |
+| An old head accepts a step only if every upstream's head is as old | Debugging seed 933 repeated, and 0.3.0 did not | |
+
+Tried and undone:
+
+- **Postponing every acceptance by 6 s** prevented one more repeat. But one early block of a sole upstream then stopped a right clock after each boot.
+- **Waiting for a pending upstream when the first head is 8 slots old** kept a fast boot from moving the cursor, and cost a proposal beside a frozen first upstream.
+- **Treating a slew like a step** in an outage fired on a clock that was still 2 s slow.
+
+The seeds have 100 slots and were not traced. Each pair is 0.3.0 and this pass under nearly the same checker, so it includes the other changes of the release.
+
+| | 800 seeds from 50000001, with steps | 800 seeds from 50000801, plain | 3,600 handovers from 50000001 |
+|-|-|-|-|
+| Firings before their slot | 14,276 → 11,905 | 911 → 921 | 2,695 → 2,109 |
+| Firings after their slot | 7,141 → 6,784 | 165 → 344 | 1,382 → 1,227 |
+| Plans with a repeat | 2 → 1 | 0 → 0 | 33 → 23 |
+| Canonical firings | 1,832,561 → 1,793,901 | 1,867,235 → 1,879,521 | 2,996,387 → 3,000,585 |
+
+**Both totals of the plain seeds are still above those of 0.3.0.** Seed 50000896 has 188 of the added late firings. Instead of tracing it, both releases ran the 278
+debugging seeds of 20,000 that have a long backward step: 3,874 → 3,705 late firings. The largest gain there, 49 in seed 9462, is a step of -1.2 s at 2 s slots that
+most `Date` headers fit on both clocks. Release 0.3.0 stayed silent, which [also silences a right correction](indistinguishable-clock-cases.md).
+
+### Ablation
+
+Each of 16 mechanisms of `firing` and 11 of `clock` was disabled alone, under the tests of `clock`, `actor` and `core`. 22 failed a test. Of the other five:
+
+| Mechanism | Decision |
+|-|-|
+| A current head without a `Date` counts for the wall clock | Deleted, see above |
+| A commit after a save of sets | Deleted. Each idle slot has a commit anyway. |
+| Finer `Date` probes in a holdover | Kept. Without them and that commit, 375 seeds with steps had 31 more early firings. |
+| The delay of the first incarnation after a history loss | Kept, and now tested. It keeps event IDs in order. |
+| The status of moved attestations | Kept, because readiness reports it. None of those packages tests it. |
+
+So neither package became smaller. Each remaining rule has a counterexample, and deleting one means giving up a behaviour by name.
+
 ## What stays open
+
+[The indistinguishable cases](indistinguishable-clock-cases.md) has the two situations of each known issue.
 
 - **A halt of the chain after a downtime of over two epochs.** The node observes the same as with a fast clock that its upstreams share, beside frozen heads. The
   cursor never returns, so the bound wins unless a time source confirms the clock. An untried alternative lets each slot without a block, in which the `Date` headers
   fit, add one slot to the bound. Every halt would then end, and a shared error of E would have to last for E without a block. It gives up the fixed bound.
 - **The bound is now two full epochs**, where it was the end of the next epoch. A boot with a clock that is 1.5 epochs fast, beside a sole upstream without `Date`
   headers, therefore always fires early (`power_loss_follows_a_firing_on_a_fast_clock`: 54 more firings). A right clock beside a lagging upstream looks the same.
-- **A standby whose clock is 2 to 2.7 s off** can be accepted by its first `Date`, before the timed probes. Five of the handovers repeat a duty that 0.3.0 did not,
-  because its fence after a downtime covered whole slots, and the present one only what is due within 1 s. They repeat with the former clock too. Deferring the acceptance
-  would delay proposals beside any upstream that is 1.2 s slow. A margin of 3 s in that fence is the untried alternative.
 - **A backward step that half of the upstreams confirm** is accepted beside a timely one, although a head cannot show that a clock is not slow. Refusing that tie
   would lower the late firings, and keep a right correction in a holdover beside one upstream that has the former error.
-- **Far-ahead `Date` headers stop a right clock that no current head has accepted** (seeds 9800061 of 1,000 slots and 9800610 of 500). A slow boot beside frozen upstreams
-  looks the same. Where the same upstreams' headers fitted earlier, as in the second seed, remembering that would suffice. Ignoring them on any used clock could add repeats.
 - **Long seed 2000833** still repeats: a standby that is 8 s fast beside an upstream without `Date` headers sees what a right one sees in empty slots.
 - **A sole slow upstream still delays proposals** after a reboot, until its own head refutes its `Date`.
 - **A restart while a `Date` leads** applies that lead to every fence of the boot, where 0.3.0 stored which of them had waited. It costs duties only if the lead
@@ -97,3 +138,8 @@ Each keeps its fault. A test that asserted `kept_selected` now asserts a holdove
 | `TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock`, `TestLatestFollowsAnotherClockAtOnceAtShortSlots`, `TestSpanOfAFastClockOutlastsTheLossOfItsDateHeaders` | Mechanism | The interval instead of a state |
 | The tests of a restart or a reload during the vote on a lead, in `clock` and `actor`; `TestOneLeadingDateOfTwoWaitsForTheOther`, `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead`, `TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther` | Mechanism | The fences wait, and then get the stored lead instead of the greatest one |
 | `TestRestartDuringTheVoteOfAnAdditionAppliesTheLeadToEachFence` (was `…RevivesNoOtherFence`) | Mechanism | The last item under "What stays open" |
+| `newAcceptedFixture`, `TestOneEarlyBlockOfAFastUpstreamDoesNotStopAnAcceptedClock` | Mechanism | The same, with a boot 6 s before the first answer |
+| `TestFirstLeadingDatePostponesOrHoldsTheFences`, `TestOneLeadingDateOfTwoWaitsForTheOther`, `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead` | Mechanism | The clock is in use throughout, and accepted after 6 s |
+| `TestRestartLateInAnOutageKeepsTheProvisionalClock` | Mechanism | After the step the state is `provisional` instead of `spanning`, and still unconfirmed |
+| `TestUpstreamThatIsSecondsSlowDoesNotDelayARightClockAfterAReboot` | Mechanism | The expected failure is a delay of 3 s instead of 4 s |
+| `TestFastDatesOfFrozenUpstreamsAloneDoNotStopARightClockAfterAReboot`, the plan `first_date_hides_a_fast_standby` | Fixed | They were expected failures |
