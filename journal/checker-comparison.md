@@ -52,11 +52,32 @@ The 543 include the rules on records, which `861022f` breaks by design.
 | 10096, 10172, 10317 | An abort that a corruption had destroyed | [No reader can decide it](fired-records.md#an-abort-that-is-lost). |
 | 10025 | No repeat after an unannounced standby, although only a backend that no request reached had the standby's root | The design gives up a root that the primary never sees. The rule now reads what was received, which also makes it stricter within the recovery time. The shrunk plan of this seed was a real repeat. |
 | 10050 | An added validator's attestation, before true time had reached the cursor that a fast clock had moved | A second node on this host shared that clock, and can have attested. |
-| 13085 | A firing within 1.1 s after most upstreams sent a `chain_reorg` and lost its head event | A deep reorg gives that input, so the firing may wait 3 s for an answer. |
+| 13085, 13440 | A prompt firing after a `chain_reorg` whose head event a stream had lost or held back | A deep reorg gives that input, so it is a conflict, as under `reorg_without_head`. A first fix allowed a wait of 3 s, which was too short for a 2 s slot. This one requires 0.06% fewer firings in seeds 1 to 120 of 200 slots. |
 | 10141, 10315 | A resolved answer just after a `chain_reorg` that arrived slots late | A new reorg gives the same event, and makes the answer stale at once. The driver now records these events, and each is a cause for three request bounds. |
 
 A first fix of 10031 counted a head's age from the start of its slot. It would have passed a wiped node that delivers no slot beside an upstream exactly two epochs behind,
 which is the fault that the checker was rewritten for. An existing test caught that.
+
+## What still fails
+
+Every failing seed of two ranges of 1,000 slots was shrunk or traced, and sorted by cause.
+
+| Range | Scheduler | Fail | By an error of the checker | With a wrong firing or answer |
+|-|-|-|-|-|
+| 10001 to 10600 | `cb31b29` | 40 | 9 | 13 |
+| 13001 to 13500 | That of `f43d8c25`, with an earlier form of `66150415` | 32 | 3 | 10 |
+
+The first range was used for fixes, and the second only afterwards. The fixes removed the first range's largest class, a right clock that far-ahead `Date` headers stopped. But the
+rate barely fell, because most failing seeds have a cause of their own. These classes of the second range have several seeds:
+
+| Class | Seeds |
+|-|-|
+| Roots are named an epoch early, and the upstream that answers has no headers by root | 13057, 13096, 13149 |
+| Sync duties, which have no root, wait for the vote on one | 13217, 13343 |
+| A healthy majority in empty slots loses to a fork or a frozen upstream, or waits for it | 13078, 13143, 13303 |
+| A stream without timely events returns from a fork, and the fork stays in use after a response has told | 13201, 13304, 13435 |
+| A request for finality is late, so a reboot finds no lock | 13357, and 10193 of the first range |
+| A new store fetches nothing while the head is over an epoch old | 13406, and 10041 of the first range |
 
 ## Seeds that no scheduler could pass
 

@@ -48,15 +48,6 @@ func TestFiringBesideAForkWaitsOnlyForAHealthyUpstream(t *testing.T) {
 	}
 }
 
-func TestFiringWaitsAfterAReorgOnlyIfItsHeadEventCanBeLost(t *testing.T) {
-	for mode, expected := range map[string][]rule{"stream_lossy": nil, "syncing_flag": {"P5 fired_late"}} {
-		r := generateRun(t, "chain.slot_duration=12s",
-			"faults=[{kind: upstream, mode: "+mode+", targets: [0], slot: 110}, {kind: reorg, slot: 126, depth: 2}]")
-		r.shiftFiring(2, duty.Attester, 3*time.Second)
-		requireRules(t, r.checkInMemory(), expected...)
-	}
-}
-
 func TestRemovalWaitsOnlyForTheRecordThatABlockedDiskHolds(t *testing.T) {
 	for _, test := range []struct {
 		diskFault string

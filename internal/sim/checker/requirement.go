@@ -90,14 +90,11 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	}
 	first, _ := usable.findFirstFit(-infinity, length)
 	recent := interval{first.start - m.longRecoveryTime, first.end}
-	// While an upstream shows another root, or a reorg without its roots, the operator may wait for the answer of a
-	// healthy one.
+	// While an upstream shows another root, the operator may wait for the answer of a healthy one.
 	delay := maxFiringDelay
-	if key.hasRoot() && t.upstreamFaults.overlaps(recent) {
-		hasBareReorg := t.upstreams.hasState(recent, func(state *upstreamState) bool { return state.mayLoseReorgHead })
-		if hasBareReorg || t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, recent) {
-			delay += responseTimeout
-		}
+	if key.hasRoot() && t.upstreamFaults.overlaps(recent) &&
+		t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, recent) {
+		delay += responseTimeout
 	}
 	long, _ := usable.findFirstFit(-infinity, delay+syncTime)
 	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+delay+syncTime, first.start > result.dueTime || syncTime > 0

@@ -119,6 +119,9 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"shallow reorg", "{kind: reorg, slot: 140, depth: 2}", "", duty.Aggregator, ""},
 		{"shallow reorg without a head event", "{kind: reorg, slot: 140, depth: 2}," + firstNode + "reorg_without_head, slot: 130}", "", duty.Aggregator,
 			"140-145 unsettled_upstream_fault"},
+		{"shallow reorg in a lossy stream", "{kind: reorg, slot: 140, depth: 2}," + firstNode + "stream_lossy, slot: 130}", "", duty.Aggregator,
+			"140-145 unsettled_upstream_fault"},
+		{"shallow reorg in a stalled stream", "{kind: reorg, slot: 140, depth: 2}," + firstNode + "stream_stalled, slot: 130}", "", duty.Aggregator, ""},
 		{"brief flags", firstNode + "brief_optimistic, slot: 100}", "", duty.Attester, ""},
 
 		{"restart inside a slot", operator + "kill, duration: 749ms}", "", duty.Attester, ""},

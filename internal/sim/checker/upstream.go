@@ -12,6 +12,12 @@ import (
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
+// bareReorgKinds are the faults that can deliver a chain_reorg event, and omit, lose or hold back its head event.
+var bareReorgKinds = []beacontest.FaultKind{
+	beacontest.FaultReorgWithoutHead, beacontest.FaultUnderstatedReorg, beacontest.FaultStreamLossy,
+	beacontest.FaultStreamBuffered,
+}
+
 // upstreamState is a period in which one upstream does not change.
 type upstreamState struct {
 	beacontest.State
@@ -27,9 +33,8 @@ type upstreamState struct {
 	isOptimistic bool
 	// hasOtherGenesis says that it has no block of this chain.
 	hasOtherGenesis, isOnFork bool
-	// startsWithBareReorg says that it starts with a chain_reorg event that no head event follows, and mayLoseReorgHead
-	// that it starts with a reorg while its stream has any fault.
-	startsWithBareReorg, mayLoseReorgHead bool
+	// startsWithBareReorg says that it can start with a chain_reorg event that no head event follows.
+	startsWithBareReorg bool
 	// announcedUntil is the last time at which the head event at start can arrive, or -infinity if there is none. A
 	// stream that delays events can deliver it until its slot ends.
 	announcedUntil time.Duration
@@ -81,10 +86,9 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		case !state.isStreamSilent():
 			state.announcedUntil = max(at, truth.GetSlotStart(state.ImportedHead.Slot+1)+2*p.Scenario.Daemon.MaxDrift)
 		}
-		if former := previous.ImportedHead; len(u.states) > 0 && !state.AnnouncesAll {
-			state.mayLoseReorgHead = truth.GetAncestor(state.ImportedHead, former.Slot).Root != former.Root
-			state.startsWithBareReorg = state.mayLoseReorgHead &&
-				state.HasFault(beacontest.FaultReorgWithoutHead, beacontest.FaultUnderstatedReorg)
+		if len(u.states) > 0 && state.HasFault(bareReorgKinds...) {
+			former := previous.ImportedHead
+			state.startsWithBareReorg = truth.GetAncestor(state.ImportedHead, former.Slot).Root != former.Root
 		}
 		if state.isAvailable {
 			state.healthyUntil = truth.findCanonicalEnd(state.Heads, at) + p.Scenario.Chain.SlotDuration
