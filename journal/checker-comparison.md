@@ -49,7 +49,7 @@ The 543 include the rules on records, which `861022f` breaks by design.
 |-|-|-|
 | 10031 | Slots after a boot whose newest head became over two epochs old before the process had to see it | That moves the cursor beyond the clock's third invariant. |
 | 10589, 13388 | The report of a miss in a downtime or a pause, under a root that a reorg or a fork had replaced by its end | Such a miss is derived from the assignment that is then in use. |
-| 10096, 10172, 10317 | An abort that a corruption had destroyed | [No reader can decide it](fired-records.md#an-abort-that-is-lost). |
+| 10096, 10172, 10317, 10600 | An abort that a corruption had destroyed | [No reader can decide it](fired-records.md#an-abort-that-is-lost). |
 | 10025 | No repeat after an unannounced standby, although only a backend that no request reached had the standby's root | The design gives up a root that the primary never sees. The rule now reads what was received, which also makes it stricter within the recovery time. The shrunk plan of this seed was a real repeat. |
 | 10050 | An added validator's attestation, before true time had reached the cursor that a fast clock had moved | A second node on this host shared that clock, and can have attested. |
 | 13085, 13440 | A prompt firing after a `chain_reorg` whose head event a stream had lost or held back | A deep reorg gives that input, so it is a conflict, as under `reorg_without_head`. A first fix allowed a wait of 3 s, which was too short for a 2 s slot. This one requires 0.06% fewer firings in seeds 1 to 120 of 200 slots. |
@@ -60,11 +60,11 @@ which is the fault that the checker was rewritten for. An existing test caught t
 
 ## What still fails
 
-Every failing seed of two ranges of 1,000 slots was shrunk or traced, and sorted by cause.
+The failing seeds of two ranges of 1,000 slots were sorted by cause. Most were shrunk, and about half were traced; the others are judged by their plan and message.
 
 | Range | Scheduler | Fail | By an error of the checker | With a wrong firing or answer |
 |-|-|-|-|-|
-| 10001 to 10600 | `cb31b29` | 40 | 9 | 13 |
+| 10001 to 10600 | `cb31b29` | 40 | 10 | 11 |
 | 13001 to 13500 | That of `f43d8c25`, with an earlier form of `66150415` | 32 | 3 | 10 |
 
 The first range was used for fixes, and the second only afterwards. The fixes removed the first range's largest class, a right clock that far-ahead `Date` headers stopped. But the
