@@ -199,7 +199,9 @@ func (g *gatewayCheck) checkReplays(q *quorumCheck, votes voteTimes, validator d
 		if isDelivered || !hasPassed || !g.isSubscribed(index, validator) {
 			continue
 		}
-		unread, count := interval{period.start - responseTimeout, passedAt}, 0
+		// A gateway cannot see a replica return while it is paused itself.
+		pausedAt := g.timelines[subscriber.Operator].paused.findStart(period.start)
+		unread, count := interval{min(period.start, pausedAt) - responseTimeout, passedAt}, 0
 		for replica, votedAt := range votes.times {
 			isKept := unread.getLength() < g.scenario.Daemon.Retention && !g.replicas.timelines[replica].losesRecords(unread)
 			isInTime := votedAt != 0 && votedAt+minActionTime < period.end
