@@ -36,7 +36,8 @@ func GetHistoryTimeout(status *duty.NodeStatus, maxDrift time.Duration) time.Dur
 
 // LastHistoryTimeout is the time after the second history at which the third is used, even if it is partial. A signer
 // that resumes in the previous slot gets its live duties only after that. Their two voters have ended that slot.
-const LastHistoryTimeout = 100 * time.Millisecond
+// It must leave such a duty its window, which can be as short as 100 ms, also if a reconnection repeats the rebuild.
+const LastHistoryTimeout = 40 * time.Millisecond
 
 // hasAllRecords reports whether the replica's store has kept the slot.
 func (h *SlotHistory) hasAllRecords() bool {
