@@ -35,3 +35,5 @@ response's slots are checked against its epoch.
 |-|-|
 | `TestFiredDutiesEqualListedDuties` | Four epochs instead of three, and payload attestations. Those have no window in a 2 s slot with the default `max-drift`, so it is 250 ms. |
 | `TestFourSignersDriveTheChainToFinality` | It keeps every fault, and adds replicas and preferences. The combiner forms a quorum per validator, because a gateway's events have one. |
+
+A model that did not write these tests [checked the list](review-of-limits.md#changed-tests).

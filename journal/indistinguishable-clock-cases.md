@@ -1,7 +1,7 @@
 # Clock and fence issues that two situations share
 
 Each open issue of the clock and the fences has two situations in which the node receives the same input, and which require different actions. A model
-wrote this page, and no second reviewer has checked it yet.
+wrote this page. [Another checked each pair](review-of-limits.md), and rejected three of them in part.
 
 Unless a row says otherwise, slots last 12 s, `max-drift` is 500 ms, there is one upstream and no time source, and a block arrives 3 s into its slot. *W* is
 the host's wall clock. The input is the store, the runtime directory, *W*, the counter, and each response with its arrival time on *W*. True time is not an input.

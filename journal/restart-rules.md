@@ -97,3 +97,5 @@ Each is of a behaviour that this design gives up, and keeps its fault.
 | `TestEpochThatAStandbyFenceBarsIsNotLocked`, `TestStoredFenceOfADowntimeKeepsItsCause` | The downtime alone blocked the epoch | A reorg in the downtime blocks it |
 | `TestDowntimeIncludesAPauseOfTheCounter` | A pause of 19 slots after `init` blocked the epoch | It blocks one slot, and an added pause of 51 slots blocks the epoch |
 | `TestDowntimeBlocksAttestationsByWholeSlotsAndOtherTypesByDueTime`, now `TestDowntimeBlocksTheDutiesOfItsLastSlot`, and one row of `TestWhichFiringsAreRequired` | At 2 s slots, a duty that was due just after the fence fired | A constant of the mechanism: it is blocked. `TestFenceOfAStart` and a new row have the boundary at 12 s slots. |
+
+A model that did not write these tests [checked the list](review-of-limits.md#changed-tests).

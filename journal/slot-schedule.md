@@ -44,3 +44,5 @@ with `--network` and neither a store nor an upstream counts the old slots until 
 `TestChangeOfTheSlotDurationIsLearnedAfterItsEpoch` first restarted without a reboot. Virtual time does not age the marker, so no fence covered the start, and two
 stored sync duties fired late in the 20 ms before the spec arrived. A real downtime is fenced for 1 s, so that takes an upstream that is slower than this, or down.
 The test now reboots, and the manual states the limit.
+
+A model that did not write these tests [checked the list](review-of-limits.md#changed-tests).

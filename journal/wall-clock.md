@@ -143,3 +143,5 @@ Each keeps its fault. A test that asserted `kept_selected` now asserts a holdove
 | `TestRestartLateInAnOutageKeepsTheProvisionalClock` | Mechanism | After the step the state is `provisional` instead of `spanning`, and still unconfirmed |
 | `TestUpstreamThatIsSecondsSlowDoesNotDelayARightClockAfterAReboot` | Mechanism | The expected failure is a delay of 3 s instead of 4 s |
 | `TestFastDatesOfFrozenUpstreamsAloneDoNotStopARightClockAfterAReboot`, the plan `first_date_hides_a_fast_standby` | Fixed | They were expected failures |
+
+A model that did not write these tests [checked the list](review-of-limits.md#changed-tests).
