@@ -114,6 +114,21 @@ func TestChangeOfTheSlotDurationIsLearnedAfterItsEpoch(t *testing.T) {
 	}
 }
 
+// The node has the input of a restart in an outage without a fork, in which its stored duties must fire.
+func TestNoDutyFiresLateAfterADowntimeAcrossAnUnknownChangeOfTheSlotDuration(t *testing.T) {
+	knownbug.ExpectFailure(t, "downtime-across-an-unknown-slot-duration", `duty event "fired" of slot \d+ arrived`)
+	runWithFixture(t, 1, configureLateUpgrade, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.stopScheduler()
+		f.sleepUntil(boundarySlot+20, 0)
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff, Start: f.getElapsed()}))
+		f.startScheduler()
+		f.sleepUntil(boundarySlot+23, 0)
+		f.assertSafety()
+	})
+}
+
 func TestUpstreamThatMissesTheChangeOfTheSlotDurationIsOutvoted(t *testing.T) {
 	for _, test := range []struct{ upstreamCount, outdatedIndex int }{{2, 1}, {3, 0}} {
 		runWithMissedFork(t, test.upstreamCount, test.outdatedIndex, func(f *fixture) {

@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 func TestNoDateOrOldHeadStopsAnAcceptedClock(t *testing.T) {
@@ -61,6 +62,14 @@ func TestOneEarlyBlockOfAFastUpstreamDoesNotStopAnAcceptedClock(t *testing.T) {
 	f.probe(0, 0, 5*time.Second)
 	f.sendEarlyHeads(0, 1)
 	f.assertState("accepted", true)
+}
+
+func TestOneEarlyBlockOfAFastUpstreamDoesNotStopARightClockAfterABoot(t *testing.T) {
+	knownbug.ExpectFailure(t, "early-block-after-a-reboot", `confirmed false`)
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.probe(0, 0, 5*time.Second)
+	f.sendEarlyHeads(0, 1)
+	f.assertContainsTrueTime()
 }
 
 func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
