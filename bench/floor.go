@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -88,6 +89,7 @@ func newFloorHandler() http.Handler {
 			config.serveFirings(writer)
 			return
 		}
+		fatal.RequireValue(io.Copy(io.Discard, request.Body))
 		writer.Header().Set("Content-Type", "application/json")
 		writer.Header().Set("Content-Length", strconv.Itoa(len(config.Body)))
 		fatal.RequireValue(writer.Write(config.Body))

@@ -24,6 +24,7 @@ const (
 	floorRole      = "floor"
 	queryRole      = "query"
 	loadRole       = "load"
+	beaconLoadRole = "beacon-load"
 	neighborRole   = "neighbor"
 	startFloorRole = "start-floor"
 	exitFloorRole  = "exit-floor"
@@ -51,6 +52,8 @@ func runRole(role string) {
 		runNeighbor(readConfig[neighborConfig]())
 	case loadRole:
 		runLoad(readConfig[loadConfig]())
+	case beaconLoadRole:
+		runBeaconLoad(readConfig[beaconLoadConfig]())
 	default:
 		log.Fatalf("%s is %q, which is not a role", roleVariable, role)
 	}

@@ -29,12 +29,16 @@ const (
 )
 
 func (w *worker) startUpstream(latency latencyModel) {
+	w.upstreamAddress = startServer(newRoleCommand(upstreamRole, w.newUpstreamConfig(latency)))
+}
+
+func (w *worker) newUpstreamConfig(latency latencyModel) beacontest.Config {
 	config := beacontest.Config{Chain: w.chain.GetConfig()}
 	config.Seed = rand.Uint64()
 	if latency == tailLatency {
 		config.LatencyP50, config.LatencyP99 = 150*time.Millisecond, 3*time.Second
 	}
-	w.upstreamAddress = startServer(newRoleCommand(upstreamRole, config))
+	return config
 }
 
 // scheduleReorgs adds a reorg at a random time of every third slot, which changes the attesters of the epoch that

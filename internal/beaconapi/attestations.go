@@ -86,7 +86,7 @@ func (h *handler) partitionAttestations(attestations []signedAttestation) (accep
 			message := fmt.Sprintf("no attester duty of validator %d has fired in slot %d", a.attester, a.slot)
 			failures = append(failures, indexedError{index, message})
 		}
-		if index%elementsPerYield == 0 {
+		if (index+1)%elementsPerYield == 0 {
 			h.work.YieldProcessor()
 		}
 	}
@@ -137,7 +137,7 @@ func parseSSZAttestations(body []byte) (attestations []signedAttestation, err er
 // decodeMember decodes the integer at path. It refuses a repeated member, of which an upstream could read the other.
 func decodeMember(object []byte, target encoding.TextUnmarshaler, path ...string) error {
 	if len(path) == 0 {
-		return decodeInteger(object, target)
+		return decodeInteger(jx.DecodeBytes(object), target)
 	}
 	var values [][]byte
 	err := jx.DecodeBytes(object).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
@@ -155,6 +155,15 @@ func decodeMember(object []byte, target encoding.TextUnmarshaler, path ...string
 }
 
 // decodeInteger accepts a JSON string or number.
-func decodeInteger(value []byte, target encoding.TextUnmarshaler) error {
-	return target.UnmarshalText(bytes.Trim(value, "\" \t\r\n"))
+func decodeInteger(decoder *jx.Decoder, target encoding.TextUnmarshaler) (err error) {
+	var text []byte
+	if decoder.Next() == jx.Number {
+		text, err = decoder.Num()
+	} else {
+		text, err = decoder.StrBytes()
+	}
+	if err != nil {
+		return err
+	}
+	return target.UnmarshalText(text)
 }

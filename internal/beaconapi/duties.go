@@ -15,6 +15,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/dutyset"
 )
 
 // maxInterimRequests bounds the forwarded requests for listed validators. The others wait for their turn or for the
@@ -62,18 +63,23 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 	forwardContext, cancelForward := context.WithCancel(ctx)
 	defer cancelForward()
 	var forwarded chan attempt
+	var registry *dutyset.Registry
+	var isListed bool
 	for {
 		view := h.Node.GetView()
-		var answer *dutyAnswer
-		h.work.RunTask(func() { answer = query.findAnswer(&view) })
-		if answer != nil {
+		if view.Registry != registry {
+			registry = view.Registry
+			isListed = h.areListed(registry, query.indices)
+			continue // The view is old after a large request.
+		}
+		if answer := query.findAnswer(&view); answer != nil && isListed {
 			cancelForward()
 			h.writeDuties(writer, answer)
 			return nil
 		}
 		if forwarded == nil {
 			forwarded = make(chan attempt, 1)
-			c.isInterim = query.isScheduled(&view)
+			c.isInterim = isListed && query.epoch-view.GetEpoch() <= 1
 			go func() { forwarded <- h.forwardDuties(forwardContext, c, query) }()
 		}
 		select {
@@ -104,12 +110,11 @@ func (h *handler) parseDutyQuery(ctx context.Context, c *call, endpoint dutyEndp
 	query.indices = make([]duty.ValidatorIndex, 0, maxIndexCount)
 	decoder := jx.DecodeBytes(c.body)
 	err := decoder.Arr(func(decoder *jx.Decoder) error {
-		text, err := decoder.Raw()
 		query.indices = append(query.indices, 0)
 		if len(query.indices)%elementsPerYield == 0 {
 			h.work.YieldProcessor()
 		}
-		return cmp.Or(err, decodeInteger(text, &query.indices[len(query.indices)-1]))
+		return decodeInteger(decoder, &query.indices[len(query.indices)-1])
 	})
 	switch {
 	case err != nil:
@@ -120,15 +125,22 @@ func (h *handler) parseDutyQuery(ctx context.Context, c *call, endpoint dutyEndp
 	return query, nil
 }
 
-// isScheduled reports whether the scheduler fetches all duties of the query.
-func (q *dutyQuery) isScheduled(view *View) bool {
-	return q.epoch-view.GetEpoch() <= 1 && view.Registry.ListsIndices(q.indices)
+func (h *handler) areListed(registry *dutyset.Registry, indices []duty.ValidatorIndex) bool {
+	for batch := range slices.Chunk(indices, dutyset.BatchLength) {
+		if !registry.ListsIndices(batch) {
+			return false
+		}
+		if len(batch) == dutyset.BatchLength {
+			h.work.YieldProcessor()
+		}
+	}
+	return true
 }
 
-// findAnswer returns nil unless the snapshot determines the whole response.
+// findAnswer returns nil unless the snapshot determines the duties of the listed validators.
 func (q *dutyQuery) findAnswer(view *View) *dutyAnswer {
 	set, _ := view.FindSet(view.Clock.Elapsed, q.dutyType, q.epoch, q.indices)
-	if set == nil || !view.Registry.ListsIndices(q.indices) {
+	if set == nil {
 		return nil
 	}
 	answer := &dutyAnswer{dutyQuery: q, set: set, dependentRoot: set.DependentRoot, isOptimistic: view.isOptimistic()}
@@ -166,7 +178,7 @@ func (h *handler) findDependentRoot(body []byte) (root duty.Root) {
 	errFound := errors.New("found")
 	reader := yieldingReader{bytes.NewReader(body), h.work}
 	// An invalid body leaves root zero.
-	_ = jx.Decode(reader, pageBytes).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
+	_ = jx.Decode(reader, firstBufferBytes).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
 		if string(key) != "dependent_root" {
 			return decoder.Skip()
 		}

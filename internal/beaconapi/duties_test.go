@@ -131,7 +131,7 @@ func TestForwardedAnswerThatAReorgOvertakesIsRequestedAgain(t *testing.T) {
 func TestSlowReaderDoesNotCompleteAnOrphanedResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndSettle()
-		received, err := f.openResponse(apiURL+getAttesterPath(startEpoch), formatIndices(0, listedCount))
+		received, err := f.openResponse(apiURL+getAttesterPath(startEpoch), "["+strings.Repeat(`"1",`, 5000)+`"1"]`)
 		require.NoError(t, err)
 		defer received.Body.Close()
 		f.injectReorg()

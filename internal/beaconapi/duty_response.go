@@ -3,20 +3,23 @@ package beaconapi
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-const (
-	// pageBytes is the size from which the encoded rows are written, so that a slow client holds no more.
-	pageBytes = 64 << 10
-	// indicesPerPage bounds the time of a page whose validators have no duties.
-	indicesPerPage = 4096
-)
+// pageBytes is the size from which the encoded rows are written. A slow client holds about that much.
+const pageBytes = 192 << 10
 
-var pagePool = sync.Pool{New: func() any { return new(make([]byte, 0, pageBytes+firstBufferBytes)) }}
+// encodingBuffers holds the buffers of one response.
+type encodingBuffers struct {
+	page        []byte
+	definitions []duty.Definition
+}
+
+var bufferPool = sync.Pool{New: func() any { return &encodingBuffers{} }}
 
 // dutyAnswer is a response that the snapshot determines.
 type dutyAnswer struct {
@@ -24,30 +27,41 @@ type dutyAnswer struct {
 	set           *dutyset.Set
 	dependentRoot duty.Root
 	isOptimistic  bool
-
-	// nextIndex is the first element of indices that is not encoded yet.
-	nextIndex int
-	hasRow    bool
+	hasRow        bool
 }
 
 // writeDuties lists the rows in the order of the request, as beacon nodes do.
 func (h *handler) writeDuties(writer http.ResponseWriter, answer *dutyAnswer) {
 	h.metrics.countRequest(outcomeSnapshot)
 	setResponseHeaders(writer.Header(), jsonType)
-	buffer := pagePool.Get().(*[]byte)
-	defer pagePool.Put(buffer)
-	page := answer.appendPrefix(*buffer)
-	for isComplete := false; !isComplete; page = page[:0] {
-		h.work.RunTask(func() { page, isComplete = answer.appendRows(page) })
-		if isComplete {
-			page = append(page, "]}"...)
+	b := bufferPool.Get().(*encodingBuffers)
+	defer bufferPool.Put(b)
+	b.page = answer.appendRows(answer.appendPrefix(b.page[:0]), answer.set.ListProposers())
+	for batch := range slices.Chunk(answer.indices, dutyset.BatchLength) {
+		if len(b.page) >= pageBytes {
+			h.writePage(writer, answer, b.page)
+			b.page = b.page[:0]
 		}
-		if view := h.Node.GetView(); answer.isOrphaned(&view) {
-			panic(http.ErrAbortHandler) // A slow reader must not complete a response that a reorg has overtaken.
+		encodeBatch := func() {
+			b.definitions = answer.set.AppendDuties(b.definitions[:0], batch)
+			b.page = answer.appendRows(b.page, b.definitions)
 		}
-		if _, err := writer.Write(page); err != nil {
-			return
+		if len(batch) == dutyset.BatchLength {
+			h.work.RunTask(encodeBatch)
+		} else {
+			encodeBatch()
 		}
+	}
+	h.writePage(writer, answer, append(b.page, "]}"...))
+}
+
+// writePage aborts the response if the client has left, or if a reorg has overtaken a slow reader.
+func (h *handler) writePage(writer http.ResponseWriter, answer *dutyAnswer, page []byte) {
+	if view := h.Node.GetView(); answer.isOrphaned(&view) {
+		panic(http.ErrAbortHandler)
+	}
+	if _, err := writer.Write(page); err != nil {
+		panic(http.ErrAbortHandler)
 	}
 }
 
@@ -61,30 +75,16 @@ func (a *dutyAnswer) appendPrefix(page []byte) []byte {
 	if !a.dependentRoot.IsZero() {
 		page = fmt.Appendf(page, `"dependent_root":"%s",`, a.dependentRoot)
 	}
-	page = fmt.Appendf(page, `"execution_optimistic":%t,"data":[`, a.isOptimistic)
-	for _, definition := range a.set.ListProposers() {
-		page = a.appendRow(page, &definition)
+	return fmt.Appendf(page, `"execution_optimistic":%t,"data":[`, a.isOptimistic)
+}
+
+func (a *dutyAnswer) appendRows(page []byte, definitions []duty.Definition) []byte {
+	for index := range definitions {
+		if a.hasRow {
+			page = append(page, ',')
+		}
+		a.hasRow = true
+		page = definitions[index].AppendJSON(page)
 	}
 	return page
-}
-
-func (a *dutyAnswer) appendRows(page []byte) (_ []byte, isComplete bool) {
-	if len(a.indices) == 0 {
-		return page, true
-	}
-	cursor, endIndex := a.set.NewEpochCursor(), min(a.nextIndex+indicesPerPage, len(a.indices))
-	for ; a.nextIndex < endIndex && len(page) < pageBytes; a.nextIndex++ {
-		if definition, found := cursor.FindDuty(a.indices[a.nextIndex]); found {
-			page = a.appendRow(page, &definition)
-		}
-	}
-	return page, a.nextIndex == len(a.indices)
-}
-
-func (a *dutyAnswer) appendRow(page []byte, definition *duty.Definition) []byte {
-	if a.hasRow {
-		page = append(page, ',')
-	}
-	a.hasRow = true
-	return definition.AppendJSON(page)
 }

@@ -179,7 +179,7 @@ func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (
 	}
 	switch {
 	case isError:
-		h.work.RunTask(func() { r.body = upstream.Client.RedactBody(r.body) })
+		r.body = upstream.Client.RedactBody(r.body)
 	case len(r.body) > maxBytes && c.isMerged:
 		return nil, fmt.Errorf("the response exceeds %d MiB", maxBytes>>20)
 	case len(r.body) > maxBytes:

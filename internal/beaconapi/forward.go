@@ -120,8 +120,11 @@ type yieldingReader struct {
 }
 
 func (r yieldingReader) Read(buffer []byte) (int, error) {
-	r.work.YieldProcessor()
-	return r.Reader.Read(buffer)
+	byteCount, err := r.Reader.Read(buffer)
+	if byteCount == len(buffer) {
+		r.work.YieldProcessor()
+	}
+	return byteCount, err
 }
 
 // forwardCall returns a reply that stays readable until ctx ends.

@@ -43,7 +43,8 @@ type handler struct {
 	metrics metrics
 	// Event streams have their own transport, so that they do not count against maxUpstreamConnections.
 	requestTransport, streamTransport http.RoundTripper
-	// work runs whatever takes time in proportion to the number or the size of the requests.
+	// work runs whatever takes time in proportion to the number or the size of the requests. A small request passes it
+	// only once, because in a burst each pass waits for all others.
 	work lowpriority.Queue
 	// memory counts the bytes of the buffered bodies.
 	memory *semaphore.Weighted

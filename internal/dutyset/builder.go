@@ -63,8 +63,7 @@ func (b *Builder) AddDuty(definition *duty.Definition) error {
 			return nil // Some servers name a proposer for the slot that holds the genesis block.
 		}
 	}
-	position, found := findPosition(set.members.indices, b.nextPosition, definition.ValidatorIndex)
-	b.nextPosition = position + 1
+	position, found := b.findPosition(definition.ValidatorIndex)
 	if !found {
 		b.ignoredCount++
 		return nil
@@ -90,6 +89,16 @@ func (b *Builder) AddDuty(definition *duty.Definition) error {
 
 // GetIgnoredCount returns the number of rows whose validator was not requested.
 func (b *Builder) GetIgnoredCount() int { return b.ignoredCount }
+
+func (b *Builder) findPosition(index duty.ValidatorIndex) (int, bool) {
+	indices := b.set.members.indices
+	position, found := b.nextPosition, true
+	if position >= len(indices) || indices[position] != index {
+		position, found = slices.BinarySearch(indices, index)
+	}
+	b.nextPosition = position + 1
+	return position, found
+}
 
 func (r *row) setCommittee(d *duty.Definition) error {
 	if d.CommitteeIndex >= d.CommitteesAtSlot || d.ValidatorCommitteeIndex >= d.CommitteeLength || max(d.CommitteesAtSlot, d.CommitteeLength) > math.MaxUint16 {

@@ -1,72 +1,101 @@
 package dutyset
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 
 	"bifrost.internal/dutyd/duty"
 )
 
-// rowIndex finds a validator's first row without a search of each slot. It takes 8 bytes per validator.
-type rowIndex struct {
-	once sync.Once
-	// locations is parallel to the set's members.
-	locations []rowLocation
-}
+// BatchLength is the most indices that one call of this file's methods takes. They work in passes over the batch,
+// because the processor overlaps cache misses only in short loops. See journal/beacon-api.md.
+const BatchLength = 256
 
-// rowLocation counts rows from 1, so that its zero value means no duty.
-type rowLocation struct{ slotOffset, rowNumber uint32 }
+// validatorRows holds each validator's first row, so that no slot is searched. It takes 12 bytes per validator.
+type validatorRows struct {
+	once sync.Once
+	// rows is parallel to the set's members. A row's position is replaced by its slot's offset plus 1, or 0 for no duty.
+	rows []row
+}
 
 // ListProposers returns the proposers of all validators, in the upstream's order. It is nil in a set that was read from
 // the store. The caller must not modify it.
 func (s *Set) ListProposers() []duty.Definition { return s.proposers }
 
-// EpochCursor reads the duties of one validator after another. It is fastest in increasing order of their indices.
-type EpochCursor struct {
-	set *Set
-	// nextPosition predicts the next validator's position among the set's members.
-	nextPosition int
-}
-
-// NewEpochCursor takes about 2 ns per duty at its first call for a set. It is safe for concurrent use.
-func (s *Set) NewEpochCursor() EpochCursor {
-	s.rowIndex.once.Do(func() {
-		s.rowIndex.locations = make([]rowLocation, len(s.members.indices))
+func (s *Set) getValidatorRows() []row {
+	s.byValidator.once.Do(func() {
+		s.byValidator.rows = make([]row, len(s.members.indices))
 		for offset, view := range slices.Backward(s.slots) {
-			for index, r := range view.rows {
-				s.rowIndex.locations[r.position] = rowLocation{uint32(offset), uint32(index + 1)}
+			for _, r := range view.rows {
+				s.byValidator.rows[r.position] = r
+				s.byValidator.rows[r.position].position = uint32(offset + 1)
 			}
 		}
 	})
-	return EpochCursor{set: s}
+	return s.byValidator.rows
 }
 
-// FindDuty returns a validator's first duty of the epoch.
-func (c *EpochCursor) FindDuty(index duty.ValidatorIndex) (duty.Definition, bool) {
-	position, found := findPosition(c.set.members.indices, c.nextPosition, index)
-	c.nextPosition = position + 1
-	if !found || c.set.rowIndex.locations[position].rowNumber == 0 {
-		return duty.Definition{}, false
+// AppendDuties appends the epoch's first duty of each validator in batch that has one. It is safe for concurrent use.
+func (s *Set) AppendDuties(definitions []duty.Definition, batch []duty.ValidatorIndex) []duty.Definition {
+	if len(s.members.indices) == 0 {
+		return definitions
 	}
-	location := c.set.rowIndex.locations[position]
-	return c.set.slots[location.slotOffset].At(int(location.rowNumber - 1)), true
-}
-
-// findPosition searches sorted indices, unless index is at predictedPosition.
-func findPosition(indices []duty.ValidatorIndex, predictedPosition int, index duty.ValidatorIndex) (int, bool) {
-	if predictedPosition < len(indices) && indices[predictedPosition] == index {
-		return predictedPosition, true
-	}
-	return slices.BinarySearch(indices, index)
-}
-
-// ListsIndices reports whether all of indices are confirmed validators.
-func (r *Registry) ListsIndices(indices []duty.ValidatorIndex) bool {
-	position, found := -1, true
-	for _, index := range indices {
-		if position, found = findPosition(r.indices, position+1, index); !found {
-			break
+	var positions [BatchLength]int
+	var rows [BatchLength]row
+	validatorRows, rowCount := s.getValidatorRows(), 0
+	searchBatch(s.members.indices, batch, &positions)
+	for number, index := range batch {
+		position := positions[number]
+		if r := validatorRows[position]; r.position != 0 && s.members.indices[position] == index {
+			rows[rowCount] = r
+			positions[rowCount] = position
+			rowCount++
 		}
 	}
-	return found
+	definitions = append(definitions, make([]duty.Definition, rowCount)...)
+	added := definitions[len(definitions)-rowCount:]
+	for number := range added {
+		added[number].PublicKey = s.members.publicKeys[positions[number]]
+	}
+	for number, r := range rows[:rowCount] {
+		view := &s.slots[r.position-1]
+		r.position = uint32(positions[number])
+		view.fillDefinition(&added[number], &r)
+	}
+	return definitions
+}
+
+// ListsIndices reports whether all validators in batch are confirmed.
+func (r *Registry) ListsIndices(batch []duty.ValidatorIndex) bool {
+	if len(r.indices) == 0 {
+		return len(batch) == 0
+	}
+	var positions [BatchLength]int
+	searchBatch(r.indices, batch, &positions)
+	for number, index := range batch {
+		if r.indices[positions[number]] != index {
+			return false
+		}
+	}
+	return true
+}
+
+// searchBatch sets the position in sorted of each index of batch, or any valid position if it is absent. The binary
+// searches advance together and have no branch, so that neither a cache miss nor a misprediction stalls them.
+func searchBatch(sorted, batch []duty.ValidatorIndex, positions *[BatchLength]int) {
+	if len(batch) == 0 {
+		return
+	}
+	first, _ := slices.BinarySearch(sorted[:len(sorted)-1], slices.Min(batch))
+	last, _ := slices.BinarySearch(sorted[:len(sorted)-1], slices.Max(batch))
+	for number := range batch {
+		positions[number] = first
+	}
+	for length := last - first + 1; length > 1; length -= length / 2 {
+		for number, index := range batch {
+			_, isBelow := bits.Sub64(uint64(index), uint64(sorted[positions[number]+length/2]), 0)
+			positions[number] += length / 2 & (int(isBelow) - 1)
+		}
+	}
 }

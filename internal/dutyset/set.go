@@ -48,8 +48,8 @@ type Set struct {
 	// proposers holds every row of a proposer response, of managed validators or not. It is not stored.
 	proposers []duty.Definition
 
-	// rowIndex is derived from slots by the first call of NewEpochCursor.
-	rowIndex rowIndex
+	// byValidator is derived from slots by the first call of AppendDuties.
+	byValidator validatorRows
 	// bindings is derived from the other fields. Its zero value is valid, and it must not be copied.
 	bindings bindingCache
 }
@@ -144,13 +144,12 @@ func (v *View) Len() int { return len(v.rows) }
 // At returns the duty at rowIndex.
 func (v *View) At(rowIndex int) duty.Definition {
 	definition := duty.Definition{PublicKey: v.set.members.publicKeys[v.rows[rowIndex].position]}
-	v.fillDefinition(&definition, rowIndex)
+	v.fillDefinition(&definition, &v.rows[rowIndex])
 	return definition
 }
 
 // fillDefinition sets every field but the public key.
-func (v *View) fillDefinition(definition *duty.Definition, rowIndex int) {
-	r := &v.rows[rowIndex]
+func (v *View) fillDefinition(definition *duty.Definition, r *row) {
 	definition.ValidatorIndex, definition.Slot = v.set.members.indices[r.position], v.slot
 	definition.CommitteeIndex, definition.CommitteeLength = uint64(r.committeeIndex), uint64(r.committeeLength)
 	definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = uint64(r.committeesAtSlot), uint64(r.validatorCommitteeIndex)
@@ -220,7 +219,7 @@ func (v *View) BuildRows(registry *Registry) *record.Rows {
 		rows.Definitions[rowIndex].PublicKey = members.publicKeys[r.position]
 	}
 	for rowIndex := range v.rows {
-		v.fillDefinition(&rows.Definitions[rowIndex], rowIndex)
+		v.fillDefinition(&rows.Definitions[rowIndex], &v.rows[rowIndex])
 	}
 	return rows
 }

@@ -31,11 +31,12 @@ const (
 // dutyObject is a duty as generic JSON, so that the comparison shares no type or decoder with dutyd.
 type dutyObject map[string]any
 
-// beaconNode is a Lodestar process with its own chain, on loopback and without peers.
+// beaconNode is a Lodestar process on loopback, which discovers no peers.
 type beaconNode struct {
 	url         string
 	genesisTime time.Time
 	gloasEpoch  int
+	process     *harness.Process
 }
 
 // listChainArguments returns the flags that a node and a validator client of one chain share. Fulu starts at genesis.
@@ -59,21 +60,28 @@ func startBeaconNode(
 	t *testing.T, cancel context.CancelCauseFunc, gloasEpoch int, extraArguments ...string,
 ) beaconNode {
 	t.Helper()
+	return startBeaconNodeAt(t, cancel, time.Now().Add(genesisDelay).Truncate(time.Second), gloasEpoch, extraArguments...)
+}
+
+// startBeaconNodeAt starts a node of the chain that genesisTime and gloasEpoch define.
+func startBeaconNodeAt(
+	t *testing.T, cancel context.CancelCauseFunc, genesisTime time.Time, gloasEpoch int, extraArguments ...string,
+) beaconNode {
+	t.Helper()
 	port := getPort(harness.FindFreeAddress(t))
-	genesisTime := time.Now().Add(genesisDelay).Truncate(time.Second)
 	node := beaconNode{url: "http://127.0.0.1:" + port, genesisTime: genesisTime, gloasEpoch: gloasEpoch}
 	arguments := slices.Concat([]string{
 		"dev", "--dataDir", "node",
 		"--genesisTime", strconv.FormatInt(genesisTime.Unix(), 10), "--genesisValidators", strconv.Itoa(validatorCount),
 		"--rest.address", "127.0.0.1", "--rest.port", port, "--rest.namespace", "all", "--server", node.url,
 		"--listenAddress", "127.0.0.1", "--port", getPort(harness.FindFreeAddress(t)),
-		"--targetPeers", "0", "--discv5", "false", "--quic", "false",
+		"--targetPeers", "1", "--discv5", "false", "--quic", "false",
 	}, listChainArguments(gloasEpoch), extraArguments)
 	command := newLodestarCommand(t, arguments...)
 	preloadPath, err := filepath.Abs("empty_blobs.js")
 	require.NoError(t, err)
 	command.Env = append(command.Env, fmt.Sprintf("NODE_OPTIONS=--import=%q", preloadPath))
-	startMonitoredProcess(t, command, cancel)
+	node.process = startMonitoredProcess(t, command, cancel)
 	return node
 }
 
