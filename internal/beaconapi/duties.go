@@ -102,12 +102,15 @@ func (h *handler) parseDutyQuery(ctx context.Context, c *call, endpoint dutyEndp
 	if strings.HasPrefix(c.header.Get("Content-Type"), sszType) {
 		return nil, newError(http.StatusUnsupportedMediaType, "Content-Type is %s, expected %s", sszType, jsonType)
 	}
-	const indexBytes = 8
-	maxIndexCount := bytes.Count(c.body, []byte{','}) + 1
-	if err := h.reserveMemory(ctx, maxIndexCount*indexBytes); err != nil {
+	const indexBytes, maxIndexCount = 8, 2_000_000
+	indexCount := bytes.Count(c.body, []byte{','}) + 1
+	if indexCount > maxIndexCount {
+		return nil, newError(http.StatusRequestEntityTooLarge, "the body has over %d indices", maxIndexCount)
+	}
+	if err := h.reserveMemory(ctx, indexCount*indexBytes); err != nil {
 		return nil, err
 	}
-	query.indices = make([]duty.ValidatorIndex, 0, maxIndexCount)
+	query.indices = make([]duty.ValidatorIndex, 0, indexCount)
 	decoder := jx.DecodeBytes(c.body)
 	err := decoder.Arr(func(decoder *jx.Decoder) error {
 		query.indices = append(query.indices, 0)

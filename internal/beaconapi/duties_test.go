@@ -77,6 +77,17 @@ func TestDutiesAreServedWhileTheDutyRoutesFail(t *testing.T) {
 	})
 }
 
+func TestAnswerIsOptimisticWhileEveryUpstreamIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndSettle()
+		for index, expected := range []string{`"execution_optimistic":false`, `"execution_optimistic":true`} {
+			f.addFault(index, beacontest.Fault{Kind: beacontest.FaultOptimistic})
+			time.Sleep(2 * slotDuration)
+			f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), `["1"]`), http.StatusOK, expected)
+		}
+	})
+}
+
 func TestProposersAreCompleteAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndSettle()
@@ -207,6 +218,7 @@ func TestListedClientsWaitForTheRefetchAfterAReorg(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndSettle()
 		f.sleepUntil(startSlot+2, 5*time.Second)
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultSlow, Endpoint: beacontest.EndpointAttester})
 		f.injectReorg()
 		time.Sleep(latency)
 		f.upstreams[0].takeRequests("")
@@ -226,6 +238,8 @@ func TestInvalidDutyRequestsAreRefused(t *testing.T) {
 		f.expectResponse(f.sendRequest("/eth/v1/validator/duties/attester/next", `["1"]`), http.StatusBadRequest, "epoch")
 		f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), "12345678", "Content-Type", "application/octet-stream"),
 			http.StatusUnsupportedMediaType, "application/json")
+		f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), "["+strings.Repeat("1,", 2_000_000)+"1]"),
+			http.StatusRequestEntityTooLarge, "2000000 indices")
 		// Its first slot overflows into startEpoch.
 		f.expectUpstreamAnswer(getAttesterPath(1<<59+startEpoch), `["1"]`)
 	})

@@ -110,6 +110,23 @@ func TestDutiesAfterAReorgEventAreOfItsBranch(t *testing.T) {
 	}
 }
 
+func TestRequestAfterAHeadEventSharesNoEarlierResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndSettle()
+		events, u := f.openEvents("head"), f.upstreams[0]
+		const path = "/eth/v1/beacon/headers/head"
+		time.Sleep(f.getChain().GetNextHeadTime(f.getElapsed()) - f.getElapsed() - 100*time.Millisecond)
+		u.overridePath(path, func(writer http.ResponseWriter, _ *http.Request) {
+			u.override.Store(nil)
+			time.Sleep(500 * time.Millisecond)
+			fmt.Fprint(writer, "the previous head")
+		})
+		go f.sendRequest(path, "")
+		<-events
+		f.expectUpstreamAnswer(path, "")
+	})
+}
+
 // serveTopic makes the upstream send each element of the returned channel as an event of topic.
 func (u *upstream) serveTopic(topic string) chan<- string {
 	payloads := make(chan string, 10)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"bifrost.internal/dutyd/internal/beaconhttp"
@@ -101,6 +102,7 @@ func (h *handler) proxyRequest(writer http.ResponseWriter, request *http.Request
 	proxy := httputil.ReverseProxy{
 		Rewrite:      func(*httputil.ProxyRequest) {}, // Each attempt builds its own request from the call.
 		Transport:    getReply,
+		BufferPool:   copyBuffers,
 		ErrorHandler: h.writeError,
 		ErrorLog:     slog.NewLogLogger(h.Logger.Handler(), slog.LevelDebug),
 		ModifyResponse: func(response *http.Response) error {
@@ -112,6 +114,15 @@ func (h *handler) proxyRequest(writer http.ResponseWriter, request *http.Request
 	}
 	proxy.ServeHTTP(writer, request)
 }
+
+// copyBufferPool spares each request an allocation that would be most of its garbage.
+type copyBufferPool struct{ pool sync.Pool }
+
+var copyBuffers = &copyBufferPool{sync.Pool{New: func() any { return new([32 << 10]byte) }}}
+
+func (p *copyBufferPool) Get() []byte { return p.pool.Get().(*[32 << 10]byte)[:] }
+
+func (p *copyBufferPool) Put(buffer []byte) { p.pool.Put((*[32 << 10]byte)(buffer)) }
 
 // yieldingReader gives the copy of a large body a low priority.
 type yieldingReader struct {
