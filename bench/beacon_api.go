@@ -110,6 +110,9 @@ func measureBeaconAPILoad(w *worker) {
 		{"small", http.MethodPost, attesterPath, []byte(`["1"]`), 256},
 		{"forwarded", http.MethodGet, "/eth/v1/node/version", nil, 256},
 	} {
+		if !regexp.MustCompile(w.PhasePattern).MatchString(load.name) {
+			continue
+		}
 		measured := &worker{instance: w.instance, chain: w.chain}
 		measured.SlotCount = max(2, min(w.SlotCount/4, 16))
 		end := w.chain.GetSpec().SlotStart(*measured.selectMeasuredSlots().ToSlot + 1)

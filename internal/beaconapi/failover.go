@@ -18,6 +18,9 @@ const (
 	// maxMergedBytes admits the attestation duties of 1,000,000 validators.
 	maxMergedBytes = 256 << 20
 	maxErrorBytes  = 256 << 10
+	// forwardsPerSecond bounds forwarding to about half a processor. Much of its work is on net/http's own goroutines,
+	// which no queue can give a low priority. See journal/beacon-api.md.
+	forwardsPerSecond = 2000
 )
 
 var errNoUpstream = newError(http.StatusServiceUnavailable, "no beacon node is known to be on the winning branch")
@@ -41,6 +44,9 @@ func (h *handler) sendWithFailover(ctx context.Context, c *call) (*reply, error)
 			return nil, err
 		}
 		defer h.interimRequests.Release(1)
+	}
+	if err := h.forwardLimiter.Wait(ctx); err != nil {
+		return nil, err
 	}
 	hasUpstream := func(v *View) bool { return len(v.listUpstreams(c.lastRank)) > 0 }
 	view, ok := h.waitForView(ctx, voteTimeout, hasUpstream)

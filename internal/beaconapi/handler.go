@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/lowpriority"
@@ -50,6 +51,7 @@ type handler struct {
 	memory *semaphore.Weighted
 	// interimRequests admits the forwarded requests for duties that the scheduler is fetching too.
 	interimRequests *semaphore.Weighted
+	forwardLimiter  *rate.Limiter
 	flights         singleflight.Group
 	feeds           feedTable
 	// lastProducer is the upstream whose block a client has received last.
@@ -68,6 +70,7 @@ func NewHandler(options Options) (http.Handler, error) {
 		streamTransport:  cmp.Or(options.Transport, newTransport(maxFeedCount)),
 		// One processor stays free for the actor, unless there is no other.
 		work:            lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
+		forwardLimiter:  rate.NewLimiter(forwardsPerSecond, 2*forwardsPerSecond),
 		memory:          semaphore.NewWeighted(maxBufferedBytes),
 		interimRequests: semaphore.NewWeighted(maxInterimRequests),
 		feeds:           feedTable{feeds: map[string]*feed{}},
