@@ -60,7 +60,8 @@ func measureDutyRoutes(w *worker) {
 	url := w.startDaemon(noLatency, "--beacon-api-listen", "127.0.0.1:0").readBeaconAPIURL()
 	all := w.drawIndices(w.ValidatorCount)
 	for name, indices := range map[string][]duty.ValidatorIndex{
-		"1": w.drawIndices(1), "1000": w.drawIndices(1000), "all_shuffled": all, "all": slices.Sorted(slices.Values(all)),
+		"1": w.drawIndices(1), "1000": w.drawIndices(1000),
+		"all_shuffled": all, "all": slices.Sorted(slices.Values(all)),
 	} {
 		content := fatal.RequireValue(json.Marshal(indices))
 		var response, first bytes.Buffer
@@ -91,7 +92,7 @@ func (w *worker) checkAttesterResponse(indices []duty.ValidatorIndex, body []byt
 		expected, _ := duties.GetCommittee(index)
 		return isSameDefinition(actual, expected)
 	}) {
-		fatal.ExitOnError(fmt.Errorf("the %d rows differ from the duties of %d validators", len(response.Data), len(indices)))
+		fatal.ExitOnError(fmt.Errorf("%d rows differ from the duties of %d indices", len(response.Data), len(indices)))
 	}
 }
 

@@ -45,7 +45,7 @@ func (r *route) getResource() string { return strings.Join(r.segments[1:min(len(
 // policy says how a request is forwarded. Each one can be sent again, because a request of the Beacon API
 // either reads, or submits a signed message or a setting whose repetition has no effect.
 type policy struct {
-	// lastRank is the worst rank of an upstream that can receive the request. A signed message does not wait for the vote.
+	// lastRank is the worst rank of an upstream that gets the request. Signed messages do not wait for the vote.
 	lastRank upstreamRank
 	// isMerged lets concurrent identical requests share one response, which must fit into maxMergedBytes.
 	isMerged bool

@@ -82,7 +82,7 @@ func (c *Client) ForwardEvents(
 	return errStreamClosed
 }
 
-// RedactBody removes the node's address and credentials from the body of an error response, which can quote the request.
+// RedactBody removes the node's address and credentials from an error response, which can quote the request.
 func (c *Client) RedactBody(body []byte) []byte {
 	addresses := []string{c.baseURL.Host, c.baseURL.Hostname()}
 	if !strings.ContainsAny(c.baseURL.Hostname(), ".:") { // A name such as "beacon" is also a word of many messages.

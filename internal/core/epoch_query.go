@@ -24,7 +24,8 @@ func (s *Snapshot) FindSet(
 		return nil, entry.reason
 	}
 	isUndetermined := func(index duty.ValidatorIndex) bool {
-		return !entry.set.CoversValidator(s.Registry, index) || entry.set.MayLackExitedValidator(s.Spec, s.Registry, index)
+		isCovered := entry.set.CoversValidator(s.Registry, index)
+		return !isCovered || entry.set.MayLackExitedValidator(s.Spec, s.Registry, index)
 	}
 	isComplete := entry.set.CoversRegistry(s.Registry) && !entry.set.MayLackExitedMember(s.Spec, s.Registry, 0)
 	if !isComplete && slices.ContainsFunc(indices, isUndetermined) {

@@ -15,7 +15,7 @@ const BatchLength = 256
 // validatorRows holds each validator's first row, so that no slot is searched. It takes 12 bytes per validator.
 type validatorRows struct {
 	once sync.Once
-	// rows is parallel to the set's members. A row's position is replaced by its slot's offset plus 1, or 0 for no duty.
+	// rows is parallel to the set's members. In place of a position, each has its slot's offset plus 1, or 0.
 	rows []row
 }
 

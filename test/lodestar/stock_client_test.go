@@ -58,8 +58,8 @@ func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
 		}
 	}
 	checkEveryDutyIsOnChain(ctx, t, second, endSlot)
-	if output := client.ReadOutput(); strings.Contains(output, "dutyd: ") {
-		t.Errorf("the client has logged an error of dutyd: %.300s", output[strings.Index(output, "dutyd: "):])
+	if _, message, found := strings.Cut(client.ReadOutput(), "dutyd: "); found {
+		t.Errorf("the client has logged an error of dutyd: %.300s", message)
 	}
 	_, metrics := harness.FetchURL(daemonURL + "/metrics")
 	harness.AssertContains(t, metrics, `dutyd_beacon_api_requests_total{outcome="stream"} 1`+"\n",
