@@ -11,6 +11,7 @@ the fix, its cost and its test.
 | | [Firing protocol](firing-protocol.md) | Save, check again, then deliver; a durable fence for added validators |
 | | [Commit lead](commit-lead.md) | Saving a batch ahead of its due time, and why that is off by default |
 | | [Cursor log](cursor-log.md) | One event log with a cursor per subscriber, instead of queues |
+| | [Beacon API](beacon-api.md) | Stock clients: a verified root for forwarded duties, head events after the vote, and a gate by slot |
 | | [Notices](notices.md) | Notices are present state, not log records; one interface for the library and the client |
 | | [Gloas](gloas.md) | Proposer preferences and payloads are notices; the port to Lodestar 2.2.0 |
 | Time | [Interval clock](interval-clock.md) | Time as an interval, and the evidence that confirms a clock after a start or a step |
