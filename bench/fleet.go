@@ -60,7 +60,7 @@ func measureFleet(w *worker, layout fleetLayout, latency latencyModel) {
 		urls = []string{w.startMember("shared", 0, w.ValidatorCount, urls).readBeaconAPIURL()}
 	}
 	members := w.startMembers(urls)
-	if now := w.getCurrentSlot(); now >= firstSlot {
+	if now := w.getCurrentSlot(); now >= firstSlot && w.Divisor == 1 { // A smoke run measures nothing.
 		log.Fatalf("the fleet has started in slot %d, expected before its first reorg in slot %d", now, firstSlot)
 	}
 	reorgs := w.chain.GetConfig().Reorgs
