@@ -18,4 +18,6 @@ for path in upstream beacontest internal/sim/{bounds,checker,history,plan,report
 	rm -rf "${source_directory:?}/$path"
 	cp -r "$path" "$source_directory/$path"
 done
+# That release's ChainSpec has no slot schedule, and no seed draws one.
+sed -i '/if config.ShortSlotDuration != 0 {/,/^\t}/d' "$source_directory/beacontest/chain.go"
 go build -C "$source_directory" -o "$output_file" ./internal/sim/seeds
