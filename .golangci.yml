@@ -66,7 +66,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path-except: '^(duty|internal/(clock|core|core/[^/]+|dutyset|record|exchange))/[^/]+$'}
+      - {linters: [forbidigo], path-except: '^(duty|internal/(clock|core|core/[^/]+|dutyset|record|exchange|replicas))/[^/]+$'}
       - {linters: [forbidigo], path: '_test\.go$'}
 formatters:
   enable: [gofmt, goimports]

@@ -12,6 +12,8 @@ the fix, its cost and its test.
 | | [Commit lead](commit-lead.md) | Saving a batch ahead of its due time, and why that is off by default |
 | | [Cursor log](cursor-log.md) | One event log with a cursor per subscriber, instead of queues |
 | | [Beacon API](beacon-api.md) | Stock clients: a verified root for forwarded duties, head events after the vote, and a gate by slot |
+| | [Replicas](replicas.md) | Two votes of three unchanged nodes, instead of a shared log |
+| | [A gateway's events](gateway-events.md) | One event per validator instead of per batch, and what that costs a signer |
 | | [Notices](notices.md) | Notices are present state, not log records; one interface for the library and the client |
 | | [Gloas](gloas.md) | Proposer preferences and payloads are notices; the port to Lodestar 2.2.0 |
 | Time | [Interval clock](interval-clock.md) | Time as an interval, and the evidence that confirms a clock after a start or a step |

@@ -36,7 +36,8 @@ func TestConcurrencyIsDetected(t *testing.T) {
 }
 
 func TestPurePackagesHaveNoConcurrency(t *testing.T) {
-	for _, pattern := range []string{"../../internal/core/*.go", "../../internal/clock/*.go"} {
+	patterns := []string{"../../internal/core/*.go", "../../internal/clock/*.go", "../../internal/replicas/*.go"}
+	for _, pattern := range patterns {
 		paths, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		if len(paths) == 0 {

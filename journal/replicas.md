@@ -1,0 +1,53 @@
+# Replicas: two votes of three, instead of a shared log
+
+One machine was the margin of every cluster of its operator. A standby needed a person, cost up to an epoch, and could attest twice.
+
+## Options
+
+| Option | Failover | What it needs | Why not |
+|-|-|-|-|
+| A standby that watches the chain, as in Vouch | 1 to 2 s | The signer's slashing protection, for safety | It loses a proposal, and promises nothing itself. |
+| A shared log in etcd 3.7.5 | 1,811 ms; 194 with elections of 100 ms | A cluster to operate; a commit of 6 KB takes 4.3 ms (p99 9.7) | See below. |
+| The same in PostgreSQL 18.6 | None that is automatic | 3.0 ms (8.5) | |
+| The same in NATS 2.15.3 | 8,573 ms | 4.0 ms (7.2) | |
+| **Three unchanged nodes, and a duty fires at the second vote** | None | A stateless process beside the signer | |
+
+The engines ran as three members on one host, where a local sync took 0.9 ms (2.3).
+
+**The first writer must not win.** A log that admits one attestation per validator and epoch takes whichever replica writes first. A
+replica on a fork has other slots for the same validators, and about half of them are earlier. `experiments/firstwriter` runs three real
+schedulers for an epoch, one on a forked upstream: the first writer loses 19,428 of 40,000 attestations, although the forked replica
+loses every tie, and the second vote loses none. So a log would need a second replica's consent to each root too, and with that consent
+the log adds nothing: any two pairs of replicas share one, which fires at most once.
+
+## Choices inside the gateway
+
+An exhaustive model of the count, without ended slots, came first, and its small cases were run again. The rules below that go beyond it
+come from counterexamples of the deterministic simulation, which are plans in `internal/sim/deterministic/testdata/replicas`.
+
+- **Clusters come with the vote** (`cluster_keys`). A copy of the validator list in the gateway would be stale after a reload, and would
+  filter past slots by today's clusters. The cluster is part of the vote, so one replica with a wrong list cannot misroute a duty.
+- **An `expired` event is no vote for firing.** A node also sends it inside the window, for a record whose root it no longer trusts.
+- **A duty that two complete replicas lack is no miss.** Otherwise one forked replica would report thousands of misses per slot while
+  nothing is lost.
+- **A slot starts at two replicas' slot events, or 50 ms after the gateway's clock.** First it started on that clock alone, and ended the
+  previous slot's count. After a pause, the votes were then still in the sockets, and a slow replica's misses came 1 ms too late. A rule
+  for pauses repaired only the first. Waiting repairs both, and lets replicas with time sources keep their earlier proposals.
+- **A cursor in a rebuilt slot repeats that slot, unless all three replicas show its order.** The design resumed after the cursor. But
+  beside a forked replica, sync duties get their second vote before the attestation, and a rebuild that lists them later omitted
+  `expired` events. Two equal histories do not prove the order either, because the absent third can have set it.
+- **A rebuild waits only briefly for the third history, and uses what it has sent.** With 3 s, a signer that resumed in the previous slot
+  lost live duties behind it. With 100 ms, it still did in 2 of 1,000 seeds with 2 s slots.
+- **The replica ID is a file outside the store's format**, written without a sync. A new ID is always safe, because a URL counts once too.
+
+## Queries
+
+Each query goes to all three replicas. With 120,000 validators, one client that asked for whole sets took the gateway to 878 MB, because the
+HTTP server's page cache kept each decoded set for 10 s. With 32 such clients, duties were 21 to 69 ms late and queries took up to 413 ms.
+Without the cache and with two such queries at a time, that is 92 to 122 MB, 18 to 27 ms and 68 ms, on a machine with a load average of 80.
+The price is that 94% of that flood is answered `unresolved`, as 93% was before. Voting on the undecoded bytes would serve more of it.
+
+## Changed tests
+
+No test lost an assertion. `client/deadline_test.go` passes the time to `recheckStatus`. The tests of every event field, of the flag
+reference, of the metrics page and of the systemd units also cover what the gateway adds.
