@@ -6,9 +6,9 @@ both, so it is wrong in B if it does what A requires. The last line says which r
 The rules are the three [outcomes](../docs/beacon-nodes.md#several-beacon-nodes), and "known duties fire through an outage". Where none decides, the
 scheduler must use neither root, so such a case is a bug and is not listed here. `a287` is the block of branch a in slot 287, and epoch 10 depends on R(9).
 
-## `incorrect-root-without-headers`; seeds 297 (200 slots), 10320, 10441, 10595 and 9801169
+## `incorrect-root-without-headers`; seeds 10146 (slot 1015), 10320 (slot 109), 10595 and 9801169
 
-- **Input:** A start, or no event since the last boundary. No upstream that answers serves a header by root. The head is in slot 340, and the
+- **Input:** A start without a stored root of either boundary, before any head event. No upstream that answers serves a header by root. The head is in slot 340, and the
   attester responses of epochs 10 and 11 name two unknown roots, x and y.
 - **A:** The upstream is healthy, x is R(9) and y is R(10). Epoch 10's duties must fire under x.
 - **B:** It names each root an epoch early: x is R(8) and y is R(9). The rows are right, but they are not those of x.

@@ -7,7 +7,7 @@ root exceeded those of 861022f by 2.8%. A model traced the seeds and made these 
 
 ## Causes and changes
 
-Each plan is in `internal/sim/deterministic/testdata/drawn`, and fails at cb31b29.
+Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before its change. The changes were not measured one by one on a range.
 
 | Seeds | Cause | Invariant now | Plan |
 |-|-|-|-|
@@ -21,6 +21,10 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and fails at cb31b2
 | 10309 | Stalled views formed a final majority, which excuses old heads. | A stall is no sparse chain. | `lagging_upstreams_are_no_final_majority` |
 | 9800442 | A stall of the first upstream elected the second's root, although a first that lags beside a fork gives the same input. | A stalled view opposes like a healthy one. A reorg within 8 slots of a freeze now costs duties until then. | `lagging_first_beside_a_fork` |
 | 10201 | A lower head that is an ancestor was never followed. | It is after 3 s, if the node has the block that it left and is under 8 slots lower. | `sole_upstream_returns_to_an_ancestor_without_an_event` |
+| 10707, 11156 | A root that could not be tested was believed, also right after a refuted one, or if it emptied a known epoch. | It is dropped in both cases, and an invalid body no longer counts as a refused route. | None |
+| 10632 | A lagging backend's header made a rival provisional, which ended the suspension. | A rival that is no earlier than the root in use is no old head. | None |
+| 13201, 13304 | A response with a root that the stream had left always counted as a lagging endpoint. | Not after a response has followed the stream. | `response_returns_to_a_root_that_the_stream_has_left` |
+| 13078, 13143 | A majority in empty slots counted as stalled once a fork had won in its absence. | It is stalled only behind a known block. | `majority_in_empty_slots_returns_beside_a_fork` |
 | 10553, 10066 | A held `chain_reorg` overrode the roots of its own head event. | It does not. | `held_reorg_event_follows_its_head_event` |
 
 ## Firings under another root
@@ -37,12 +41,17 @@ In 80 debugging seeds, by the state of the operator's upstreams at the firing:
 So a branch that a view entered by a reorg, with a flag that then lasts, is no longer used. A node in that state refuses to produce attestations anyway. A reorg
 that follows the flag's start is still followed, because the flag then says nothing about the branch.
 
+That alone saved 1% in 150 unseen seeds, because most such forks precede a start. So an upstream that is optimistic from its first root on also needs
+that root to be the stored one. That saved 6% in 122 unseen seeds, nearly all in two of them, and cost 258 canonical firings.
+
 ## What failed
 
 - **A header for every root that a reorg brings.** 900 processes then took 4.35 s instead of 3.25 s to refetch, and broke the fleet's limit. Exchanged event
   roots and earlier response roots disagree on the earlier boundary, so one response for that boundary tests both roots at no cost.
 - **Testing an accepted root again** when its header had timed out delayed a fleet's start from 17 s to 19 s.
 - **Confirming a stall after a full slot** fixed seed 9800442, but not a first upstream that is 5 slots behind.
+- **The first landing broke two tests of a fleet's start,** by 0.2 and 0.5 s, together with another change. They had passed by under 0.1 s. One header now covers
+  all upstreams that name its roots, and the lock's requests also yield after an overdue response. The slowest process takes 16.3 to 16.6 s instead of 17 to 18 s (4 seeds).
 - **Following an ancestor of a stored root after a start.** A node that had restarted 60 slots behind was elected. The view must have shown the higher head itself.
 - **A branch check instead of the walk for v1 proposers** would save 24 requests at a start, but a balancer that routes by request passes it.
 
@@ -61,6 +70,17 @@ A stream that opens now costs a header, and no duty request unless the head has 
 The rest stays above 861022f: the headers that test a start's root and checkpoint, the walk for v1 proposers, and one request per epoch for an empty
 payload committee beside a second upstream. Each prevents a wrong answer that has a test.
 
+## Open
+
+| Seeds | State |
+|-|-|
+| 10759, 13149 | All upstreams name earlier roots, beside further faults. Some serve headers, so these are bugs. Not traced to their ends. |
+| 10885, 11110 | An optimistic fork continues the last canonical block through 8 empty slots, so the healthy upstream looks stalled. Outcome 2 decides for it. |
+| 10677, 10878, 10981, 13131, 13151, 13190 | A stale root for up to a few slots while most upstreams are impaired in different ways |
+| 10627 | A lagging backend answers an empty payload committee while the view's head is in its epoch. |
+| 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. The guess is that they wait for the lookup, which needs a supporter. |
+| 9800821 | A silent return to a branch whose last known block is higher still counts as a stall. |
+
 ## Changed tests
 
 Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing where the same input also fits an orphaned root.
@@ -70,6 +90,7 @@ Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing whe
 | `stall_suspends_the_root_after_one_second_and_replaces_it_after_three`, `stalled_first_upstream_loses_a_tie`, `stall_that_precedes_a_restart_or_reload_loses_a_later_tie`, `upstream_that_has_lost_a_tie_by_a_stall_is_polled` (all renamed), `duty_waits_while_a_stall_that_decides_a_tie_is_unconfirmed`, `pause_does_not_end_a_stall`, `restart_or_reload_does_not_end_a_stall`, `stall_on_the_root_in_use_outlasts_a_reorg_during_a_restart_or_reload`, `stalled_upstream_that_follows_the_reorg_without_an_event_does_not_restore_the_orphan`, `stalled_upstream_that_has_caught_up_during_a_restart_wins_the_tie`, `upstream_that_imports_each_block_slots_late_does_not_keep_an_orphan`, `upstream_that_is_four_slots_late_does_not_keep_an_orphan`, `frozen_upstream_without_the_header_endpoint_counts_as_stalled`, `TestFrozenUpstreamLosesItsVote`, `TestVoteFollowsTheCanonicalRoot/first_is_frozen_before_a_reorg` | 3 | Neither root is used until the stalled upstream follows or is 8 slots behind. |
 | `reorg_beside_a_hung_or_slow_stalled_upstream_is_followed_at_once` (renamed) | 3 | It is followed once that upstream's probe has timed out. |
 | `outvoted_fork_does_not_win_a_short_outage_of_the_majority` | 3 | A majority that refuses requests loses its duties, as one that hangs did. |
+| `only_upstream_is_used_whatever_its_flag` (renamed) | 3 | The flag begins after a validated head. A new script expects no firing under a flag that precedes a first start. |
 | The known bug `stopped-majority-keeps-its-fork` | 3 | Its fork no longer fires. The script expects no firing for 8 slots, which is `absent-majority-suspends-a-split`. |
 | The known bug `late-import-of-a-last-block` | 3 | Its script expects no firing, by the same rule. Seed 6 of `TestOneHealthyUpstreamIsEnough` remains its test. |
 | The known bug `silent-return-to-older-head` | | Its node now has `keeps-blocks`, as one that has not restarted does. Without headers it is `lower-head-in-a-reconnect`. |

@@ -140,7 +140,9 @@ func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *excha
 		})
 		return
 	}
-	if r := m.findHeaderRequest(attempt.BlockRoot); r != nil && response.StatusCode != exchange.StatusTooManyRequests {
+	r := m.findHeaderRequest(attempt.BlockRoot)
+	isInvalidBody := response.StatusCode == exchange.StatusInvalidResponse // The route exists, so the request is repeated.
+	if r != nil && response.StatusCode != exchange.StatusTooManyRequests && !isInvalidBody {
 		if route := &m.upstreams[attempt.Upstream].headerRoute; r.holders.Contains(attempt.Upstream) {
 			route.failingSince = cmp.Or(route.failingSince, m.now.Elapsed)
 		}

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -30,9 +31,9 @@ type rootClaim struct {
 	receivedAt clock.Instant
 	// isSuspect is true if the upstream's last head refutes the claim, as it has refuted a recent one.
 	isSuspect bool
-	// isOfOtherHead is true if root is neither root of laterHead. A reorg or another backend explains that, so the claim
-	// is dropped without counting against the upstream.
-	isOfOtherHead bool
+	// isDropped is true if a Refuted verdict does not count against the upstream: root could not be tested, or it is
+	// neither root of laterHead, which a reorg or another backend explains.
+	isDropped bool
 	// check requests laterHead.
 	check     *branchCheck
 	laterHead *exchange.HeadHeader
@@ -90,7 +91,7 @@ func (m *Machine) decideClaim(c *rootClaim) bool {
 		return true
 	}
 	c.verdict = m.checkClaim(c)
-	if c.verdict == blocktree.Refuted && !c.isOfOtherHead {
+	if c.verdict == blocktree.Refuted && !c.isDropped {
 		m.recordRefutedClaim(c)
 	}
 	return c.verdict != blocktree.Unknown
@@ -137,8 +138,17 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 		m.blocks.SetEndSlot(c.root, firstSlot)
 		return blocktree.Confirmed
 	}
-	if m.now.Elapsed < c.receivedAt.Add(chainview.AnswerTimeout) && m.requestHeader(upstream, tested.root) {
+	if m.now.Elapsed < c.receivedAt.Add(chainview.AnswerTimeout) && m.requestHeader(tested.attempt.Upstream, tested.root) {
 		return blocktree.Unknown
+	}
+	return m.decideWithoutHeaders(c, false)
+}
+
+// decideWithoutHeaders believes c, unless needsProof is true or another claim of its upstream has just been refuted.
+func (m *Machine) decideWithoutHeaders(c *rootClaim, needsProof bool) blocktree.Verdict {
+	c.isDropped = needsProof || m.now.Elapsed < m.upstreams[c.attempt.Upstream].claimsDoubtedUntil
+	if c.isDropped {
+		return blocktree.Refuted
 	}
 	return blocktree.Confirmed
 }
@@ -165,16 +175,20 @@ func (m *Machine) isFirstFinalClaim(c *rootClaim) bool {
 
 // selectTestedClaim returns the claim whose header decides c. An upstream names both roots of a probe in the same way,
 // so the first one covers the other, unless its slot is outside the epoch before its boundary or a reorg has followed.
+// That also covers another upstream that names the same root.
 func (m *Machine) selectTestedClaim(c *rootClaim) *rootClaim {
-	u := &m.upstreams[c.attempt.Upstream]
 	since := m.now.Elapsed.Add(-m.views.GetLeaseDuration())
 	if v := m.findVote(c.boundary); v != nil {
 		since = max(since, v.replacedAt)
 	}
-	if u.firstClaim == nil || u.firstClaim.receivedAt <= since {
-		u.firstClaim = c
+	index := slices.IndexFunc(m.upstreams, func(u upstreamState) bool {
+		return u.firstClaim != nil && u.firstClaim.receivedAt > since && u.eventRoots.getServedRoot(c.boundary) == c.root
+	})
+	if index < 0 {
+		m.upstreams[c.attempt.Upstream].firstClaim = c
+		return c
 	}
-	first := u.firstClaim
+	first := m.upstreams[index].firstClaim
 	header, isKnown := m.blocks.FindHeader(first.root)
 	if first.boundary == c.boundary || (isKnown && m.spec.EpochOf(header.Slot)+1 != first.boundary) {
 		return c
@@ -203,18 +217,23 @@ func (m *Machine) checkLaterHead(c *rootClaim) blocktree.Verdict {
 	if isPending {
 		return blocktree.Unknown
 	}
-	if root.IsZero() && m.upstreams[upstream].eventRoots.hasServedOtherRoot(c) {
+	if root.IsZero() && m.contradictsOtherBoundary(c) {
 		return blocktree.Refuted
 	}
-	if root.IsZero() || root == c.root {
+	if root.IsZero() {
+		// A walk that has failed can be repeated, and a reorg seldom empties a whole epoch.
+		replacesFinalRoot := cmp.Or(m.getFinalRoot(c.boundary), c.root) != c.root
+		return m.decideWithoutHeaders(c, replacesFinalRoot || m.upstreams[upstream].headerRoute.hasServed)
+	}
+	if root == c.root {
 		return blocktree.Confirmed
 	}
 	previous, isPending := m.resolveAncestor(upstream, root, c.boundary-1, 1<<upstream)
 	if isPending {
 		return blocktree.Unknown
 	}
-	c.isOfOtherHead = !previous.IsZero() && previous != c.root
-	if c.isOfOtherHead && c.attempt.Kind == exchange.ProbeRoot && m.isRootKnown(c.root) {
+	c.isDropped = !previous.IsZero() && previous != c.root
+	if c.isDropped && c.attempt.Kind == exchange.ProbeRoot && m.isRootKnown(c.root) {
 		return blocktree.Confirmed // The vote handles the known root of another backend.
 	}
 	return blocktree.Refuted
@@ -298,9 +317,13 @@ func (e *eventRoots) getServedRoot(boundary duty.Epoch) duty.Root {
 	return duty.Root{}
 }
 
-// hasServedOtherRoot reports whether the last response for the boundary before that of c has named another root than c.
-func (e *eventRoots) hasServedOtherRoot(c *rootClaim) bool {
-	return cmp.Or(e.getServedRoot(c.boundary-1), c.root) != c.root
+// contradictsOtherBoundary compares c, which claims an empty epoch, with the upstream's last responses for the adjacent
+// boundaries. A root that precedes two boundaries must be named for both.
+func (m *Machine) contradictsOtherBoundary(c *rootClaim) bool {
+	e := &m.upstreams[c.attempt.Upstream].eventRoots
+	earlier, later := e.getServedRoot(c.boundary-1), e.getServedRoot(c.boundary+1)
+	endSlot := cmp.Or(m.blocks.FindEndSlot(later), m.spec.FirstSlot(c.boundary+1))
+	return cmp.Or(earlier, c.root) != c.root || (later != c.root && endSlot <= m.spec.FirstSlot(c.boundary))
 }
 
 // acceptEventRoots reports whether event is evidence of its roots, and adds those of a head event to the block tree.

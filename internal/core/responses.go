@@ -6,6 +6,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/blocktree"
+	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
@@ -42,7 +43,7 @@ type upstreamState struct {
 	validatedBlock duty.Root
 	// emptyCommittees is indexed by the epoch's parity.
 	emptyCommittees [2]emptyCommittee
-	// overloadedUntil is one lease duration after the last response with status 429.
+	// overloadedUntil is one lease duration after the last response with status 429, or that was overdue.
 	overloadedUntil clock.Instant
 	// firstClaim is the first of the last lease duration that has needed its root's header, or nil.
 	firstClaim *rootClaim
@@ -72,7 +73,8 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		return
 	}
 	advice := m.dispatcher.CompleteAttempt(m.now.Elapsed, attempt, response)
-	if response.StatusCode == exchange.StatusTooManyRequests && m.views != nil {
+	isSlow := m.now.Elapsed > max(attempt.SentAt, m.resumeAt).Add(chainview.AnswerTimeout)
+	if (response.StatusCode == exchange.StatusTooManyRequests || isSlow) && m.views != nil {
 		m.upstreams[attempt.Upstream].overloadedUntil = m.now.Elapsed.Add(m.views.GetLeaseDuration())
 	}
 	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.

@@ -39,7 +39,12 @@ func (m *Machine) tallyVotes() {
 		v := &m.votes[index]
 		e := &v.election
 		for upstream := range e.Reports {
+			isFirstRoot := index == 0 && e.Reports[upstream].IsFirstRootAwaited
 			e.Reports[upstream] = m.views.GetUpstreamRoot(upstream, v.boundary)
+			root := e.Reports[upstream].Root
+			if isKnown := root == v.choice.Root && v.choice.Supporters == 0; isFirstRoot && !root.IsZero() && !isKnown {
+				m.views.NoteUnknownBranch(upstream)
+			}
 			if m.identity.IsOnOtherFork(upstream, m.getEpoch()) {
 				e.Reports[upstream] = chainview.UpstreamRoot{}
 			}

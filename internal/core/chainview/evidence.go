@@ -150,7 +150,13 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 }
 
 // noteReorg follows the flag of a message that has moved the view to another branch.
-func (v *view) noteReorg() { v.hasReorgedIntoFlag = v.hasReorgedIntoFlag || v.optimism == Flagged }
+func (v *view) noteReorg() { v.isBranchUnvalidated = v.isBranchUnvalidated || v.optimism == Flagged }
+
+// NoteUnknownBranch follows an upstream's first root, if that is not the root from before the start or the reload.
+func (s *Views) NoteUnknownBranch(upstream int) {
+	v := &s.views[upstream]
+	v.isBranchUnvalidated = v.optimism != Validated
+}
 
 // estimateOldSlot returns the slot of a chain_reorg's old head, which no event has named, from the view's last head before it.
 // If the stream has reconnected since observedAt, the node can have restarted behind that head.
@@ -360,7 +366,7 @@ func (v *view) hasSameRoots(other *view) bool {
 func (v *view) setOptimistic(isOptimistic bool, now clock.Instant, isProbe bool) {
 	if !isOptimistic {
 		v.optimism, v.optimisticSince, v.flaggedEventAt = Validated, 0, 0
-		v.hasReorgedIntoFlag = false
+		v.isBranchUnvalidated = false
 		return
 	}
 	if isProbe || v.optimism == Validated {

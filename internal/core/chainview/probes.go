@@ -142,7 +142,7 @@ func (s *Views) NoteRefusedVariant(upstream int) {
 // so events never show its start or its end.
 func (s *Views) IsFlagProbed(upstream int) bool {
 	v := &s.views[upstream]
-	if v.optimism == Flagged && (v.optimisticSince != 0 || v.hasReorgedIntoFlag || s.isSplit(v)) {
+	if v.optimism == Flagged && (v.optimisticSince != 0 || v.isBranchUnvalidated || s.isSplit(v)) {
 		return true
 	}
 	return v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration())

@@ -24,7 +24,8 @@ type Rival struct {
 	firstFinalSlot duty.Slot
 	// wasNamedForBoth is true if Root has been the last served root of both boundaries at once.
 	wasNamedForBoth bool
-	// followsLastingRival is true if such a root has replaced final rivals that were named before and after a new block.
+	// followsLastingRival is true if such a root has replaced final rivals that were named before and after a new block,
+	// or if a rival in this row cannot be an old head by its slot.
 	followsLastingRival bool
 }
 
@@ -57,7 +58,8 @@ func (e *evidence) hasLastingRival(oldHead duty.Root) bool {
 // unless they are a majority: the rival can be of another chain.
 func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
 	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root), false}
-	rival.followsLastingRival = !rival.IsProvisional && (e.rival.followsLastingRival || (rival.wasNamedForBoth && e.hasLastingRival(root)))
+	isLasting := e.rival.followsLastingRival || (rival.wasNamedForBoth && e.hasLastingRival(root))
+	rival.followsLastingRival = !rival.IsProvisional && (isLasting || s.isSiblingOrLater(root, e))
 	if rival.IsProvisional {
 		e.noteOldHead(cmp.Or(v.head.Block, root)) // A response that was held can precede that head.
 	} else if e.rival.isFinal() && e.rival.Root != e.root {
@@ -77,6 +79,14 @@ func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slo
 	}
 }
 
+// isSiblingOrLater reports whether the header of root shows that it is no old head of the final branch of e.
+func (s *Views) isSiblingOrLater(root duty.Root, e *evidence) bool {
+	header, isKnown := s.tree.FindHeader(root)
+	endSlot := s.tree.FindEndSlot(e.root)
+	isOtherRoot := e.isFinal && root != e.root
+	return isOtherRoot && isKnown && header.Slot+1 >= cmp.Or(endSlot, s.spec.FirstSlot(e.boundary))
+}
+
 // countLeases returns the number of views besides v that have a lease on root.
 func (s *Views) countLeases(v *view, boundary duty.Epoch, root duty.Root) (count int) {
 	for index := range s.views {
@@ -94,7 +104,9 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 		headSlot = s.slot
 	}
 	// A withdrawn root comes from an endpoint that lags, unless the stream can have missed the return to it.
-	isLagging := v.isRootWithdrawn(e.boundary, root, sentAt) && (root == e.root || e.streamChangedAt < e.adoptedAt || sentAt < e.streamChangedAt)
+	// So can any stream once the endpoints have caught up with it.
+	mayLag := !e.wasServed && (e.streamChangedAt < e.adoptedAt || sentAt < e.streamChangedAt)
+	isLagging := v.isRootWithdrawn(e.boundary, root, sentAt) && (root == e.root || mayLag)
 	if sentAt >= max(e.observedAt, e.rivalAt) && !isLagging {
 		s.setRival(v, e, root, headSlot, sentAt)
 		e.rivalReceivedAt = s.now

@@ -95,7 +95,7 @@ type UpstreamRoot struct {
 	Optimism         Optimism
 	// WasValidated is true if a head without the optimistic flag has had Root.
 	WasValidated bool
-	// MayBeInvalid is true if the upstream has left a validated branch for that of Root, and stays optimistic on it.
+	// MayBeInvalid is true if the upstream is optimistic, and no validated head is known to have led to Root.
 	MayBeInvalid bool
 	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.
 	IsFlagUnchecked bool
@@ -122,6 +122,8 @@ type evidence struct {
 	replayEndSlot duty.Slot
 	// wasValidated is true if a head without the optimistic flag has had root.
 	wasValidated bool
+	// wasServed is true if a duty response has named root since its adoption.
+	wasServed bool
 	// isUnconfirmed is true from the adoption of root until its first lease.
 	isUnconfirmed bool
 	adoptedSlot   duty.Slot
@@ -184,6 +186,7 @@ func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.In
 		e.formerRoot = duty.Root{}
 	}
 	e.wasValidated = false
+	e.wasServed = false
 	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
 	e.adoptedSlot, e.adoptedAt, e.wasContradicted, e.earlyEventSlot = slot, observedAt, false, 0
 }

@@ -167,6 +167,7 @@ func (s *Views) hasBeenBehind(v *view, e *evidence) bool {
 
 // noteServedRoot records the root that a response names. Another root than the last one ends a row of probes.
 func (e *evidence) noteServedRoot(root duty.Root, sentAt clock.Instant) {
+	e.wasServed = e.wasServed || root == e.root
 	e.wasContradicted = e.wasContradicted || (e.isFinal && root != e.root)
 	if root != e.servedRoot {
 		e.agreeingCount, e.isDoubted, e.servedSince = 0, false, sentAt

@@ -168,7 +168,24 @@ func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
 	if v.headObservedAt < v.caughtUpAt { // The blocks of the branch's last lease duration can have been unseen.
 		slot += duty.Slot(s.GetLeaseDuration()/s.spec.SlotDuration) + 2
 	}
-	return v.head.Slot < slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
+	return v.head.Slot < slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block) && !s.isMajorityAtLastBlock(v, e)
+}
+
+// isMajorityAtLastBlock reports whether most upstreams share the head and the final root of v, and no later block of
+// that branch is known. Empty slots explain that, so they override a fork that has won while one of them was absent.
+func (s *Views) isMajorityAtLastBlock(v *view, e *evidence) bool {
+	count := 0
+	for index := range s.views {
+		other := &s.views[index]
+		if other.findEvidence(e.boundary).root == e.root && other.hasSameHead(v) && other.missedBlock.at == 0 {
+			count++
+		}
+	}
+	hasLaterBlock := slices.ContainsFunc(s.heads, func(h namedHead) bool {
+		return h.Slot > v.head.Slot && h.getRoot(s.spec, e.boundary) == e.root
+	})
+	isMajority := count > 1 && 2*count > len(s.views)
+	return e.isFinal && isMajority && !hasLaterBlock
 }
 
 // isStallAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known one

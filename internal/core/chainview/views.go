@@ -118,8 +118,9 @@ type view struct {
 	// flaggedBlock is the last head that had the flag. flaggedEventAt is when an event last had it, or zero once it has ended.
 	flaggedBlock   duty.Root
 	flaggedEventAt clock.Instant
-	// hasReorgedIntoFlag is true if the flag has begun with a reorg, as it does on a branch with an invalid payload.
-	hasReorgedIntoFlag bool
+	// isBranchUnvalidated is true if the flag has begun with a reorg, as it does on a branch with an invalid payload, or
+	// if the view has had it since a first root that was unknown.
+	isBranchUnvalidated bool
 	// unflaggedCount is the number of headers in a row without the flag since it appeared.
 	unflaggedCount int
 
@@ -285,7 +286,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
 		IsUnreachable:      v.isFailing && (e.leaseEnd <= s.now || e.observedAt < v.probeFailedAt),
-		MayBeInvalid:       v.optimism == Optimistic && v.hasReorgedIntoFlag && !e.wasValidated,
+		MayBeInvalid:       v.optimism == Optimistic && v.isBranchUnvalidated && !e.wasValidated,
 		IsFlagUnchecked:    v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
 		IsRivalRecent:      e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
 		IsStalled:          s.isStalled(v) || s.isOnStalledBranch(v, e),

@@ -51,8 +51,8 @@ func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 	}
 }
 
-// mayBeInvalid reports whether root is held, but only by upstreams that have left a validated branch for it and stay
-// optimistic. An invalid fork and a reorg beside a syncing execution client give that same input.
+// mayBeInvalid reports whether root is held, but only by upstreams that are optimistic and have not reached it from a
+// validated head. An invalid fork and a reorg beside a syncing execution client give that same input.
 func (e *Election) mayBeInvalid(root duty.Root) (isHeld bool) {
 	for index := range e.Reports {
 		if r := &e.Reports[index]; r.Root == root {
