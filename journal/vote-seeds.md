@@ -17,6 +17,7 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 10616 | After a restart, the root of an epoch earlier replaced the stored one. | An upstream that has named the root in use for the next boundary cannot replace it. | `earlier_roots_do_not_replace_a_stored_root` |
 | 10186, 10178 | A lease outlasted the failure of its upstream. A response in flight outlasted a contradicting event. | A root that an answering view has left, and none holds, is suspended. This replaces `IsRefusing`. | `forked_first_fails_while_its_lease_lasts` |
 | 10228, 10123 | A view before the boundary never opposed a root. | It does after a `chain_reorg`, or if all supporters are impaired. | `frozen_orphan_beside_a_reorg_to_before_the_boundary`, `inconsistent_fork_beside_a_head_before_the_boundary` |
+| 10309, 10123 | Their plans still failed with 6 and 11 of 21 other seeds. | Headers that alternate make an upstream inconsistent. Any unimpaired view with another root, however old, opposes impaired supporters. Now 1 and 0 fail. | The same plans |
 | 10391 | A flagged vote completed a majority. | It counts for a new root once it has been validated. An optimistic view also counts beside a healthy opponent. | `flagged_vote_completes_no_majority` |
 | 10309 | Stalled views formed a final majority, which excuses old heads. | A stall is no sparse chain. | `lagging_upstreams_are_no_final_majority` |
 | 9800442 | A stall of the first upstream elected the second's root, although a first that lags beside a fork gives the same input. | A stalled view opposes like a healthy one. A reorg within 8 slots of a freeze now costs duties until then. | `lagging_first_beside_a_fork` |
@@ -75,7 +76,7 @@ payload committee beside a second upstream. Each prevents a wrong answer that ha
 | Seeds | State |
 |-|-|
 | 10759, 13149 | All upstreams name earlier roots, beside further faults. Some serve headers, so these are bugs. Not traced to their ends. |
-| 10885, 11110 | An optimistic fork continues the last canonical block through 8 empty slots, so the healthy upstream looks stalled. Outcome 2 decides for it. |
+| 10885, 11110 | An optimistic fork continues the last canonical block through 8 empty slots, so the healthy upstream looks stalled. Neither root should now be used, but outcome 2 asks for duties. |
 | 10677, 10878, 10981, 13131, 13151, 13190 | A stale root for up to a few slots while most upstreams are impaired in different ways |
 | 10627 | A lagging backend answers an empty payload committee while the view's head is in its epoch. |
 | 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. The guess is that they wait for the lookup, which needs a supporter. |

@@ -3,6 +3,7 @@ package chainview
 import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // MarkInconsistent records that the upstream has contradicted itself or its own headers. For one lease duration it
@@ -12,6 +13,12 @@ func (s *Views) MarkInconsistent(upstream int) {
 	for index := range v.evidence {
 		v.evidence[index].inconsistentUntil = s.now.Add(s.GetLeaseDuration())
 	}
+}
+
+// returnsToFormerHead reports whether header shows the head that an earlier header had left, with no event in between.
+func (v *view) returnsToFormerHead(header *exchange.HeadHeader, sentAt clock.Instant) bool {
+	isFormerHead := header.Block == v.formerHead.Block && header.Block != v.head.Block && !header.Block.IsZero()
+	return isFormerHead && v.probeMovedHeadAt != 0 && sentAt >= v.headMovedAt
 }
 
 // rootSequence holds the last two roots that an upstream's events and responses have named for one boundary.

@@ -200,6 +200,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	isUnannounced := s.findIndex(1<<upstream, header.Block) < 0
 	head, isKnown := s.resolveHead(upstream, header.Slot, header.Block, header.Parent)
 	s.noteNamedHead(v, &head, sentAt)
+	if v.returnsToFormerHead(header, sentAt) {
+		s.MarkInconsistent(upstream)
+	}
 	if s.isHeadWithdrawn(v, &head, sentAt) {
 		for index := range v.evidence {
 			if e := &v.evidence[index]; v.isRootWithdrawn(e.boundary, head.getRoot(s.spec, e.boundary), sentAt) {

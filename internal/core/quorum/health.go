@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -33,7 +34,7 @@ func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 			if r.WasValidated || !HasLeftRootOptimistically(r, e.Previous.Root) {
 				voters |= 1 << index
 			}
-		case b.isCounted && b.isLeased && !r.IsStalled: // Its head precedes the boundary, and need not be of the branch of next.
+		case r.LeaseState != chainview.Absent && cmp.Or(r.Root, next.Root) != next.Root: // Empty slots explain its old head.
 			isOpposed = true
 		case r.IsRivalRecent && !r.IsFailing && !r.Rival.IsProvisional:
 			isOpposed = isOpposed || r.Rival.Root != next.Root
