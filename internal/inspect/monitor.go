@@ -112,6 +112,9 @@ func (m *Monitor) checkCompleteness(quorum *Quorum) error {
 	if count := len(m.targets) - len(m.wasListed); count >= min(m.options.Threshold, len(m.targets)) {
 		return fmt.Errorf("%d operators have never answered with their validators", count)
 	}
+	if err := quorum.checkClusterID(m.options.Cluster, m.nodes); err != nil {
+		return err
+	}
 	if len(quorum.Clusters) == 0 {
 		return errors.New("no operator has answered with a validator")
 	}

@@ -156,3 +156,13 @@ func TestMonitorFollowsReadinessAndRootsUnderUnchangedLists(t *testing.T) {
 		operators[3].isOnFork.Store(operators[2].isNotReady.Swap(true))
 	}
 }
+
+func TestMonitorNamesAnUnknownCluster(t *testing.T) {
+	monitor, operators := startMonitor(t, 4)
+	monitor.options.Cluster = "z"
+	for _, operator := range operators {
+		operator.state.Store("") // A node filters its list by the cluster.
+	}
+	_, err := monitor.FetchMargins(t.Context())
+	harness.AssertContains(t, fmt.Sprint(err), `no listed validator has cluster ID "z"`)
+}

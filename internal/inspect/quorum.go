@@ -83,10 +83,18 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	quorum.summarizeNodes(nodes)
 	firstSlot := quorum.getFirstSlot(&options)
 	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool { return s.Slot < firstSlot })
-	if len(quorum.Clusters) == 0 && options.Cluster != "" && len(listStartedNodes(nodes)) == len(nodes) {
-		return Quorum{}, NewUnknownClusterError(options.Cluster)
+	if err := quorum.checkClusterID(options.Cluster, nodes); err != nil {
+		return Quorum{}, err
 	}
 	return quorum, nil
+}
+
+// checkClusterID returns an error if cluster is set, all nodes have answered, and none lists it.
+func (q *Quorum) checkClusterID(cluster string, nodes []*nodeState) error {
+	if len(q.Clusters) == 0 && cluster != "" && len(listStartedNodes(nodes)) == len(nodes) {
+		return NewUnknownClusterError(cluster)
+	}
+	return nil
 }
 
 func (q *Quorum) getFirstSlot(options *QuorumOptions) duty.Slot {
