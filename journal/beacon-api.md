@@ -39,6 +39,9 @@ A slot without a listed duty is refused. To let unlisted validators through woul
 - All duty responses of four epochs were equal, except that Lodestar answers 500 for the previous epoch's payload committee, which dutyd still holds.
 - Prysm and Vouch were not run, because the module proxy refused both.
 
+A model that used the product as an operator found two more faults, both fixed: an error response's `Eth-` headers could quote the upstream's URL, and
+the header `Eth-Consensus-Version: deneb` turned off the check of attestations. Sixteen stalled uploads can still use up the memory limit for 30 s.
+
 ## A request for 120,000 attesters
 
 The floor is a handler that reads and writes the same bytes (30 MB). Medians of 100 requests in ms, for each of two alternating runs.

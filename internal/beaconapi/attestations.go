@@ -32,12 +32,18 @@ type indexedError struct {
 	Message string `json:"message"`
 }
 
-// submitsSingleAttestations is false before Electra, where an attestation does not name its validator.
-func (c *call) submitsSingleAttestations() bool {
+// submitsSingleAttestations is false before Electra, where an attestation does not name its validator. The spec has
+// no epoch for that fork, so the request's own claim counts, but only before Fulu.
+func (h *handler) submitsSingleAttestations(c *call) bool {
+	if c.method != http.MethodPost || strings.Join(c.segments[1:], "/") != "beacon/pool/attestations" {
+		return false
+	}
+	if view := h.Node.GetView(); view.Spec == nil || view.GetEpoch() >= view.Spec.FuluForkEpoch {
+		return true
+	}
 	earlierForks := []string{"phase0", "altair", "bellatrix", "capella", "deneb"}
-	isSubmission := c.method == http.MethodPost && strings.Join(c.segments[1:], "/") == "beacon/pool/attestations"
 	fork := strings.ToLower(c.header.Get("Eth-Consensus-Version"))
-	return isSubmission && c.segments[0] != "v1" && !slices.Contains(earlierForks, fork)
+	return c.segments[0] != "v1" && !slices.Contains(earlierForks, fork)
 }
 
 // serveAttestations forwards only the attestations whose validator's duty has fired. One request for attestation data

@@ -3,6 +3,7 @@ package beaconapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -185,7 +186,7 @@ func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (
 	}
 	switch {
 	case isError:
-		r.body = upstream.Client.RedactBody(r.body)
+		redactError(r)
 	case len(r.body) > maxBytes && c.isMerged:
 		return nil, fmt.Errorf("the response exceeds %d MiB", maxBytes>>20)
 	case len(r.body) > maxBytes:
@@ -196,4 +197,18 @@ func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (
 		}
 	}
 	return r, nil
+}
+
+// redactError keeps nothing that can quote the upstream's request. A compressed body cannot be searched.
+func redactError(r *reply) {
+	isEncoded := r.header.Get("Content-Encoding") != ""
+	r.body = r.client.RedactBody(r.body)
+	if isEncoded {
+		r.body, _ = json.Marshal(newError(r.statusCode, "the beacon node's message is compressed")) // It always encodes.
+	}
+	header := http.Header{"Content-Type": {"text/plain"}, "Retry-After": r.header["Retry-After"]}
+	if json.Valid(r.body) {
+		header.Set("Content-Type", jsonType)
+	}
+	r.header = header
 }

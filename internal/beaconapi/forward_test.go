@@ -216,8 +216,9 @@ func TestCredentialsPassInNeitherDirection(t *testing.T) {
 				if statusCode == 0 {
 					panic(http.ErrAbortHandler)
 				}
-				writer.Header().Set("Location", url)
-				writer.Header().Set("Set-Cookie", "secret")
+				for _, name := range []string{"Location", "Set-Cookie", "Eth-Request", "Content-Type"} {
+					writer.Header().Set(name, url)
+				}
 				respondWith(statusCode, fmt.Sprint(url, request.RequestURI, request.Header))(writer, request)
 			})
 			actual := f.sendRequest(dataPath, "")
@@ -225,6 +226,22 @@ func TestCredentialsPassInNeitherDirection(t *testing.T) {
 			if actual.statusCode < 400 || strings.Contains(text, "secret") || strings.Contains(text, "beacon0") {
 				t.Errorf("after status %d, the client has received %d %s", statusCode, actual.statusCode, text)
 			}
+		}
+	})
+}
+
+func TestCompressedErrorIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndSettle()
+		f.upstreams[0].overridePath("attestation_data", func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Encoding", "br")
+			writer.Header().Set("Retry-After", "2")
+			respondWith(http.StatusTooManyRequests, "encoded")(writer, request)
+		})
+		actual := f.sendRequest(dataPath, "")
+		f.expectResponse(actual, http.StatusTooManyRequests, `{"code":429,`)
+		if actual.header.Get("Content-Encoding") != "" || actual.header.Get("Retry-After") != "2" {
+			t.Errorf("headers are %v, expected Retry-After and no Content-Encoding", actual.header)
 		}
 	})
 }
@@ -250,8 +267,9 @@ func TestRevokedTokenEndsAnEventStream(t *testing.T) {
 			return http.StatusUnauthorized, errors.New("revoked")
 		}
 		f.startAndSettle()
-		if actual := f.sendRequest("/eth/v1/events?topics=head", ""); actual.statusCode != 200 || time.Since(revokedAt) > 5*time.Second {
-			t.Errorf("a stream with status %d has ended %s after the revocation", actual.statusCode, time.Since(revokedAt))
+		actual := f.sendRequest("/eth/v1/events?topics=head", "")
+		if strings.Count(actual.body, "event: head") != 1 || time.Since(revokedAt) > 5*time.Second {
+			t.Errorf("the stream has ended %s after the revocation with %q, expected one head", time.Since(revokedAt), actual.body)
 		}
 		f.expectResponse(f.sendRequest(dataPath, ""), http.StatusUnauthorized, "revoked")
 	})

@@ -147,6 +147,11 @@ func TestGatePublishesNoSecondAttestationAfterAReorg(t *testing.T) {
 			if requests := f.upstreams[0].takeRequests(poolPath); len(requests) != 1 || requests[0].body != expected {
 				t.Errorf("the upstream has received %v, expected the attestations of %v", requests, firing.Validators)
 			}
+			for _, path := range []string{poolPath, "/eth/v1/beacon/pool/attestations"} {
+				unlisted := encodeAttestations(isSSZ, slot, listedCount)
+				actual := f.sendRequest(path, unlisted, "Content-Type", contentType, "Eth-Consensus-Version", "deneb")
+				f.expectResponse(actual, http.StatusBadRequest, "the gate refuses")
+			}
 			f.sleepUntil(slot+1, time.Second)
 			f.expectResponse(f.sendRequest(poolPath, expected, "Content-Type", contentType), http.StatusOK, "beacon0.test")
 			for _, invalid := range []string{expected[1:], strings.Replace(expected, `{"slot"`, `{"slot":"1","slot"`, 1) + "x"} {

@@ -108,7 +108,7 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 	if endpoint, isDutyRoute := findDutyEndpoint(c); isDutyRoute {
 		return h.serveDuties(writer, request, c, endpoint)
 	}
-	if h.HasGate && c.submitsSingleAttestations() {
+	if h.HasGate && h.submitsSingleAttestations(c) {
 		return h.serveAttestations(writer, request, c)
 	}
 	if dutyType, isGated := gatedResources[target.getResource()]; isGated && h.HasGate {

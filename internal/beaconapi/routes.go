@@ -27,7 +27,8 @@ func parseRoute(request *http.Request) (route, error) {
 			length, maxTargetBytes)
 	}
 	if !pathPattern.MatchString(path) {
-		return route{}, newError(http.StatusNotFound, "path is %.200q, expected /eth/vN/ and a route", path)
+		return route{}, newError(http.StatusNotFound, "path is %.200q, expected /eth/vN/ and a route",
+			request.URL.EscapedPath())
 	}
 	if request.Method != http.MethodGet && request.Method != http.MethodPost {
 		return route{}, newError(http.StatusMethodNotAllowed, "method is %.20q, expected GET or POST", request.Method)
