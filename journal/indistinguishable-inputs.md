@@ -1,7 +1,7 @@
 # Wrong answers that no scheduler could avoid
 
 Each entry names a known issue or a seed with a wrong firing or answer, one input, and two situations that give it. The scheduler must act in the same way in
-both, so it is wrong in B if it does what A requires. The last line says which rule makes A win. A model wrote this page, and no person has checked it.
+both, so it is wrong in B if it does what A requires. The last line says which rule makes A win. A model wrote this page. [Another checked each pair](review-of-limits.md), and rejected three of them and one seed.
 
 The rules are the three [outcomes](../docs/beacon-nodes.md#several-beacon-nodes), and "known duties fire through an outage". Where none decides, the
 scheduler must use neither root, so such a case is a bug and is not listed here. `a287` is the block of branch a in slot 287, and epoch 10 depends on R(9).

@@ -44,4 +44,4 @@ At `a101c2d0` the seed has no repeat.
 | [Restart rules](restart-rules.md) | `TestDowntimeBlocksTheDutiesOfItsLastSlot` is of neither kind: it asserted the design's second restart rule, and now loses that duty. Accepted as a change of the design, because it has a counterexample and a line in the changelog, and keeps the target of 6 s. |
 | [Gloas](gloas.md) | Accepted. Two changes are unlisted: `checkNoRepeats` skips the new preferences, and no test has a real node before Fulu any more. |
 | [Slot schedule](slot-schedule.md) | The table is accepted. **`TestChangeOfTheSlotDurationIsLearnedAfterItsEpoch` changed its fault after it failed.** The late firings after a plain restart break P2. They are now the expected failure `downtime-across-an-unknown-slot-duration`. In an outage the input equals that of a restart without a fork, whose known duties must fire. |
-| [Vote](vote-seeds.md), `f43d8c25` | Accepted as the third kind, with two exceptions. `fork_of_a_majority_that_refuses_requests_does_not_fire` **asserts a silence that outcome 2 forbids,** where its predecessor was an expected failure; it should forbid only the fork. The former input of `silent-return-to-older-head`, a node that drops the block, is no longer run. |
+| [Vote](vote-seeds.md), up to `da97f5c8` | Accepted as the third kind, with two exceptions. `fork_of_a_majority_that_refuses_requests_does_not_fire` **asserts a silence that outcome 2 forbids,** where its predecessor was an expected failure; it should forbid only the fork. The former input of `silent-return-to-older-head`, a node that drops the block, is no longer run. |

@@ -96,3 +96,5 @@ Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing whe
 | The known bug `late-import-of-a-last-block` | 3 | Its script expects no firing, by the same rule. Seed 6 of `TestOneHealthyUpstreamIsEnough` remains its test. |
 | The known bug `silent-return-to-older-head` | | Its node now has `keeps-blocks`, as one that has not restarted does. Without headers it is `lower-head-in-a-reconnect`. |
 | The known bugs `two-incorrect-roots-agree`, `lagging-backend-names-a-first-root`, `flagged-reorg-beside-a-fork` | | Fixed; their scripts are unchanged |
+
+A model that did not write these tests [checked the list](review-of-limits.md#changed-tests).
