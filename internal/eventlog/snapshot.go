@@ -132,6 +132,7 @@ func copyWithoutDefinitions(records []record.Record) []record.Record {
 	copies := make([]record.Record, len(records))
 	for index := range records {
 		copies[index].Header, copies[index].UnresolvedClusters = records[index].Header, records[index].UnresolvedClusters
+		copies[index].IsOrderUnknown = records[index].IsOrderUnknown
 		if first := findRows(records, records[index].Rows); first < index {
 			copies[index].Rows = copies[first].Rows
 		} else {

@@ -234,6 +234,7 @@ func (m *Machine) publishFirings() {
 		if !m.now.Latest.Before(fired.Header.SlotEnd) {
 			fired.Header.Status = duty.Expired
 		}
+		fired.IsOrderUnknown = slot == m.firstSlot // The previous process can have had the votes in another order.
 		m.effects.Publish = append(m.effects.Publish, fired)
 	}
 	m.slots[slot].unpublished = nil
