@@ -49,6 +49,23 @@ func (c *component) recordAction(action history.ProcessAction, exitCode int) {
 	c.history.Append(&history.Process{Operator: c.index, At: c.now, Action: action, ExitCode: exitCode})
 }
 
+// stepCounter counts the steps of one process since windowStart.
+type stepCounter struct {
+	count       int
+	windowStart time.Duration
+}
+
+// countStep ends the run at a busy loop.
+func (c *component) countStep(steps *stepCounter) {
+	if c.now > steps.windowStart+time.Second {
+		*steps = stepCounter{windowStart: c.now}
+	}
+	steps.count++
+	if steps.count > maxStepsPerSecond {
+		c.failRun("busy loop", fmt.Errorf("more than %d steps in one second", maxStepsPerSecond))
+	}
+}
+
 // failRun ends the run. assertion names the kind of failure.
 func (c *component) failRun(assertion string, err error) {
 	if c.err == nil {

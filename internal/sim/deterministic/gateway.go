@@ -38,7 +38,8 @@ type gatewayProcess struct {
 	spec  *duty.ChainSpec
 	links [plan.ReplicaCount]*link
 	// wakeAt is the wall clock time of the pending timer.
-	wakeAt time.Time
+	wakeAt  time.Time
+	wakeups stepCounter
 	// reads holds each subscriber's job in progress, and currentRead the one that runs.
 	reads       []*call
 	currentRead *call
@@ -169,6 +170,7 @@ func (p *gatewayProcess) stepMachine(input replicas.Input) {
 		p.scheduleAction(p.now+wakeAt.Sub(p.readWallClock()), func() {
 			if wakeAt.Equal(p.wakeAt) {
 				p.wakeAt = time.Time{}
+				p.countStep(&p.wakeups)
 				p.stepMachine(nil)
 			}
 		})

@@ -2,7 +2,6 @@ package deterministic
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -47,9 +46,7 @@ type process struct {
 	tracedStatus                string
 	// noticesDueAt is the true time of the next update of the notices.
 	noticesDueAt time.Duration
-	// stepCount counts the steps since stepWindowStart.
-	stepCount       int
-	stepWindowStart time.Duration
+	steps        stepCounter
 }
 
 func (o *operator) startProcess() {
@@ -141,12 +138,7 @@ func (p *process) stepActor(input core.Input) {
 	if p.ctx.Err() != nil {
 		return
 	}
-	if p.now > p.stepWindowStart+time.Second {
-		p.stepWindowStart, p.stepCount = p.now, 0
-	}
-	if p.stepCount++; p.stepCount > maxStepsPerSecond {
-		p.failRun("busy loop", fmt.Errorf("more than %d steps in one second", maxStepsPerSecond))
-	}
+	p.countStep(&p.steps)
 	p.traceInput(input)
 	if err := p.actor.Step(input); err != nil {
 		p.writeTrace("fatal error: %v", err)
