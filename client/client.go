@@ -50,7 +50,7 @@ func New(baseURL string, options Options) (*Client, error) {
 	case strings.ContainsAny(baseURL, "@?#"):
 		return nil, errors.New("the daemon's URL must not contain credentials, a query or a fragment")
 	case err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https"}, parsed.Scheme):
-		return nil, fmt.Errorf("the daemon's URL is %.100q, expected http://HOST:PORT or https://HOST:PORT", baseURL)
+		return nil, fmt.Errorf("the daemon's URL is %.100q, expected the scheme http or https, and a host", baseURL)
 	case options.MaxDrift < 0:
 		return nil, fmt.Errorf("MaxDrift %s is negative", options.MaxDrift)
 	}

@@ -427,7 +427,7 @@ components:
       properties:
         url: {type: string}
         id: {type: string}
-        state: {type: string, enum: [voting, connecting, unreachable, not_ready, duplicate, other_chain, wrong_slot, conflicting]}
+        state: {type: string, enum: [voting, connecting, unreachable, not_ready, duplicate, other_chain, wrong_slot, wrong_clock, conflicting]}
         problem: {type: string}
         lag_slots: {type: integer, description: Negative if the replica is ahead of the gateway.}
         vote_lag_seconds: {type: number, description: Time from the first equal vote until the replica's last vote.}

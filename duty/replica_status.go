@@ -15,6 +15,7 @@ const (
 	ReplicaDuplicate   ReplicaState = "duplicate"   // An earlier URL has the same replica ID.
 	ReplicaOtherChain  ReplicaState = "other_chain" // It has another genesis or slot duration.
 	ReplicaWrongSlot   ReplicaState = "wrong_slot"  // Its stream is two or more slots behind or ahead of the gateway.
+	ReplicaWrongClock  ReplicaState = "wrong_clock" // Its clock and the gateway's cannot both be within their bounds.
 	ReplicaConflicting ReplicaState = "conflicting" // The others hold a dependent root, and none of them holds its own.
 )
 

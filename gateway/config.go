@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -14,8 +15,12 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-// maxConnectionCount bounds the connections to one replica, which a replica that hangs would otherwise multiply.
-const maxConnectionCount = 256
+const (
+	// maxQueryConnectionCount bounds the connections for queries to one replica, which a hung one would multiply.
+	maxQueryConnectionCount = 256
+	// dialTimeout ends a dial, which outlives its request, before TCP's backoff can delay it past a replica's return.
+	dialTimeout = time.Second
+)
 
 // Config configures a Gateway. Only Replicas is required; a zero field takes its default.
 type Config struct {
@@ -32,7 +37,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Registerer receives the metrics, while Run is running. The default registers none.
 	Registerer prometheus.Registerer
-	// HTTPClient sends the requests to the replicas. Event streams ignore its Timeout.
+	// HTTPClient sends the requests to the replicas. Event streams ignore its Timeout. It needs a dial timeout, and
+	// no limit on connections, or queries to a hung replica can keep its event stream from reconnecting.
 	HTTPClient *http.Client
 }
 
@@ -66,10 +72,12 @@ func normalizeURL(text string) string {
 	return parsed.String()
 }
 
-// newHTTPClient uses no proxy, which would be one machine that all votes depend on.
-func newHTTPClient() *http.Client {
+// newHTTPClient uses no proxy, which would be one machine that all votes depend on. A maxConnectionCount of 0 is
+// no limit.
+func newHTTPClient(maxConnectionCount int) *http.Client {
 	return &http.Client{Transport: &http.Transport{
+		DialContext:     (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount, IdleConnTimeout: time.Minute,
-		DisableCompression: true,
+		TLSHandshakeTimeout: replicas.ResponseTimeout, DisableCompression: true,
 	}}
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type Gateway struct {
 	telemetry *telemetry.Telemetry
 	logQueue  *telemetry.LogQueue
 	replicas  [replicas.Count]*replica
+	// voteHTTPClient serves the event streams and the status requests, so that those never wait behind queries.
+	voteHTTPClient, queryHTTPClient *http.Client
 
 	// machine belongs to the goroutine of Run, which stores the results of its steps in the fields after it.
 	machine       *replicas.Machine
@@ -62,13 +65,14 @@ func New(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	config.MaxDrift = cmp.Or(config.MaxDrift, client.DefaultMaxDrift)
-	config.HTTPClient = cmp.Or(config.HTTPClient, newHTTPClient())
 	g := &Gateway{config: config, inputs: make(chan replicas.Input), chainKnown: make(chan struct{})}
+	g.voteHTTPClient = cmp.Or(config.HTTPClient, newHTTPClient(0))
+	g.queryHTTPClient = cmp.Or(config.HTTPClient, newHTTPClient(maxQueryConnectionCount))
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
-		g.replicas[index] = &replica{index: index, baseURL: baseURL, httpClient: config.HTTPClient}
+		g.replicas[index] = &replica{index: index, baseURL: baseURL}
 	}
 	if err := g.SetReplicaTokens(config.ReplicaTokens); err != nil {
 		return nil, err
@@ -103,7 +107,7 @@ func (g *Gateway) SetReplicaTokens(tokens []string) error {
 		return err
 	}
 	for index, target := range g.replicas {
-		if err := target.setToken(tokens[index]); err != nil {
+		if err := g.setToken(target, tokens[index]); err != nil {
 			return fmt.Errorf("replicas: URL %d: %w", index+1, err)
 		}
 	}

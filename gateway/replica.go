@@ -1,10 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -17,30 +17,34 @@ var errNoReplicaID = errors.New("it sends no " + duty.ReplicaIDHeader + ", expec
 
 // replica is one URL of Config.Replicas.
 type replica struct {
-	index      int
-	baseURL    string
-	httpClient *http.Client
-	client     atomic.Pointer[client.Client]
+	index                   int
+	baseURL                 string
+	voteClient, queryClient atomic.Pointer[client.Client]
 }
 
-func (r *replica) setToken(token string) error {
-	created, err := client.New(r.baseURL, client.Options{AuthToken: token, HTTPClient: r.httpClient})
-	if err == nil {
-		r.client.Store(created)
+func (g *Gateway) setToken(target *replica, token string) error {
+	voteClient, voteErr := client.New(target.baseURL, client.Options{AuthToken: token, HTTPClient: g.voteHTTPClient})
+	queryClient, queryErr := client.New(target.baseURL, client.Options{AuthToken: token, HTTPClient: g.queryHTTPClient})
+	if err := cmp.Or(voteErr, queryErr); err != nil {
+		return err
 	}
-	return err
+	target.voteClient.Store(voteClient)
+	target.queryClient.Store(queryClient)
+	return nil
 }
 
 // pollStatus reports the replica's status until Run stops. It polls faster while the replica cannot vote.
 func (g *Gateway) pollStatus(target *replica) {
 	for g.lifetime.Err() == nil {
 		ctx, cancel := context.WithTimeout(g.lifetime, replicas.ResponseTimeout)
-		status, err := target.client.Load().GetStatus(ctx)
+		sentAt := time.Now()
+		status, err := target.voteClient.Load().GetStatus(ctx)
 		cancel()
 		if err == nil && status.ReplicaID == "" {
 			err = errNoReplicaID
 		}
 		report := replicas.StatusReport{Index: target.index, ID: status.ReplicaID, Status: &status}
+		report.Duration = time.Since(sentAt)
 		if err != nil {
 			report = replicas.StatusReport{Index: target.index, Error: err.Error()}
 		}
@@ -73,7 +77,7 @@ func (g *Gateway) forwardEvents(target *replica) error {
 	timeout := time.AfterFunc(replicas.ResponseTimeout, func() {
 		cancel(fmt.Errorf("no response within %s", replicas.ResponseTimeout))
 	})
-	connection, err := target.client.Load().Connect(ctx, *g.streamOptions.Load())
+	connection, err := target.voteClient.Load().Connect(ctx, *g.streamOptions.Load())
 	timeout.Stop()
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func (r *request[T]) sendToAll(ctx context.Context, g *Gateway) (answers chan re
 	for _, voter := range voters {
 		g.requests.Go(func() {
 			answer := replicas.Answer[T]{Voter: voter}
-			if r.send(ctx, g.replicas[voter.Index].client.Load(), &answer) != nil {
+			if r.send(ctx, g.replicas[voter.Index].queryClient.Load(), &answer) != nil {
 				answer.ID = ""
 			}
 			answers <- answer

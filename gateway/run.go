@@ -104,7 +104,8 @@ func (g *Gateway) joinWorkers(workers *sync.WaitGroup, stopLogQueue func()) {
 		defer close(joined)
 		workers.Wait()
 		g.requests.Wait()
-		g.config.HTTPClient.CloseIdleConnections()
+		g.voteHTTPClient.CloseIdleConnections()
+		g.queryHTTPClient.CloseIdleConnections()
 		stopLogQueue()
 	}()
 	select {

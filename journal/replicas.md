@@ -47,6 +47,14 @@ HTTP server's page cache kept each decoded set for 10 s. With 32 such clients, d
 Without the cache and with two such queries at a time, that is 92 to 122 MB, 18 to 27 ms and 68 ms, on a machine with a load average of 80.
 The price is that 94% of that flood is answered `unresolved`, as 93% was before. Voting on the undecoded bytes would serve more of it.
 
+## Found by a model that tested the daemon from outside
+
+- Queries to a paused replica left 256 dials in TCP's backoff, and the event stream waited behind them in the same pool: it reconnected
+  27.5 s after a pause of 50 s. Streams and status requests now have their own pool, and a dial ends after 1 s. The same steps then took 0.16 s.
+- A gateway whose clock was one slot fast fired nothing, and was ready. It now compares each replica's clock interval with its own.
+- A replica that returned from a fork reported thousands of attestations as moved, which the gateway had delivered. One replica's `reorg`
+  is no longer a miss.
+
 ## Changed tests
 
 No test lost an assertion. `client/deadline_test.go` passes the time to `recheckStatus`. The tests of every event field, of the flag

@@ -19,6 +19,8 @@ type StatusReport struct {
 	// Status is nil if the request has failed with Error.
 	Status *duty.NodeStatus
 	Error  string
+	// Duration is that of the request, and bounds the age of the clock in Status.
+	Duration time.Duration
 }
 
 // Connected says that the replica at Index has opened a stream with the options of Machine.GetStreamOptions.

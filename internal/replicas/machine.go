@@ -102,7 +102,7 @@ func (m *Machine) getCurrentSlot() duty.Slot { return max(m.nextSlot, m.firstSlo
 
 func (r StatusReport) apply(m *Machine) {
 	m.effects.hasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
-	m.replicas[r.Index].setStatus(r)
+	m.replicas[r.Index].setStatus(r, &m.now)
 	m.hasChangedNotices = true
 	var chains []Answer[*duty.ChainSpec]
 	for index := range m.replicas {

@@ -59,13 +59,14 @@ func (e *evidence) addReport(added *report) {
 	}
 }
 
+// isReorgOfOneReplica reports whether the duty is only one replica's miss after a reorg. That can stand for an
+// attestation that has moved to another slot, and which the other two have fired there.
+func (e *evidence) isReorgOfOneReplica() bool {
+	return e.named.count() == 1 && len(e.reasons) > 0 && e.reasons[0].Value == duty.ReasonReorg
+}
+
 func (e *evidence) getOutcome(known coverage, root duty.Root) outcome {
 	reason, _ := findAgreement(e.reasons, isIdentical)
-	// This reason can stand for a duty that has moved to another slot, which no other reason may claim for this one.
-	isReorg := func(given Answer[duty.Reason]) bool { return given.Value == duty.ReasonReorg }
-	if reason == "" && slices.ContainsFunc(e.reasons, isReorg) {
-		reason = duty.ReasonReorg
-	}
 	result := outcome{duty.Missed, cmp.Or(reason, duty.ReasonNoQuorum), root}
 	if !known.isObserved && (e.possibleVotes | known.unknown).hasQuorum() {
 		result.status = duty.Unconfirmed
@@ -109,7 +110,7 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 	known.unknown |= unnamed.possibleVotes
 	recordIndices := map[outcome]int{}
 	for _, key := range slices.SortedFunc(maps.Keys(duties), compareDutyKeys) {
-		if (known.complete &^ duties[key].named).hasQuorum() {
+		if (known.complete &^ duties[key].named).hasQuorum() || duties[key].isReorgOfOneReplica() {
 			continue
 		}
 		result := duties[key].getOutcome(known, key.root)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 )
 
 // replica is what a Machine knows of one URL.
@@ -12,6 +13,8 @@ type replica struct {
 	// status is nil unless the last status request has succeeded.
 	status                *duty.NodeStatus
 	statusID, statusError string
+	// clockGap is the distance between its clock's interval and the gateway's. If it is positive, one of them is wrong.
+	clockGap time.Duration
 	// chain is from the last status that had one.
 	chain *duty.ChainSpec
 
@@ -39,13 +42,17 @@ type epochKey struct {
 	dutyType duty.Type
 }
 
-func (r *replica) setStatus(report StatusReport) {
+func (r *replica) setStatus(report StatusReport, now *clock.Reading) {
 	r.status = report.Status
 	r.statusError = report.Error
 	if report.Status == nil {
 		return
 	}
 	r.statusID = report.ID
+	r.clockGap = 0
+	if theirs := &report.Status.Clock; theirs.Confirmed {
+		r.clockGap = max(theirs.Earliest.Sub(now.Latest), now.Earliest.Sub(theirs.Latest)-report.Duration)
+	}
 	if report.Status.Chain != nil {
 		r.chain = report.Status.Chain
 	}

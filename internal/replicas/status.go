@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
 // GetStatus describes the gateway at the wall clock time wall, without its subscribers. The validators, upstreams and
@@ -36,6 +37,7 @@ func (m *Machine) GetStatus(wall time.Time) duty.NodeStatus {
 		status.Epochs = append(status.Epochs, source.Epochs...)
 	}
 	m.setReadiness(&status)
+	m.disableTypesWithoutWindow(&status)
 	return status
 }
 
@@ -85,6 +87,21 @@ func (m *Machine) setReadiness(status *duty.NodeStatus) {
 	}
 }
 
+// disableTypesWithoutWindow finds the types that the replicas fire after the gateway's deadline.
+func (m *Machine) disableTypesWithoutWindow(status *duty.NodeStatus) {
+	status.ReadyTypes = slices.DeleteFunc(status.ReadyTypes, func(dutyType duty.Type) bool {
+		isAssignable := m.spec != nil && dutytable.CanFire(m.spec, dutyType, status.Slot, 0)
+		if !isAssignable || dutytable.HasWindow(m.spec, dutyType, status.Epoch, m.config.MaxDrift) {
+			return false
+		}
+		status.Ready = false
+		status.DisabledTypes = append(slices.Clip(status.DisabledTypes), dutyType)
+		status.NotReadyReasons = append(status.NotReadyReasons,
+			fmt.Sprintf("disabled: the gateway's max-drift %s leaves %s duties no window", m.config.MaxDrift, dutyType))
+		return true
+	})
+}
+
 func (m *Machine) describeReplica(r *replica) duty.ReplicaStatus {
 	status := duty.ReplicaStatus{
 		URL: m.config.Names[r.Index], ID: r.statusID, VoteLagSeconds: r.voteLag.Seconds(),
@@ -118,6 +135,9 @@ func (m *Machine) findState(r *replica, lagSlots int64) (state duty.ReplicaState
 	case max(lagSlots, -lagSlots) > maxLagSlots:
 		return duty.ReplicaWrongSlot, fmt.Sprintf("it is in slot %d, and the gateway in slot %d",
 			r.status.Slot, m.getCurrentSlot())
+	case r.clockGap > duty.LateThreshold:
+		return duty.ReplicaWrongClock, fmt.Sprintf("its clock and the gateway's differ by %s more than max-drift permits",
+			r.clockGap.Round(time.Millisecond))
 	case m.hasConflictingRoot(r):
 		return duty.ReplicaConflicting, "no other replica has the dependent root of its attestations"
 	case !r.status.Ready:

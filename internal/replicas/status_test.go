@@ -27,6 +27,13 @@ func TestReplicaStatesAndReadiness(t *testing.T) {
 		"[voting voting other_chain] no spare":       func(f *fixture) { f.reportStatus(2, "id2", &otherChain) },
 		"[voting conflicting voting] no spare":       func(f *fixture) { setRoots(f, 1, 2, 1) },
 		"[wrong_slot voting voting] no spare":        func(f *fixture) { f.receive(0, newEvent(duty.SlotEvent, slot+2)) },
+		"[voting wrong_clock wrong_clock] not ready": func(f *fixture) {
+			for index, offset := range []time.Duration{-2 * maxDrift, -3 * maxDrift, 3 * maxDrift} {
+				status := &duty.NodeStatus{Ready: true}
+				replicas.SetTime(status, f.now.Add(offset), maxDrift)
+				f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
+			}
+		},
 		"[not_ready voting voting] no spare": func(f *fixture) {
 			f.step(replicas.StatusReport{ID: "id0", Status: &duty.NodeStatus{}})
 		},
@@ -50,6 +57,22 @@ func TestReplicaStatesAndReadiness(t *testing.T) {
 		if actual := fmt.Sprint(states, " ", readiness); actual != expected {
 			t.Errorf("status is %q, expected %q", actual, expected)
 		}
+	}
+}
+
+func TestMaxDriftThatClosesAWindowIsReported(t *testing.T) {
+	machine, now := replicas.New(replicas.Config{MaxDrift: 5 * time.Second}), spec.SlotStart(slot)
+	for index := range replicas.Count {
+		status := &duty.NodeStatus{Ready: true, Chain: spec, ReadyTypes: []duty.Type{duty.Attester, duty.Aggregator}}
+		machine.Step(now, replicas.StatusReport{Index: index, ID: fmt.Sprint(index), Status: status})
+	}
+	for index := range replicas.Count {
+		machine.Step(now, replicas.Connected{Index: index, ID: fmt.Sprint(index)})
+	}
+	status := machine.GetStatus(now)
+	actual := fmt.Sprintf("%d %t %v %v", status.CountVotingReplicas(), status.Ready, status.ReadyTypes, status.DisabledTypes)
+	if expected := "3 false [attester] [aggregator]"; actual != expected {
+		t.Errorf("voting replicas, readiness, ready and disabled types are %q, expected %q", actual, expected)
 	}
 }
 

@@ -18,6 +18,7 @@ func TestVotes(t *testing.T) {
 	otherCluster.ClusterKeys[0]++
 	otherChain.SlotStart = otherChain.SlotStart.Add(time.Second)
 	malformed.Definitions = nil
+	moved := withStatus(vote, duty.Missed, duty.ReasonReorg)
 	down := func(index int) replicas.Input { return replicas.Disconnected{Index: index, Error: "EOF"} }
 	const fired, noQuorum = "attester fired [1]", "attester missed no_quorum [1]"
 	type inputs = []replicas.Input
@@ -67,9 +68,10 @@ func TestVotes(t *testing.T) {
 			nil, []string{"attester missed store_error [1]"},
 		},
 		{
-			"an attestation that a reorg has moved", inputs{down(1), from(0, withStatus(vote, duty.Missed, duty.ReasonReorg))},
+			"an attestation that a reorg has moved", inputs{down(1), from(0, moved), from(2, moved)},
 			nil, []string{"attester missed reorg [1]"},
 		},
+		{"a reorg of one replica", inputs{down(1), from(0, moved)}, nil, nil},
 		{"one unresolved replica", inputs{from(0, unresolved)}, nil, nil},
 		{
 			"two unresolved replicas", inputs{from(0, unresolved), from(1, unresolved)},

@@ -10,7 +10,7 @@ import (
 
 var replicaStates = []duty.ReplicaState{
 	duty.ReplicaVoting, duty.ReplicaConnecting, duty.ReplicaUnreachable, duty.ReplicaNotReady, duty.ReplicaDuplicate,
-	duty.ReplicaOtherChain, duty.ReplicaWrongSlot, duty.ReplicaConflicting,
+	duty.ReplicaOtherChain, duty.ReplicaWrongSlot, duty.ReplicaWrongClock, duty.ReplicaConflicting,
 }
 
 // NewGateway is New for a gateway. It has gauges of the replicas in place of those of a store, a clock and upstreams,
