@@ -16,7 +16,7 @@ const (
 	ReplicaOtherChain  ReplicaState = "other_chain" // It has another genesis or slot duration.
 	ReplicaWrongSlot   ReplicaState = "wrong_slot"  // Its stream is two or more slots behind or ahead of the gateway.
 	ReplicaWrongClock  ReplicaState = "wrong_clock" // Its clock and the gateway's cannot both be within their bounds.
-	ReplicaConflicting ReplicaState = "conflicting" // The others hold a dependent root, and none of them holds its own.
+	ReplicaConflicting ReplicaState = "conflicting" // It is on a fork, or has attested on one in this epoch.
 )
 
 // ReplicaStatus describes one replica of a gateway. The counts are of duties, since the gateway's start.

@@ -145,7 +145,8 @@ func isSameChain(a, b *duty.ChainSpec) bool {
 
 func (c Connected) apply(m *Machine) {
 	m.effects.hasRegainedReplica = true
-	m.replicas[c.Index].stream = stream{Voter: Voter(c), isOpen: true, slot: m.getCurrentSlot()}
+	slot := m.getCurrentSlot()
+	m.replicas[c.Index].stream = stream{Voter: Voter(c), isOpen: true, slot: slot, requestedSlot: slot}
 }
 
 func (d Disconnected) apply(m *Machine) {
@@ -251,6 +252,7 @@ func (m *Machine) endSlot(slot duty.Slot) {
 				known.complete.add(index)
 			case !sender.hasReached(slot):
 				known.unknown.add(index)
+			case sender.requestedSlot == slot && !m.isAnnounced(slot): // No other replica has shown the duties.
 			case sender.knowsDuties(epochKey{m.spec.EpochOf(slot), dutyType}):
 				known.complete.add(index)
 			}
@@ -260,5 +262,6 @@ func (m *Machine) endSlot(slot duty.Slot) {
 	m.effects.Publish = append(m.effects.Publish, remaining...)
 	for index := range m.replicas {
 		m.replicas[index].countDisagreements(tallies)
+		m.replicas[index].recordSpentRoots(&tallies[duty.Attester])
 	}
 }

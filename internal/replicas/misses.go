@@ -101,8 +101,8 @@ func (t *tally) collectEvidence() (duties map[dutyKey]*evidence, unnamed evidenc
 	return duties, unnamed
 }
 
-// listRemaining ends the count. It returns a record for every duty that addReport has not returned, unless two
-// complete replicas lack that duty: it is then an error of the third. header holds the slot and the type.
+// listRemaining ends the count. It returns a record for every duty that addReport has not returned, unless it is
+// outvoted: it is then an error of one replica. header holds the slot and the type.
 func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record {
 	records := t.listExpired()
 	duties, unnamed := t.collectEvidence()
@@ -110,7 +110,7 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 	known.unknown |= unnamed.possibleVotes
 	recordIndices := map[outcome]int{}
 	for _, key := range slices.SortedFunc(maps.Keys(duties), compareDutyKeys) {
-		if (known.complete &^ duties[key].named).hasQuorum() || duties[key].isReorgOfOneReplica() {
+		if t.isOutvoted(duties[key].named, key.root, known) || duties[key].isReorgOfOneReplica() {
 			continue
 		}
 		result := duties[key].getOutcome(known, key.root)
@@ -126,6 +126,15 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 		records = append(records, newMiss(header, unnamed.getOutcome(known, duty.Root{}), nil))
 	}
 	return records
+}
+
+// isOutvoted reports whether two replicas besides named are complete, or have fired only under other roots than root.
+func (t *tally) isOutvoted(named replicaSet, root duty.Root, known coverage) bool {
+	against := known.complete
+	for _, voters := range t.agreedVoters {
+		against |= voters &^ t.agreedVoters[root]
+	}
+	return (against &^ named).hasQuorum()
 }
 
 func compareDutyKeys(a, b dutyKey) int {

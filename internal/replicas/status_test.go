@@ -34,6 +34,11 @@ func TestReplicaStatesAndReadiness(t *testing.T) {
 				f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
 			}
 		},
+		"[conflicting voting voting] no spare": func(f *fixture) {
+			f.receive(0, withRoot(newVote(1), 2))
+			f.advanceTo(slot+1, slotEventOffset)
+			setRoots(f, 1, 1, 1)
+		},
 		"[not_ready voting voting] no spare": func(f *fixture) {
 			f.step(replicas.StatusReport{ID: "id0", Status: &duty.NodeStatus{}})
 		},
@@ -60,6 +65,25 @@ func TestReplicaStatesAndReadiness(t *testing.T) {
 	}
 }
 
+func TestReplicaVotesBesideFencedAdditionsAndFromTheEpochAfterAFork(t *testing.T) {
+	f, nextEpochSlot := newFixture(t), spec.FirstSlot(spec.EpochOf(slot)+1)
+	f.receive(0, withRoot(newVote(1), 2))
+	f.advanceTo(nextEpochSlot, slotEventOffset)
+	fenced := &duty.NodeStatus{}
+	for dutyType := range duty.TypeCount {
+		fenced.ReadyTypes = append(fenced.ReadyTypes, dutyType)
+	}
+	for index := range replicas.Count {
+		notice := withSlot(newEpochNotice(duty.Resolved, "", 1), nextEpochSlot)
+		notice.Epoch++
+		f.receive(index, newEvent(duty.SlotEvent, nextEpochSlot), notice)
+		f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: fenced})
+	}
+	if status := f.machine.GetStatus(f.now); status.CountVotingReplicas() != replicas.Count {
+		t.Errorf("replicas are %+v, expected all to be voting", status.Replicas)
+	}
+}
+
 func TestMaxDriftThatClosesAWindowIsReported(t *testing.T) {
 	machine, now := replicas.New(replicas.Config{MaxDrift: 5 * time.Second}), spec.SlotStart(slot)
 	for index := range replicas.Count {
@@ -70,7 +94,8 @@ func TestMaxDriftThatClosesAWindowIsReported(t *testing.T) {
 		machine.Step(now, replicas.Connected{Index: index, ID: fmt.Sprint(index)})
 	}
 	status := machine.GetStatus(now)
-	actual := fmt.Sprintf("%d %t %v %v", status.CountVotingReplicas(), status.Ready, status.ReadyTypes, status.DisabledTypes)
+	actual := fmt.Sprintf("%d %t %v %v", status.CountVotingReplicas(), status.Ready,
+		status.ReadyTypes, status.DisabledTypes)
 	if expected := "3 false [attester] [aggregator]"; actual != expected {
 		t.Errorf("voting replicas, readiness, ready and disabled types are %q, expected %q", actual, expected)
 	}

@@ -164,6 +164,11 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 			"no vote in a partial history", histories{complete(0, vote), complete(2), partialEmpty},
 			[]string{known, "attester unconfirmed no_quorum [1]"},
 		},
+		{
+			"a forked replica beside a partial history",
+			histories{complete(0, withRoot(newVote(2), 2)), complete(2, vote), partialVote},
+			[]string{known, "attester expired [1]"},
+		},
 		{"a forked replica", histories{complete(0, vote), complete(1), complete(2)}, []string{known}},
 		{
 			"one vote and a wiped replica", histories{complete(0, vote), newHistory(1, duty.ReasonNoRecord)},

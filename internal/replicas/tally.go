@@ -81,6 +81,8 @@ type tally struct {
 	reports []*report
 	// agreed is sorted, and holds the validators whose duty has been returned in a record.
 	agreed []duty.ValidatorIndex
+	// agreedVoters holds, by dependent root, the replicas that have cast the votes for those.
+	agreedVoters map[duty.Root]replicaSet
 }
 
 // hasReport reports whether the replica has sent the duty event before, as it does after each reconnection.
@@ -119,6 +121,10 @@ func (t *tally) appendAgreed(records []record.Record, first, second *report, row
 	rows, status := second.selectRows(rowIndices), duty.Fired
 	t.agreed = append(t.agreed, rows.Validators...)
 	slices.Sort(t.agreed)
+	if t.agreedVoters == nil {
+		t.agreedVoters = map[duty.Root]replicaSet{}
+	}
+	t.agreedVoters[second.DependentRoot] |= 1<<first.Index | 1<<second.Index
 	if first.Status != duty.Fired || second.Status != duty.Fired {
 		status = duty.Expired
 	}
