@@ -1,12 +1,13 @@
 # Wrong answers that no scheduler could avoid
 
 Each entry names a known issue or a seed with a wrong firing or answer, one input, and two situations that give it. The scheduler must act in the same way in
-both, so it is wrong in B if it does what A requires. The last line says which rule makes A win. A model wrote this page. [Another checked each pair](review-of-limits.md), and rejected three of them and one seed.
+both, so it is wrong in B if it does what A requires. The last line says which rule makes A win. A model wrote this page, and
+another has [reviewed](review-of-limits.md) it. No person has.
 
 The rules are the three [outcomes](../docs/beacon-nodes.md#several-beacon-nodes), and "known duties fire through an outage". Where none decides, the
 scheduler must use neither root, so such a case is a bug and is not listed here. `a287` is the block of branch a in slot 287, and epoch 10 depends on R(9).
 
-## `incorrect-root-without-headers`; seeds 10146 (slot 1015), 10320 (slot 109), 10595 and 9801169
+## `incorrect-root-without-headers`; seeds 10320 and 9801169
 
 - **Input:** A start without a stored root of either boundary, before any head event. No upstream that answers serves a header by root. The head is in slot 340, and the
   attester responses of epochs 10 and 11 name two unknown roots, x and y.
@@ -45,27 +46,12 @@ scheduler must use neither root, so such a case is a bug and is not listed here.
 - **Not covered:** a balancer that alternates between its backends does contradict itself. Where that is not seen within a lease, further requests could
   show it, so that part of the issue is a bug. The plan `first_balancer_has_a_backend_on_an_optimistic_fork` has it.
 
-## `empty-committee-after-few-seats`
-
-- **Input:** In epoch 10, every upstream answers the payload committee of epoch 11 with status 200, the root R(10) and no rows.
-- **A:** No listed validator has a seat. Queries must answer `not_assigned`.
-- **B:** The servers lack that committee until their head is in epoch 11.
-- **Decided by** outcome 2. A repeated request in epoch 11 would save the firings of B, but not its earlier answers, and would cost every small list a request per epoch.
-
 ## `misrouted-sync-response`
 
 - **Input:** Two upstreams with the same genesis, heads and roots. The first answers every sync request with committee x, and the second with y. Neither names a root.
 - **A:** The first is healthy. The duties of x must fire.
 - **B:** The first's sync requests reach another chain.
 - **Decided by** outcome 1.
-
-## `final-root-outlives-an-unseen-reorg`
-
-- **Input:** The stored root is a287. Every upstream shows the head of slot 286, and refuses headers by root.
-- **A:** They have restarted behind, and a287 is canonical. They serve nothing of epoch 10, which is an outage, so its known duties fire.
-- **B:** A reorg has orphaned a287.
-- **Decided by** the rule on outages, together with "no worse than in 0.3.0" for upstreams without headers. This is the weakest entry: an old head can
-  also be read as a contradiction, and neither root would then be used.
 
 ## `failed-save-revives-an-orphan`
 
@@ -95,9 +81,13 @@ scheduler must use neither root, so such a case is a bug and is not listed here.
 - **B:** The first has missed the fork.
 - **Decided by** outcome 1, until the first is 8 slots behind.
 
-## Lost duties with the same input
+## Pairs that the review rejected
 
-| Seed | Input | A | B |
-|-|-|-|-|
-| 10041 | A new disk on a chain of under 500 slots, whose only head is over an epoch old | The spec's slot duration is too short, so its duties are wrong | The chain has halted. Outcome 2 asks for duties here, and "never wrong" is given priority. |
-| 10587 | The first of two upstreams is 30 slots ahead on another branch, and then fails | The second is frozen on an orphan | The first was a fork beside empty slots. Outcome 2 asks for duties here, so this remains a bug. |
+These are open bugs.
+
+| Issue or seed | The pair | What is right in both |
+|-|-|-|
+| `empty-committee-after-few-seats` | A list without a seat; a server that lacks the committee until its head is in that epoch | `unresolved` until then. That costs each small list a request per epoch, and the checker needs that cause of an unresolved answer. |
+| `final-root-outlives-an-unseen-reorg` | A restart behind; a reorg, both without headers by root | Neither root. Such an upstream would then lose duties after a restart behind that it keeps in 0.3.0. |
+| 10041 | A slot duration that is too short; a halted young chain | Outcome 2 decides for the halt. |
+| 10587 | The first of two is 30 slots ahead on another branch and fails: the second is frozen on an orphan; the first was a fork | Outcome 2 decides for the second's root. |

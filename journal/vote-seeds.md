@@ -4,6 +4,7 @@
 
 At cb31b29, 40 of 600 seeds of 1,000 slots failed, and 12 had a wrong firing or answer that the vote caused. On 300 unseen seeds, firings under another
 root exceeded those of 861022f by 2.8%. A model traced the seeds and made these changes; no person has reviewed them.
+Another model has [reviewed](review-of-limits.md) the changed tests of the first half, and [the inputs that fit two situations](indistinguishable-inputs.md).
 
 ## Causes and changes
 
@@ -16,6 +17,7 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 10244, 10146 | At a start, the only upstream with headers had not shown a head yet, so it was not asked. | Any upstream that has not failed is a source, and each has 3 s. | `only_header_source_answers_last_at_a_start`, `all_upstreams_name_earlier_roots_at_a_reboot` |
 | 10616 | After a restart, the root of an epoch earlier replaced the stored one. | An upstream that has named the root in use for the next boundary cannot replace it. | `earlier_roots_do_not_replace_a_stored_root` |
 | 10186, 10178 | A lease outlasted the failure of its upstream. A response in flight outlasted a contradicting event. | A root that an answering view has left, and none holds, is suspended. This replaces `IsRefusing`. | `forked_first_fails_while_its_lease_lasts` |
+| 13190 | The same, for an event that waits for the proof of the chain. | A rival counts as having left. | `held_event_opposes_the_leases_of_unreachable_upstreams` |
 | 10228, 10123 | A view before the boundary never opposed a root. | It does after a `chain_reorg`, or if all supporters are impaired. | `frozen_orphan_beside_a_reorg_to_before_the_boundary`, `inconsistent_fork_beside_a_head_before_the_boundary` |
 | 10309, 10123 | Their plans still failed with 6 and 11 of 21 other seeds. | Headers that alternate make an upstream inconsistent. Any unimpaired view with another root, however old, opposes impaired supporters. Now 1 and 0 fail. | The same plans |
 | 10391 | A flagged vote completed a majority. | It counts for a new root once it has been validated. An optimistic view also counts beside a healthy opponent. | `flagged_vote_completes_no_majority` |
@@ -75,11 +77,12 @@ payload committee beside a second upstream. Each prevents a wrong answer that ha
 
 | Seeds | State |
 |-|-|
-| 10759, 13149 | All upstreams name earlier roots, beside further faults. Some serve headers, so these are bugs. Not traced to their ends. |
+| 10146, 10759, 13149 | All upstreams name earlier roots, beside further faults. Some serve headers, so these are bugs. Not traced to their ends. |
 | 10885, 11110 | An optimistic fork continues the last canonical block through 8 empty slots, so the healthy upstream looks stalled. Neither root should now be used, but outcome 2 asks for duties. |
-| 10677, 10878, 10981, 13131, 13151, 13190 | A stale root for up to a few slots while most upstreams are impaired in different ways |
+| 10677, 10878, 10981, 13131, 13151 | A stale root for up to a few slots while most upstreams are impaired in different ways |
 | 10627 | A lagging backend answers an empty payload committee while the view's head is in its epoch. |
-| 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. The guess is that they wait for the lookup, which needs a supporter. |
+| 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. By reading the code, they queue behind a saved record whose root is suspended. |
+| 10041, 13406 | A new store fetches no duties while the only heads are over an epoch old, on a young chain. Outcome 2 asks for them. |
 | 9800821 | A silent return to a branch whose last known block is higher still counts as a stall. |
 
 ## Changed tests
@@ -92,7 +95,7 @@ Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing whe
 | `reorg_beside_a_hung_or_slow_stalled_upstream_is_followed_at_once` (renamed) | 3 | It is followed once that upstream's probe has timed out. |
 | `outvoted_fork_does_not_win_a_short_outage_of_the_majority` | 3 | A majority that refuses requests loses its duties, as one that hangs did. |
 | `only_upstream_is_used_whatever_its_flag` (renamed) | 3 | The flag begins after a validated head. A new script expects no firing under a flag that precedes a first start. |
-| The known bug `stopped-majority-keeps-its-fork` | 3 | Its fork no longer fires. The script expects no firing for 8 slots, which is `absent-majority-suspends-a-split`. |
+| The known bug `stopped-majority-keeps-its-fork` | 3 | Its fork no longer fires. The script forbids that root. The duties that wait for 8 slots are `absent-majority-suspends-a-split`. |
 | The known bug `late-import-of-a-last-block` | 3 | Its script expects no firing, by the same rule. Seed 6 of `TestOneHealthyUpstreamIsEnough` remains its test. |
 | The known bug `silent-return-to-older-head` | | Its node now has `keeps-blocks`, as one that has not restarted does. Without headers it is `lower-head-in-a-reconnect`. |
 | The known bugs `two-incorrect-roots-agree`, `lagging-backend-names-a-first-root`, `flagged-reorg-beside-a-fork` | | Fixed; their scripts are unchanged |

@@ -134,7 +134,7 @@ func (e *Election) hasLostAllHolders(next *Choice) (isOpposed bool) {
 		case r.LeaseState == chainview.Absent, r.IsUnreachable:
 		case cmp.Or(r.Root, next.Root) != next.Root:
 			isOpposed = isOpposed || ((r.IsFinal || r.IsReorged) && e.isOpponent(index, next))
-		case r.IsWithdrawn && r.RootAfterReorg != next.Root:
+		case !getRivalRoot(r, next).IsZero():
 			isOpposed = true
 		default:
 			return false
