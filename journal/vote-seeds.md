@@ -30,6 +30,26 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 13078, 13143 | A majority in empty slots counted as stalled once a fork had won in its absence. | It is stalled only behind a known block. | `majority_in_empty_slots_returns_beside_a_fork` |
 | 10553, 10066 | A held `chain_reorg` overrode the roots of its own head event. | It does not. | `held_reorg_event_follows_its_head_event` |
 
+## Result
+
+517 seeds of 1,000 slots from 50000001, which nobody traced. The build has that hour's changes to the clock and the records too, and lacks the fix for seed 13190.
+The totals were read four times on the first 150 to 300 of these seeds, and one reading decided to keep the rule on optimistic starts. The baseline is
+`experiments/seedbaseline`. It also fails the checker's later rules on records, so its number of failing seeds does not compare.
+
+| | 861022f | Now |
+|-|-|-|
+| Canonical firings | 10,840,322 | 10,873,685 |
+| Firings under another root | 697,798 | 689,140 |
+| Stale answers | 2,615,139 | 1,480,831 |
+| Firings before their slot | 17,825 | 16,598 |
+| Firings after their slot | 2,251 | 1,003 |
+| Requests | 24,398,396 | 23,308,117 |
+| Seeds with a wrong firing or answer | 96 | 8 |
+| Failing seeds | | 24 |
+
+The target was no wrong seed, and 0.5% failing. It is missed. One seed gives 1.1 million of the difference in stale answers, and 2.2 million of that in requests. Without it,
+stale answers fall by about 1%, and requests rise by about 5%. Without the best seed, firings under another root are about 0.5% above the baseline.
+
 ## Firings under another root
 
 In 80 debugging seeds, by the state of the operator's upstreams at the firing:
@@ -64,10 +84,10 @@ Per process, at 12 s slots, from a start without a store in slot 20 of an epoch.
 
 | Upstreams | 3 slots: 861022f | cb31b29 | Now | 130 slots: 861022f | cb31b29 | Now |
 |-|-|-|-|-|-|-|
-| 1 | 22 | 25 | 23 | 82 | 86 | 83 |
+| 1 | 22 | 25 | 23 | 82 | 86 | 84 |
 | 2 | 30 | 39 | 32 | 85 | 93 | 86 |
-| 3 | 45 | 54 | 46 | 220 | 225 | 217 |
-| 1 with only v1 proposers, after Fulu | 31 | 56 | 54 | 95 | 120 | 117 |
+| 3 | 45 | 54 | 45 | 220 | 225 | 217 |
+| 1 with only v1 proposers, after Fulu | 31 | 56 | 54 | 95 | 120 | 118 |
 
 A stream that opens now costs a header, and no duty request unless the head has moved. A view without a root no longer counts as a split, which had started a walk.
 The rest stays above 861022f: the headers that test a start's root and checkpoint, the walk for v1 proposers, and one request per epoch for an empty
@@ -83,6 +103,7 @@ payload committee beside a second upstream. Each prevents a wrong answer that ha
 | 10627 | A lagging backend answers an empty payload committee while the view's head is in its epoch. |
 | 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. By reading the code, they queue behind a saved record whose root is suspended. |
 | 10041, 13406 | A new store fetches no duties while the only heads are over an epoch old, on a young chain. Outcome 2 asks for them. |
+| A replica seed | Before Fulu, the head event of a reorg to an old slot precedes its `chain_reorg`, and counts as catching up. The next epoch's proposals wait for a lease. |
 | 9800821 | A silent return to a branch whose last known block is higher still counts as a stall. |
 
 ## Changed tests
@@ -95,6 +116,7 @@ Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing whe
 | `reorg_beside_a_hung_or_slow_stalled_upstream_is_followed_at_once` (renamed) | 3 | It is followed once that upstream's probe has timed out. |
 | `outvoted_fork_does_not_win_a_short_outage_of_the_majority` | 3 | A majority that refuses requests loses its duties, as one that hangs did. |
 | `only_upstream_is_used_whatever_its_flag` (renamed) | 3 | The flag begins after a validated head. A new script expects no firing under a flag that precedes a first start. |
+| The mutant `stalled view wins a tie` | 3 | The scripts now catch it, because its simulated case no longer expects the second upstream to win. |
 | The known bug `stopped-majority-keeps-its-fork` | 3 | Its fork no longer fires. The script forbids that root. The duties that wait for 8 slots are `absent-majority-suspends-a-split`. |
 | The known bug `late-import-of-a-last-block` | 3 | Its script expects no firing, by the same rule. Seed 6 of `TestOneHealthyUpstreamIsEnough` remains its test. |
 | The known bug `silent-return-to-older-head` | | Its node now has `keeps-blocks`, as one that has not restarted does. Without headers it is `lower-head-in-a-reconnect`. |

@@ -37,7 +37,7 @@ func listVoteMutants() []mutant {
 		newMutant("no root is trusted after a return to an older head", scriptsTest, servedRoots,
 			"case !isFinal && root == v.regressedHead:", "case !v.regressedHead.IsZero():"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
-		newMutant("stalled view wins a tie", cases, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),
+		newMutant("stalled view wins a tie", scriptsTest, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),
 		newMutant("lagging view votes", seeds, ballots, "return rankLagging", "return rankCurrent"),
 		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", ballots, "2*count > len(reports)", "false"),
 		newMutant("optimistic view votes", cases, ballots, "return rankOptimistic", "return rankCurrent"),
