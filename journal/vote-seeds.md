@@ -48,7 +48,7 @@ The totals were read four times on the first 150 to 300 of these seeds, and one 
 | Failing seeds | | 24 |
 
 The target was no wrong seed, and 0.5% failing. It is missed. One seed gives 1.1 million of the difference in stale answers, and 2.2 million of that in requests. Without it,
-stale answers fall by about 1%, and requests rise by about 5%. Without the best seed, firings under another root are about 0.5% above the baseline.
+stale answers fall by about 2%, and requests rise by about 5%. Without the best seed, firings under another root are 0.4% above the baseline.
 
 ## Firings under another root
 
