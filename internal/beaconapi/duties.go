@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -160,7 +161,11 @@ func (q *dutyQuery) findAnswer(view *View) *dutyAnswer {
 func (h *handler) forwardDuties(ctx context.Context, c *call, query *dutyQuery) (result attempt) {
 	c.header.Set("Accept", jsonType)
 	c.checkReply = func(ctx context.Context, r *reply) error {
-		view, root := h.Node.GetView(), h.findDependentRoot(r.body)
+		view := h.Node.GetView()
+		root, err := h.parseDutyReply(r.body, view.Spec, query.epoch)
+		if err != nil {
+			return fmt.Errorf("decode the duties of epoch %d: %w", query.epoch, err)
+		}
 		isConfirmed := func(v *View) bool { return v.isOnWinningBranch(r.client) && query.isRootInUse(v, root) }
 		// The response can be ahead of the vote, which then follows with the upstream's next event.
 		if _, ok := h.waitForView(ctx, view.getHedgeDelay(), isConfirmed); !ok {
@@ -176,19 +181,33 @@ func (h *handler) forwardDuties(ctx context.Context, c *call, query *dutyQuery) 
 	}
 }
 
-// findDependentRoot returns zero if body names none.
-func (h *handler) findDependentRoot(body []byte) (root duty.Root) {
-	errFound := errors.New("found")
-	reader := yieldingReader{bytes.NewReader(body), h.work}
-	// An invalid body leaves root zero.
-	_ = jx.Decode(reader, firstBufferBytes).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
-		if string(key) != "dependent_root" {
+// parseDutyReply returns the dependent root, or zero if body names none. It refuses an incomplete document, and a row
+// of another epoch.
+func (h *handler) parseDutyReply(body []byte, spec *duty.ChainSpec, epoch duty.Epoch) (root duty.Root, err error) {
+	checkMember := func(decoder *jx.Decoder, key []byte) error {
+		if string(key) != "slot" {
 			return decoder.Skip()
 		}
-		text, err := decoder.StrBytes()
-		return cmp.Or(err, root.UnmarshalText(text), errFound)
+		var slot duty.Slot
+		if err := decodeInteger(decoder, &slot); err != nil || spec.EpochOf(slot) == epoch {
+			return err
+		}
+		return fmt.Errorf("slot %d is in another epoch", slot)
+	}
+	decoder := jx.Decode(yieldingReader{bytes.NewReader(body), h.work}, firstBufferBytes)
+	err = decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) error {
+		switch string(key) {
+		case "dependent_root":
+			text, err := decoder.StrBytes()
+			return cmp.Or(err, root.UnmarshalText(text))
+		case "data":
+			if decoder.Next() != jx.Null { // A server can encode an empty list as null.
+				return decoder.Arr(func(decoder *jx.Decoder) error { return decoder.ObjBytes(checkMember) })
+			}
+		}
+		return decoder.Skip()
 	})
-	return root
+	return root, err
 }
 
 // isRootInUse reports whether a response that names root is of the winning branch.

@@ -153,15 +153,21 @@ func TestSlowReaderDoesNotCompleteAnOrphanedResponse(t *testing.T) {
 	})
 }
 
-func TestForkedFirstUpstreamGetsNoDutyRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 3, nil)
-		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultMinorityFork})
-		f.startAndSettle()
-		for path, body := range listDutyRequests(startEpoch, unlistedIndices) {
-			f.expectUpstreamAnswer(path, body)
-		}
-	})
+func TestFaultyFirstUpstreamServesNoDuties(t *testing.T) {
+	for _, kind := range []beacontest.FaultKind{
+		beacontest.FaultMinorityFork, beacontest.FaultTruncatedBody, beacontest.FaultInconsistentBody,
+	} {
+		runSubtest(t, string(kind), func(t *testing.T) {
+			f := newFixture(t, 3, nil).startAndSettle()
+			f.addFault(0, beacontest.Fault{Kind: kind})
+			f.sleepUntil(startSlot+3, 5*time.Second)
+			for path, body := range listDutyRequests(startEpoch, formatIndices(0, validatorCount)) {
+				if kind != beacontest.FaultInconsistentBody || !strings.Contains(path, "sync") { // Its rows have no slot.
+					f.expectUpstreamAnswer(path, body)
+				}
+			}
+		})
+	}
 }
 
 // sendConcurrently sends clientCount requests at once, and requires status 200.
