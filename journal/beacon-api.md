@@ -40,7 +40,8 @@ A slot without a listed duty is refused. To let unlisted validators through woul
 - Prysm and Vouch were not run, because the module proxy refused both.
 
 A model that used the product as an operator found two more faults, both fixed: an error response's `Eth-` headers could quote the upstream's URL, and
-the header `Eth-Consensus-Version: deneb` turned off the check of attestations. Sixteen stalled uploads can still use up the memory limit for 30 s.
+the header `Eth-Consensus-Version: deneb` turned off the check of attestations. It also got truncated and inconsistent forwarded duties,
+and a past epoch's orphaned set, because only the current roots were checked. Those are fixed too. Sixteen stalled uploads can still use up the memory limit for 30 s.
 
 ## A request for 120,000 attesters
 

@@ -28,7 +28,7 @@ the stores were on tmpfs. Each case ran once. A duty response counts as equal if
 | The client's `Eth-Consensus-Version`, or the v1 route, turned off the gate's check of signed attestations | Fixed, and run again |
 | A 30 MB request that repeats one index was answered in full, for 10 s | Limited to 2,000,000 indices |
 | With a mistyped `--cluster`, the exporter logged that no operator had answered | Fixed: it names the ID, as the command without the exporter does |
-| A forwarded duty response with cut JSON or another epoch's rows passes, although healthy nodes follow. So does a past epoch's orphaned root. | Open, and in the manual. The scheduler's own sets are validated. |
+| A forwarded duty response with cut JSON or another epoch's rows passes, although healthy nodes follow. So does a past epoch's orphaned root. | Fixed: the rows are checked, and a past epoch needs a current answer of the same node |
 | 16 clients that stall in 32 MB bodies make every other `POST` fail with 503 | Open: it is the documented limit |
 | A backup of a corrupt store exits with status 0. SIGHUP ends the exporter. | The manual now says to read the copy, and that the exporter has no reload |
 | Within `max-drift` before an epoch, its v1 proposers already have that epoch's root | Kept: the rows are equal, and the node's root follows at the boundary |

@@ -2,20 +2,16 @@ package beaconapi
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/go-faster/jx"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
@@ -23,8 +19,7 @@ import (
 // scheduler's set, so that after a reorg hundreds of clients do not delay the one request that serves them all.
 const maxInterimRequests = 4
 
-var errUnconfirmedRoot = newError(http.StatusServiceUnavailable,
-	"no beacon node has served these duties under the dependent root that the vote confirms")
+const proposerV1Route = "GET v1/validator/duties/proposer"
 
 // dutyEndpoint is one of the Beacon API's duty routes.
 type dutyEndpoint struct {
@@ -35,7 +30,7 @@ type dutyEndpoint struct {
 
 // dutyEndpoints is keyed by the method, and the path between /eth/ and the epoch.
 var dutyEndpoints = map[string]dutyEndpoint{
-	"GET v1/validator/duties/proposer":  {dutyType: duty.Proposer, namesOwnBoundary: true},
+	proposerV1Route:                     {dutyType: duty.Proposer, namesOwnBoundary: true},
 	"GET v2/validator/duties/proposer":  {dutyType: duty.Proposer},
 	"POST v1/validator/duties/attester": {dutyType: duty.Attester},
 	"POST v1/validator/duties/sync":     {dutyType: duty.SyncMessage},
@@ -155,79 +150,4 @@ func (q *dutyQuery) findAnswer(view *View) *dutyAnswer {
 		return nil
 	}
 	return answer
-}
-
-// forwardDuties repeats the request while the upstreams' responses lag behind the vote, for up to voteTimeout.
-func (h *handler) forwardDuties(ctx context.Context, c *call, query *dutyQuery) (result attempt) {
-	c.header.Set("Accept", jsonType)
-	c.checkReply = func(ctx context.Context, r *reply) error {
-		view := h.Node.GetView()
-		root, err := h.parseDutyReply(r.body, view.Spec, query.epoch)
-		if err != nil {
-			return fmt.Errorf("decode the duties of epoch %d: %w", query.epoch, err)
-		}
-		isConfirmed := func(v *View) bool { return v.isOnWinningBranch(r.client) && query.isRootInUse(v, root) }
-		// The response can be ahead of the vote, which then follows with the upstream's next event.
-		if _, ok := h.waitForView(ctx, view.getHedgeDelay(), isConfirmed); !ok {
-			return errUnconfirmedRoot
-		}
-		return nil
-	}
-	for deadline := time.Now().Add(voteTimeout); ; {
-		result.reply, result.err = h.forwardCall(ctx, c)
-		if !errors.Is(result.err, errUnconfirmedRoot) || time.Now().After(deadline) {
-			return result
-		}
-	}
-}
-
-// parseDutyReply returns the dependent root, or zero if body names none. It refuses an incomplete document, and a row
-// of another epoch.
-func (h *handler) parseDutyReply(body []byte, spec *duty.ChainSpec, epoch duty.Epoch) (root duty.Root, err error) {
-	checkMember := func(decoder *jx.Decoder, key []byte) error {
-		if string(key) != "slot" {
-			return decoder.Skip()
-		}
-		var slot duty.Slot
-		if err := decodeInteger(decoder, &slot); err != nil || spec.EpochOf(slot) == epoch {
-			return err
-		}
-		return fmt.Errorf("slot %d is in another epoch", slot)
-	}
-	decoder := jx.Decode(yieldingReader{bytes.NewReader(body), h.work}, firstBufferBytes)
-	err = decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) error {
-		switch string(key) {
-		case "dependent_root":
-			text, err := decoder.StrBytes()
-			return cmp.Or(err, root.UnmarshalText(text))
-		case "data":
-			if decoder.Next() != jx.Null { // A server can encode an empty list as null.
-				return decoder.Arr(func(decoder *jx.Decoder) error { return decoder.ObjBytes(checkMember) })
-			}
-		}
-		return decoder.Skip()
-	})
-	return root, err
-}
-
-// isRootInUse reports whether a response that names root is of the winning branch.
-func (q *dutyQuery) isRootInUse(view *View, root duty.Root) bool {
-	dependency := dutytable.GetDependency(view.Spec, dutytable.GetEndpoint(q.dutyType), q.epoch)
-	firstBoundary, lastBoundary := dutytable.GetPreviousEpoch(view.GetEpoch()), view.GetEpoch()
-	if dependency.IsRootless || dependency.Boundary < firstBoundary {
-		// No vote names the root, but an upstream that holds a later one also holds its ancestors.
-		return !view.findRoot(firstBoundary).IsZero()
-	}
-	boundaries := []duty.Epoch{dependency.Boundary}
-	switch {
-	case q.namesOwnBoundary:
-		boundaries = append(boundaries, q.epoch)
-	case q.dutyType == duty.PayloadAttester: // Servers differ on the root of the Gloas fork epoch.
-		boundaries = append(boundaries, dutytable.GetPreviousEpoch(q.epoch))
-	}
-	return !root.IsZero() && slices.ContainsFunc(boundaries, func(boundary duty.Epoch) bool {
-		// For a boundary that lies ahead, a server names its head or the last boundary's root.
-		inUse := view.findRoot(min(boundary, lastBoundary))
-		return root == inUse || (boundary > lastBoundary && root == view.Head.Root)
-	})
 }

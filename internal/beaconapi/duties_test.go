@@ -121,6 +121,19 @@ func TestNoAnswerIsFromAnOrphanedSet(t *testing.T) {
 	}
 }
 
+func TestPastEpochIsNotAnsweredFromAnOrphanedBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndSettle()
+		f.sleepUntil(startSlot+2, 5*time.Second)
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultOldBranch, Delay: 2 * time.Second})
+		depth := f.getChain().GetReorgDepth(duty.Attester, startEpoch-1, f.getElapsed())
+		require.NoError(t, f.upstreams[0].InjectReorg(beacontest.Reorg{Depth: depth}))
+		time.Sleep(500 * time.Millisecond)
+		expected := f.getChain().GetCanonicalRoot(duty.Attester, startEpoch-1, f.getElapsed())
+		f.expectResponse(f.sendRequest(getAttesterPath(startEpoch-1), unlistedIndices), http.StatusOK, expected.String())
+	})
+}
+
 func TestForwardedAnswerThatAReorgOvertakesIsRequestedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndSettle()
@@ -162,9 +175,7 @@ func TestFaultyFirstUpstreamServesNoDuties(t *testing.T) {
 			f.addFault(0, beacontest.Fault{Kind: kind})
 			f.sleepUntil(startSlot+3, 5*time.Second)
 			for path, body := range listDutyRequests(startEpoch, formatIndices(0, validatorCount)) {
-				if kind != beacontest.FaultInconsistentBody || !strings.Contains(path, "sync") { // Its rows have no slot.
-					f.expectUpstreamAnswer(path, body)
-				}
+				f.expectUpstreamAnswer(path, body)
 			}
 		})
 	}

@@ -157,7 +157,11 @@ func chooseFailure(failures []attempt) (*reply, error) {
 
 func (h *handler) sendAttempt(ctx context.Context, c *call, upstream *Upstream, index int) attempt {
 	result := attempt{index: index}
-	result.reply, result.err = h.fetchReply(ctx, c, upstream)
+	if c.duties != nil {
+		result.reply, result.err = h.fetchDuties(ctx, c, upstream)
+	} else {
+		result.reply, result.err = h.fetchReply(ctx, c, upstream)
+	}
 	h.metrics.countAttempt(upstream.Name, &result, ctx.Err() != nil)
 	if result.err != nil && ctx.Err() == nil {
 		h.Logger.Debug("forwarded request failed", "upstream", upstream.Name, "path", c.path, "error", result.err)
@@ -191,10 +195,6 @@ func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (
 		return nil, fmt.Errorf("the response exceeds %d MiB", maxBytes>>20)
 	case len(r.body) > maxBytes:
 		r.rest = response.Body
-	case c.checkReply != nil:
-		if err := c.checkReply(ctx, r); err != nil {
-			return nil, err
-		}
 	}
 	return r, nil
 }

@@ -36,8 +36,8 @@ type call struct {
 	method string
 	header http.Header
 	body   []byte
-	// checkReply, if set, can reject a reply with status 200.
-	checkReply func(context.Context, *reply) error
+	// duties is set for a duty request.
+	duties *dutyQuery
 	// isInterim is true if the scheduler is fetching the same duties.
 	isInterim bool
 }
