@@ -88,6 +88,9 @@ Slow beacon nodes were faster, presumably because the processes then hedge later
 
 ## Tests
 
+The Lodestar test passed four of six runs. It failed twice at load averages of 120 to 156 on 32 threads. The first failure's output was not kept. In the second,
+blocks and attestations of slots 15 to 41 were lost with and without the gate, while another run of the test started. Overload is the likely cause, but it was not traced.
+
 No existing test's assertions changed. Lodestar's nodes now accept one peer, the benchmark's floor reads a request's body, one mutant's patch text followed a
 renamed condition, and the low-priority queue's test moved with its code. Of eight defects planted by hand in the new package, four survived its first tests: the limit
 of four requests, the head in the merge key, the memory limit and the optimistic flag. Each now has a test that fails.
