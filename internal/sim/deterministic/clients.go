@@ -113,7 +113,8 @@ func (c *component) scheduleQuery(targetCount int, findTarget func() queryTarget
 			if c.random.IntN(2) == 0 {
 				slot = max(slot+duty.Slot(c.random.Uint64N(2*epochLength)), duty.Slot(epochLength)) - duty.Slot(epochLength)
 			}
-			c.sendQuery(target, duty.Type(c.random.IntN(int(duty.TypeCount))), slot, c.random.Float64() < queries.ClusterFraction)
+			dutyType := duty.Type(c.random.IntN(int(duty.TypeCount)))
+			c.sendQuery(target, dutyType, slot, c.random.Float64() < queries.ClusterFraction)
 		}
 		c.scheduleQuery(targetCount, findTarget)
 	})

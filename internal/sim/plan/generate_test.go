@@ -8,22 +8,29 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
+// expandThroughFile requires the file of scenario to expand to the same plan, and returns that.
+func expandThroughFile(t *testing.T, scenario *Scenario) *Plan {
+	t.Helper()
+	expected, err := Expand(scenario)
+	require.NoError(t, err)
+	document, err := scenario.Marshal()
+	require.NoError(t, err)
+	parsed, err := Parse(document)
+	require.NoError(t, err)
+	actual, err := Expand(parsed)
+	require.NoError(t, err)
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("seed %d: the file expands to another plan:\n%s", scenario.Seed, document)
+	}
+	return actual
+}
+
 func TestGeneratedScenariosAreValidFilesWithEveryKindAndMode(t *testing.T) {
 	kinds, modes, upstreamCounts := map[FaultKind]bool{FaultPartition: true}, map[beacontest.FaultKind]bool{}, map[int]int{}
 	for seed := range uint64(400) {
 		scenario, err := GenerateScenario(seed, 200)
 		require.NoError(t, err)
-		expected, err := Expand(scenario)
-		require.NoError(t, err)
-		document, err := scenario.Marshal()
-		require.NoError(t, err)
-		parsed, err := Parse(document)
-		require.NoError(t, err)
-		actual, err := Expand(parsed)
-		require.NoError(t, err)
-		if !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("seed %d: the file expands to another plan:\n%s", seed, document)
-		}
+		actual := expandThroughFile(t, scenario)
 		upstreamCounts[len(actual.Upstreams)]++
 		for _, fault := range actual.Faults {
 			kinds[fault.Kind], modes[fault.Mode] = true, true

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -73,17 +72,7 @@ func TestGeneratedReplicaScenariosAreValidFilesWithEveryKind(t *testing.T) {
 	for seed := range uint64(200) {
 		scenario, err := GenerateReplicaScenario(seed, 200)
 		require.NoError(t, err)
-		expected, err := Expand(scenario)
-		require.NoError(t, err)
-		document, err := scenario.Marshal()
-		require.NoError(t, err)
-		parsed, err := Parse(document)
-		require.NoError(t, err)
-		actual, err := Expand(parsed)
-		require.NoError(t, err)
-		if !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("seed %d: the file expands to another plan:\n%s", seed, document)
-		}
+		actual := expandThroughFile(t, scenario)
 		for _, fault := range actual.Faults {
 			kinds[fault.Kind] = true
 		}
