@@ -104,7 +104,7 @@ func (g *gateway) superviseProcess() {
 	p, config := &gatewayProcess{gateway: g, reads: make([]*call, len(g.subscribers))}, replicas.Config{MaxDrift: maxDrift}
 	for index, replica := range g.replicas {
 		config.Names[index] = replica.plan.Operators[index].Name
-		p.links[index] = &link{gatewayProcess: p, replica: replica}
+		p.links[index] = &link{gatewayProcess: p, replica: replica, heardAt: g.now}
 		p.scheduleAction(g.now, p.links[index].pollStatus)
 	}
 	p.machine = replicas.New(config)
