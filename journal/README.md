@@ -95,6 +95,7 @@ the fix, its cost and its test.
 | | [Independent checker](independent-checker.md) | Judging from the ground truth and three outcomes, with five totals that have no exemption |
 | | [Convergence](convergence.md) | After its faults end, a node must answer as a new one does |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
+| | [Simulating replicas](replica-simulation.md) | A gateway is judged by a node's rules and by its replicas' votes, and what its seeds found |
 | | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
 | | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |
 | | [Scale runs](scale-runs.md) | The collective, ten times it and one process per seat, as a ratio to a bare sleep and sync |

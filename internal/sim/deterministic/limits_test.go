@@ -24,6 +24,22 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
+	"signer_resumes_while_a_replica_returns": {
+		bugName: "rebuild-delays-live-duties", ruleNames: "P5/not_delivered",
+	},
+	"gateway_resumes_beside_a_forked_replica": {
+		bugName: "gateway-pause-hides-a-vote", ruleNames: "P1/stored_not_delivered",
+	},
+	"v1_upstream_reorgs_before_the_boundary": {
+		bugName: "v1-proposers-after-a-boundary-reorg", ruleNames: `(P[35]/\w+ ?)+`,
+	},
+	"sync_period_starts_without_headers": {
+		bugName: "unresolved-without-headers", ruleNames: "P3/unresolved_without_cause",
+	},
+	"probe_precedes_a_late_block_without_headers": {
+		bugName: "unresolved-without-headers", ruleNames: "P3/unresolved_without_cause",
+	},
+
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`},
