@@ -42,9 +42,9 @@ nearly all involved ended slots, which the model lacks. Each fixed one has a pla
 
 Of the 8 failures in the untraced range, 3 were skipped `expired` events, 2 unreported losses, 1 a performed duty that was later reported as
 `missed`, and 2 unresolved queries, one of them at the gateway. Seed 939 and about 1,100 further seeds then showed a cause of each of the first two kinds, but not
-of `fired_and_missed` or of the gateway's query. Four known issues remain from them: `rebuild-delays-live-duties` (4 seeds, all at 2 s slots) and
-`gateway-pause-hides-a-vote` in the gateway, and `v1-proposers-after-a-boundary-reorg` and `unresolved-without-headers` in a node. Seed 1539 has a
-replica's unreported miss under a wrong clock, and was not traced.
+of `fired_and_missed` or of the gateway's query. Five known issues remain from them: `rebuild-delays-live-duties` (4 seeds, all at 2 s slots) and
+`gateway-pause-hides-a-vote` in the gateway, and `head-before-reorg-blocks-proposals`, `first-sync-committee-is-late` and `unresolved-without-headers`
+in a node. Seed 1539 has a replica's unreported miss under a wrong clock, and was not traced.
 
 ## Wrong guesses
 
@@ -54,6 +54,8 @@ replica's unreported miss under a wrong clock, and was not traced.
 - The first lag took the second *certain* vote, and so had samples of −240 ms. An instant whose second vote is uncertain is now omitted.
 - Three rules assumed more than a gateway can know or do, and were narrowed: a replay may wait for a replica that has just failed, a paused
   gateway cannot see a replica return, and a replica that answers only a later rebuild can name a fork's duties.
+- Two node failures were first blamed on an upstream's trait that shrinking had kept. Shrinking removes all traits of an upstream or none, and
+  both plans also fail without that one.
 - Two mutants of the clock put the virtual gateway into a busy loop after its wake-up rule changed. The driver now detects that.
 
 ## Mutants

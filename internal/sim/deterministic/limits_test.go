@@ -30,11 +30,11 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"gateway_resumes_beside_a_forked_replica": {
 		bugName: "gateway-pause-hides-a-vote", ruleNames: "P1/stored_not_delivered",
 	},
-	"v1_upstream_reorgs_before_the_boundary": {
-		bugName: "v1-proposers-after-a-boundary-reorg", ruleNames: `(P[35]/\w+ ?)+`,
+	"head_precedes_its_reorg_before_an_epoch": {
+		bugName: "head-before-reorg-blocks-proposals", ruleNames: `(P[35]/\w+ ?)+`,
 	},
-	"sync_period_starts_without_headers": {
-		bugName: "unresolved-without-headers", ruleNames: "P3/unresolved_without_cause",
+	"first_sync_committee_waits_for_a_retry": {
+		bugName: "first-sync-committee-is-late", ruleNames: "P3/unresolved_without_cause",
 	},
 	"probe_precedes_a_late_block_without_headers": {
 		bugName: "unresolved-without-headers", ruleNames: "P3/unresolved_without_cause",

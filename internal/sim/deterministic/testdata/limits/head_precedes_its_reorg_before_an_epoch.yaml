@@ -1,4 +1,4 @@
-description: A reorg shortly before an epoch moves its boundary root back, on a sole upstream without v2 proposers.
+description: Before Fulu, a sole upstream sends the head event of a reorg to a lower head before its chain_reorg, just before an epoch.
 seed: 1249
 first_slot: 16000080
 slot_count: 17
@@ -9,7 +9,7 @@ topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count
 replicas: {enabled: true, gateway_errors: [500ms], subscribers: [{behavior: stalling, count: 1, period: 7.228s, delay: 6m54.622s}]}
 clocks: {max_error: 500ms, max_rate_ppm: 0, operator_errors: [500ms, -500ms, 500ms, -500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
 daemon: {max_drift: 500ms, retention: 20m0s, max_procs: 2}
-upstreams: {count: 4, per_operator: 4, lists: [[0], [1], [2], [3], [3], [3]], latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{max_latency: 1s}, {max_latency: 1s}, {max_latency: 1s}, {clock_offset: 117ms, max_latency: 1s, v1_only: true, sends_head_first: true}]}
+upstreams: {count: 4, per_operator: 4, lists: [[0], [1], [2], [3], [3], [3]], latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{max_latency: 1s}, {max_latency: 1s}, {max_latency: 1s}, {clock_offset: 117ms, max_latency: 1s, sends_head_first: true}]}
 subscribers: {definitions: true}
 queries: {rate: 1.3333333333333333, key_skew: 1.1, cluster_fraction: 0.1}
 faults:

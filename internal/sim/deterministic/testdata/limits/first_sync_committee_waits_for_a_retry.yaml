@@ -1,4 +1,4 @@
-description: A sync committee period starts on a sole upstream without the header route.
+description: The first sync committee is accepted only at a retry, after the Altair fork's first block.
 seed: 261
 first_slot: 16000019
 slot_count: 14
@@ -9,7 +9,7 @@ topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count
 replicas: {enabled: true, gateway_errors: [-500ms], subscribers: [{behavior: reconnecting, count: 1, period: 1.197s, delay: 31.597s}]}
 clocks: {max_error: 500ms, max_rate_ppm: 0, operator_errors: [-500ms, -500ms, -500ms, 500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
 daemon: {max_drift: 500ms, retention: 20m0s, knows_network: true, max_procs: 2}
-upstreams: {count: 4, per_operator: 4, lists: [[0], [1], [2], [3], [3], [3]], latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{max_latency: 1s}, {max_latency: 1s}, {max_latency: 1s}, {clock_offset: 500ms, import_delay: 280ms, max_latency: 1s, zero_sync_distance: true, v1_only: true, missing_endpoints: [header]}]}
+upstreams: {count: 4, per_operator: 4, lists: [[0], [1], [2], [3], [3], [3]], latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{max_latency: 1s}, {max_latency: 1s}, {max_latency: 1s}, {clock_offset: 500ms, import_delay: 280ms, max_latency: 1s, zero_sync_distance: true, v1_only: true}]}
 subscribers: {definitions: true}
 queries: {rate: 1.3333333333333333, key_skew: 1.1, cluster_fraction: 0.1}
 faults:
