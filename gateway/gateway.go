@@ -44,7 +44,9 @@ type Gateway struct {
 	machine       *replicas.Machine
 	status        atomic.Pointer[duty.NodeStatus]
 	streamOptions atomic.Pointer[duty.SubscribeOptions]
-	inputs        chan replicas.Input
+	// replicaRegained is closed and replaced at each replicas.Effects.HasRegainedReplica.
+	replicaRegained atomic.Pointer[chan struct{}]
+	inputs          chan replicas.Input
 	// chainKnown is closed once streamOptions is valid.
 	chainKnown chan struct{}
 
@@ -68,6 +70,7 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, inputs: make(chan replicas.Input), chainKnown: make(chan struct{})}
 	g.voteHTTPClient = cmp.Or(config.HTTPClient, newHTTPClient(0))
 	g.queryHTTPClient = cmp.Or(config.HTTPClient, newHTTPClient(maxQueryConnectionCount))
+	g.replicaRegained.Store(new(make(chan struct{})))
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}

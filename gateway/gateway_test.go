@@ -34,13 +34,21 @@ type fakeReplicas struct {
 	mutex sync.Mutex
 	// hungHosts answer no query, and hostWithoutID is a node of release 0.3.0.
 	hungHosts, hostWithoutID string
-	streams                  map[string]*io.PipeWriter
-	streamQueries            []string
+	// downHost refuses every request.
+	downHost string
+	// histories holds each host's response to a stream with to_slot. The stream of another host stays silent.
+	histories     map[string][]duty.Event
+	streams       map[string]*io.PipeWriter
+	streamQueries []string
 }
 
 func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
 	f.mutex.Lock()
 	host, id, isHung := request.URL.Host, request.URL.Host, strings.Contains(f.hungHosts, request.URL.Host)
+	if host == f.downHost {
+		f.mutex.Unlock()
+		return nil, errors.New("connection refused")
+	}
 	if host == f.hostWithoutID {
 		id = ""
 	}
@@ -52,9 +60,16 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 		defer f.mutex.Unlock()
 		reader, writer := io.Pipe()
 		context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
-		f.streams[host] = writer
-		f.streamQueries = append(f.streamQueries, host+" "+request.URL.Query().Get("from_slot"))
 		response.Body = reader
+		if !request.URL.Query().Has("to_slot") {
+			f.streams[host] = writer
+			f.streamQueries = append(f.streamQueries, host+" "+request.URL.Query().Get("from_slot"))
+		} else if events, found := f.histories[host]; found {
+			go func() {
+				writeEvents(writer, events...)
+				writer.Close()
+			}()
+		}
 		return response, nil
 	case "/v1/status":
 		body, isHung = duty.NodeStatus{Ready: true, Chain: &f.spec, ReplicaID: id}, false
@@ -75,17 +90,28 @@ func (f *fakeReplicas) update(change func()) {
 	change()
 }
 
-func (f *fakeReplicas) sendVote(host string) {
-	event := duty.Event{
+func (f *fakeReplicas) newVote(slot duty.Slot) duty.Event {
+	return duty.Event{
 		ID: duty.EventID{Slot: slot, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Slot: slot, Status: duty.Fired,
-		SlotStart: f.spec.SlotStart(slot), SlotEnd: f.spec.SlotStart(slot + 1),
+		Epoch: f.spec.EpochOf(slot), SlotStart: f.spec.SlotStart(slot), SlotEnd: f.spec.SlotStart(slot + 1),
 		Validators: []duty.ValidatorIndex{7}, ClusterKeys: []duty.ClusterKey{0}, Definitions: make([]duty.Definition, 1),
 	}
+}
+
+func writeEvents(stream io.Writer, events ...duty.Event) {
+	for _, event := range events { // The gateway can have closed the stream.
+		_, _ = fmt.Fprintf(stream, "event: %s\ndata: %s\n\n", event.Kind, event.AppendJSON(nil))
+	}
+}
+
+func (f *fakeReplicas) sendEvent(host string, event duty.Event) {
 	var stream *io.PipeWriter
 	f.update(func() { stream = f.streams[host] })
-	_, _ = fmt.Fprintf(stream, "event: duty\ndata: %s\n\n", event.AppendJSON(nil)) // The gateway can have closed it.
+	writeEvents(stream, event)
 	synctest.Wait()
 }
+
+func (f *fakeReplicas) sendVote(host string) { f.sendEvent(host, f.newVote(slot)) }
 
 // startGateway runs a gateway 1 s into slot. stop returns once Run has.
 func startGateway(t *testing.T, f *fakeReplicas) (g *gateway.Gateway, stop func()) {

@@ -2,13 +2,9 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
 	"time"
 
 	"bifrost.internal/dutyd/client"
-	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
@@ -25,10 +21,8 @@ const (
 
 // request is one question to all replicas.
 type request[T any] struct {
-	// lastTimeout starts at the second answer, and ends the context of the third send.
-	timeout, lastTimeout time.Duration
-	// send can replace the answer's replica ID, which is that of the last status.
-	send func(context.Context, *client.Client, *replicas.Answer[T]) error
+	timeout time.Duration
+	send    func(context.Context, *client.Client, *replicas.Answer[T]) error
 	// isSufficient is called after each answer, with all answers so far.
 	isSufficient func([]replicas.Answer[T]) bool
 }
@@ -54,8 +48,6 @@ func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) er
 		}
 		if question.isSufficient(received) {
 			break
-		} else if len(received) == replicas.QuorumSize {
-			time.AfterFunc(question.lastTimeout, cancel)
 		}
 	}
 	return g.checkAvailable(ctx)
@@ -65,22 +57,26 @@ func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) er
 // replica's state in the status has the cause.
 func (r *request[T]) sendToAll(ctx context.Context, g *Gateway) (answers chan replicas.Answer[T], count int) {
 	answers = make(chan replicas.Answer[T], replicas.Count)
+	return answers, g.startRequests(replicas.ListVoters(g.status.Load()), func(voter replicas.Voter) {
+		answer := replicas.Answer[T]{Voter: voter}
+		if r.send(ctx, g.replicas[voter.Index].queryClient.Load(), &answer) != nil {
+			answer.ID = ""
+		}
+		answers <- answer
+	})
+}
+
+// startRequests calls send in one goroutine per voter, and returns their count. That is 0 once Run has stopped.
+func (g *Gateway) startRequests(voters []replicas.Voter, send func(replicas.Voter)) (count int) {
 	g.requestMutex.RLock()
 	defer g.requestMutex.RUnlock()
 	if g.lifetime.Err() != nil {
-		return answers, 0
+		return 0
 	}
-	voters := replicas.ListVoters(g.status.Load())
 	for _, voter := range voters {
-		g.requests.Go(func() {
-			answer := replicas.Answer[T]{Voter: voter}
-			if r.send(ctx, g.replicas[voter.Index].queryClient.Load(), &answer) != nil {
-				answer.ID = ""
-			}
-			answers <- answer
-		})
+		g.requests.Go(func() { send(voter) })
 	}
-	return answers, len(voters)
+	return len(voters)
 }
 
 // mergeAnswers returns the last result of merge, which also reports whether its answers are sufficient.
@@ -90,7 +86,7 @@ func mergeAnswers[T any](
 ) (T, error) {
 	merged, _ := merge(nil)
 	err := askReplicas(ctx, g, request[T]{
-		timeout: timeout, lastTimeout: timeout,
+		timeout: timeout,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[T]) (err error) {
 			answer.Value, err = send(ctx, replica)
 			return err
@@ -101,44 +97,4 @@ func mergeAnswers[T any](
 		},
 	})
 	return merged, err
-}
-
-type historyAnswer = replicas.Answer[replicas.SlotHistory]
-
-// rebuildSlot is the event log's archive. It waits for the third replica too, whose votes can have changed the order.
-func (g *Gateway) rebuildSlot(slot duty.Slot) ([]record.Record, error) {
-	var histories []replicas.SlotHistory
-	status := g.status.Load()
-	err := askReplicas(g.lifetime, g, request[replicas.SlotHistory]{
-		timeout: replicas.GetHistoryTimeout(status, g.config.MaxDrift), lastTimeout: replicas.LastHistoryTimeout,
-		send: func(ctx context.Context, replica *client.Client, answer *historyAnswer) error {
-			return fetchHistory(ctx, replica, slot, answer)
-		},
-		isSufficient: func(answers []historyAnswer) bool {
-			histories = append(histories, answers[len(answers)-1].Value)
-			return false
-		},
-	})
-	if err != nil {
-		return nil, err
-	}
-	return replicas.RebuildSlot(status.Chain, slot, histories)
-}
-
-func fetchHistory(ctx context.Context, replica *client.Client, slot duty.Slot, answer *historyAnswer) error {
-	connection, err := replica.Connect(ctx, replicas.GetHistoryOptions(slot))
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	answer.ID = connection.GetReplicaID()
-	answer.Value.Voter = answer.Voter
-	for {
-		event, err := connection.ReadEvent()
-		if err != nil {
-			answer.Value.IsPartial = !errors.Is(err, io.EOF)
-			return nil
-		}
-		answer.Value.Events = append(answer.Value.Events, event)
-	}
 }

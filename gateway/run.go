@@ -57,6 +57,9 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	g.status.Store(&status)
 	options, _ := g.machine.GetStreamOptions()
 	g.streamOptions.Store(&options)
+	if effects.HasRegainedReplica {
+		close(*g.replicaRegained.Swap(new(make(chan struct{}))))
+	}
 	if effects.Chain != nil && !wasChainKnown {
 		close(g.chainKnown)
 	}

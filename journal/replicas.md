@@ -38,6 +38,11 @@ come from counterexamples of the deterministic simulation, which are plans in `i
   `expired` events. Two equal histories do not prove the order either, because the absent third can have set it.
 - **A rebuild waits only briefly for the third history, and uses what it has sent.** With 3 s, a signer that resumed in the previous slot
   lost live duties behind it. With 100 ms, it still did in 2 of 1,000 seeds with 2 s slots.
+- **A rebuild asks every replica, and asks a failed one again when a replica returns.** It first asked only those that were reachable at
+  its start. If one of these had a slow clock, live duties of the other two waited up to 1 s, and were lost in 4 of 1,100 seeds.
+- **A duty with one vote makes the next slot wait up to 50 ms for the third replica.** After a pause, a forked replica and one other could
+  announce that slot before the third's backlog was read, and a duty with two votes was `missed`. Waiting in every slot would delay each
+  proposal beside a paused replica.
 - **The replica ID is a file outside the store's format**, written without a sync. A new ID is always safe, because a URL counts once too.
 
 ## Queries

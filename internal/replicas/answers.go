@@ -12,13 +12,19 @@ type Answer[T any] struct {
 	Value T
 }
 
-// ListVoters returns the replicas of a gateway's status to which a query or a history request goes. It omits one that
+// ListVoters returns the replicas of a gateway's status whose answers a query or a rebuild awaits. It omits one that
 // would make each request wait for its timeout. It does not omit two, because a pause of the gateway makes all of them
 // look like that. The ID is empty for a replica that has not sent its status yet.
 func ListVoters(status *duty.NodeStatus) []Voter {
 	if voters := listResponsiveVoters(status); len(voters) >= QuorumSize {
 		return voters
 	}
+	return ListHistorySources(status)
+}
+
+// ListHistorySources returns the replicas to which a rebuild sends its request. One that is not in ListVoters can still
+// be the second to have ended the slot. A failed request is repeated after each Effects.HasRegainedReplica.
+func ListHistorySources(status *duty.NodeStatus) []Voter {
 	return listVotersExcept(status, duty.ReplicaOtherChain)
 }
 

@@ -49,10 +49,10 @@ type Effects struct {
 	Publish []record.Record
 	// WakeAt is the wall clock time at which the machine needs a step, or zero.
 	WakeAt time.Time
+	// HasRegainedReplica is true if a past slot may now be rebuilt from more histories.
+	HasRegainedReplica bool
 
 	notices *noticeSet
-	// hasRegainedReplica is true if a past slot may now be rebuilt from more histories.
-	hasRegainedReplica bool
 }
 
 // Apply passes the effects to a log of eventlog.NewPerValidator.
@@ -60,7 +60,7 @@ func (e *Effects) Apply(log *eventlog.Log, archive eventlog.Archive) {
 	if e.Chain != nil {
 		log.Start(e.Chain, archive)
 	}
-	if e.hasRegainedReplica {
+	if e.HasRegainedReplica {
 		log.DropCachedSlots()
 	}
 	log.Publish(e.Publish)

@@ -28,7 +28,7 @@ type Machine struct {
 	incarnation uint64
 	// firstSlot is the first slot whose window this process can see open. nextSlot is the first that is not published.
 	firstSlot, nextSlot duty.Slot
-	// overdue is the newest slot that has started on this clock, and when a step has first seen that.
+	// overdue is the newest slot that has started on this clock or on two replicas, and when a step has first seen that.
 	overdue overdueSlot
 	// slots holds the head slot, the next one, and the newest of each replica. That bounds the memory on any clock.
 	slots map[duty.Slot]*slotState
@@ -101,7 +101,7 @@ func (m *Machine) hasPublishedSlot() bool { return m.nextSlot > m.firstSlot }
 func (m *Machine) getCurrentSlot() duty.Slot { return max(m.nextSlot, m.firstSlot+1) - 1 }
 
 func (r StatusReport) apply(m *Machine) {
-	m.effects.hasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
+	m.effects.HasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
 	m.replicas[r.Index].setStatus(r, &m.now)
 	m.hasChangedNotices = true
 	var chains []Answer[*duty.ChainSpec]
@@ -144,7 +144,7 @@ func isSameChain(a, b *duty.ChainSpec) bool {
 }
 
 func (c Connected) apply(m *Machine) {
-	m.effects.hasRegainedReplica = true
+	m.effects.HasRegainedReplica = true
 	slot := m.getCurrentSlot()
 	m.replicas[c.Index].stream = stream{Voter: Voter(c), isOpen: true, slot: slot, requestedSlot: slot}
 }

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -10,7 +11,8 @@ import (
 // published at the earlier of two times:
 //
 //   - Two replicas have sent their own event of the slot, and the previous window has closed on this clock. One of the
-//     two has a right clock, so the slot has started in true time.
+//     two has a right clock, so the slot has started in true time. If the third can still complete a duty of the
+//     previous slot, its events get reportTimeout to arrive.
 //   - It has started on this clock, which a step has seen at least reportTimeout ago.
 
 // reportTimeout is the time for reading the misses of a replica whose clock is 2 × MaxDrift behind, or the events that
@@ -43,24 +45,43 @@ func (m *Machine) findStartedSlot() (slot duty.Slot, hasStarted bool) {
 	if m.now.Latest.Before(m.spec.SlotStart(m.nextSlot)) {
 		return slot, false
 	}
-	if m.isAnnounced(slot) {
-		return slot, true
-	}
-	slot = m.spec.SlotAt(m.now.Earliest)
-	if m.now.Earliest.Before(m.spec.SlotStart(m.nextSlot)) {
-		return slot, false
+	if !m.isAnnounced(slot) {
+		slot = m.spec.SlotAt(m.now.Earliest)
+		if m.now.Earliest.Before(m.spec.SlotStart(m.nextSlot)) {
+			return slot, false
+		}
 	}
 	if m.overdue.slot != slot || m.now.Wall.Before(m.overdue.seenAt) {
 		m.overdue = overdueSlot{slot, m.now.Wall}
 	}
 	hasTimedOut := m.now.Wall.Sub(m.overdue.seenAt) >= reportTimeout
-	return slot, hasTimedOut || m.isAnnounced(slot) || !m.hasPublishedSlot()
+	isCountComplete := m.isAnnounced(slot) && (slot > m.nextSlot || !m.canLackSecondVote()) // A skip causes a rebuild.
+	return slot, hasTimedOut || isCountComplete || !m.hasPublishedSlot()
+}
+
+// canLackSecondVote reports whether an open stream is still in the current slot, in which another replica has cast a
+// vote that no second one matches.
+func (m *Machine) canLackSecondVote() bool {
+	current := m.getCurrentSlot()
+	for index := range m.replicas {
+		if sender := &m.replicas[index]; !sender.isOpen || sender.slot > current {
+			continue
+		}
+		for _, counted := range &m.getSlotState(current).tallies {
+			if slices.ContainsFunc(counted.reports, func(vote *report) bool {
+				return vote.Index != index && vote.isVote() && slices.Contains(vote.isMatched, false)
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // getWakeTime follows findStartedSlot.
 func (m *Machine) getWakeTime() time.Time {
 	switch start := m.spec.SlotStart(m.nextSlot); {
-	case !m.now.Earliest.Before(start):
+	case !m.now.Earliest.Before(start), !m.now.Latest.Before(start) && m.isAnnounced(m.spec.SlotAt(m.now.Latest)):
 		return m.overdue.seenAt.Add(reportTimeout)
 	case m.now.Latest.Before(start) && m.isAnnounced(m.nextSlot):
 		return start.Add(-m.config.MaxDrift)

@@ -105,6 +105,34 @@ func TestSlotEndsAfterTheVotesThatAPauseHasDelayed(t *testing.T) {
 	f.expectEvents("attester expired [1]", "102 late")
 }
 
+func TestSlotEndsAfterTheThirdBacklogIfADutyHasOneVote(t *testing.T) {
+	for _, hasBacklog := range []bool{true, false} {
+		f := newFixture(t)
+		f.now = spec.SlotStart(slot + 1)
+		f.receive(0, newVote(1), newEvent(duty.SlotEvent, slot+1))
+		f.receive(1, withRoot(newVote(1), 2), newEvent(duty.SlotEvent, slot+1))
+		f.advanceTo(slot+1, 49*time.Millisecond)
+		f.expectEvents()
+		if hasBacklog {
+			f.receive(2, newVote(1), newEvent(duty.SlotEvent, slot+1))
+			f.expectEvents("attester expired [1]", "102 on_time")
+		} else {
+			f.disconnect(2)
+			f.expectEvents("attester missed no_quorum [1]", "attester missed no_quorum [1]", "102 on_time")
+		}
+	}
+}
+
+func TestSilentThirdReplicaDelaysASlotByAtMost50Milliseconds(t *testing.T) {
+	f := newFixture(t)
+	f.now = spec.SlotStart(slot + 1)
+	f.receive(0, newVote(1), newEvent(duty.SlotEvent, slot+1))
+	f.receive(1, newEvent(duty.SlotEvent, slot+1))
+	f.expectEvents()
+	f.advanceTo(slot+1, 50*time.Millisecond)
+	f.expectEvents("102 on_time")
+}
+
 func TestSlotsOfALongPauseAreRebuilt(t *testing.T) {
 	f := newFixture(t)
 	f.receive(0, newVote(1))

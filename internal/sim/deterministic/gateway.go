@@ -40,6 +40,8 @@ type gatewayProcess struct {
 	// wakeAt is the wall clock time of the pending timer.
 	wakeAt  time.Time
 	wakeups stepCounter
+	// regainedCount counts the steps with replicas.Effects.HasRegainedReplica.
+	regainedCount int
 	// reads holds each subscriber's job in progress, and currentRead the one that runs.
 	reads       []*call
 	currentRead *call
@@ -162,6 +164,9 @@ func (p *gatewayProcess) stepMachine(input replicas.Input) {
 			p.scheduleAction(p.now, l.openStream)
 		}
 	}
+	if effects.HasRegainedReplica {
+		p.regainedCount++
+	}
 	if len(effects.Publish) > 0 {
 		p.scheduleRead()
 	}
@@ -203,13 +208,18 @@ func (p *gatewayProcess) pollReadiness() {
 	p.scheduleAction(p.now+p.drawDuration(0, p.plan.Scenario.Chain.SlotDuration), p.pollReadiness)
 }
 
-// readHistory rebuilds an ended slot. It waits until no replica is pending, or until the timeout.
+// readHistory rebuilds an ended slot. It waits until no awaited replica is pending, or until the timeout.
 func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 	status := p.machine.GetStatus(p.readWallClock())
 	read, deadline := p.currentRead, p.now+replicas.GetHistoryTimeout(&status, p.plan.Scenario.Daemon.MaxDrift)
 	defer func() { p.currentRead = read }()
 	var histories []replicas.SlotHistory
-	for pending := p.listVoters(); ; {
+	var failed []replicas.Voter
+	awaited, regainedCount := replicas.ListVoters(&status), p.regainedCount
+	for pending := p.shuffleVoters(replicas.ListHistorySources(&status)); ; {
+		if regainedCount != p.regainedCount {
+			pending, failed, regainedCount = append(pending, failed...), nil, p.regainedCount
+		}
 		pending = slices.DeleteFunc(pending, func(voter replicas.Voter) bool {
 			answer, isPending := p.links[voter.Index].readSlot(slot)
 			isDue := !isPending || (p.now >= deadline && len(histories) == replicas.QuorumSize)
@@ -219,9 +229,15 @@ func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 					deadline = min(deadline, p.now+replicas.LastHistoryTimeout)
 				}
 			}
+			if !isPending {
+				awaited = slices.DeleteFunc(awaited, func(other replicas.Voter) bool { return other == voter })
+				if answer == nil {
+					failed = append(failed, voter)
+				}
+			}
 			return !isPending
 		})
-		isDone := len(pending) == 0 || p.now >= deadline
+		isDone := len(awaited) == 0 || p.now >= deadline
 		if isDone && !p.isPaused() || read.SleepUntil(context.Background(), p.now+historyPollInterval) != nil {
 			return replicas.RebuildSlot(p.spec, slot, histories)
 		}
@@ -235,16 +251,15 @@ func (g *gateway) findQueryTarget() queryTarget {
 	return g.process
 }
 
-// listVoters returns the replicas to which a request goes, in the random order of their answers.
-func (p *gatewayProcess) listVoters() []replicas.Voter {
-	voters := replicas.ListVoters(new(p.machine.GetStatus(p.readWallClock())))
+// shuffleVoters returns voters in the random order of their answers.
+func (p *gatewayProcess) shuffleVoters(voters []replicas.Voter) []replicas.Voter {
 	p.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	return voters
 }
 
 // collectAnswers returns the answers of the voters that are reachable.
 func collectAnswers[T any](p *gatewayProcess, ask func(queryTarget) T) (answers []replicas.Answer[T]) {
-	for _, voter := range p.listVoters() {
+	for _, voter := range p.shuffleVoters(replicas.ListVoters(new(p.machine.GetStatus(p.readWallClock())))) {
 		if server := p.links[voter.Index].findServer(); server != nil && voter.ID != "" {
 			answers = append(answers, replicas.Answer[T]{Voter: voter, Value: ask(server.actor)})
 		}

@@ -24,12 +24,6 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"signer_resumes_while_a_replica_returns": {
-		bugName: "rebuild-delays-live-duties", ruleNames: "P5/not_delivered",
-	},
-	"gateway_resumes_beside_a_forked_replica": {
-		bugName: "gateway-pause-hides-a-vote", ruleNames: "P1/stored_not_delivered",
-	},
 	"head_precedes_its_reorg_before_an_epoch": {
 		bugName: "head-before-reorg-blocks-proposals", ruleNames: `(P[35]/\w+ ?)+`,
 	},

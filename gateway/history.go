@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+// rebuildSlot is the event log's archive. It waits for the third replica too, whose votes can have changed the order.
+func (g *Gateway) rebuildSlot(slot duty.Slot) ([]record.Record, error) {
+	status := g.status.Load()
+	histories := g.collectHistories(status, slot)
+	if err := g.checkAvailable(g.lifetime); err != nil {
+		return nil, err
+	}
+	return replicas.RebuildSlot(status.Chain, slot, histories)
+}
+
+// collectHistories returns once each replica of ListVoters has answered or failed, or at the timeout.
+func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (histories []replicas.SlotHistory) {
+	ctx, cancel := context.WithTimeout(g.lifetime, replicas.GetHistoryTimeout(status, g.config.MaxDrift))
+	defer cancel()
+	fetchContext, cancelFetches := context.WithCancel(ctx)
+	defer cancelFetches()
+	answers := make(chan replicas.SlotHistory)
+	g.startRequests(replicas.ListHistorySources(status), func(voter replicas.Voter) {
+		for {
+			regained := *g.replicaRegained.Load()
+			history := g.fetchHistory(fetchContext, voter.Index, slot)
+			select {
+			case answers <- history:
+			case <-ctx.Done():
+			}
+			if history.ID != "" {
+				return
+			}
+			select {
+			case <-regained:
+			case <-fetchContext.Done():
+				return
+			}
+		}
+	})
+	for awaited := replicas.ListVoters(status); len(awaited) > 0; {
+		select {
+		case history := <-answers:
+			awaited = slices.DeleteFunc(awaited, func(voter replicas.Voter) bool { return voter.Index == history.Index })
+			if history.ID != "" {
+				histories = append(histories, history)
+			}
+			if len(histories) == replicas.QuorumSize {
+				time.AfterFunc(replicas.LastHistoryTimeout, cancelFetches)
+			}
+		case <-ctx.Done():
+			return histories
+		}
+	}
+	return histories
+}
+
+// fetchHistory returns a history without a replica ID if the request fails.
+func (g *Gateway) fetchHistory(ctx context.Context, index int, slot duty.Slot) replicas.SlotHistory {
+	history := replicas.SlotHistory{Voter: replicas.Voter{Index: index}}
+	connection, err := g.replicas[index].queryClient.Load().Connect(ctx, replicas.GetHistoryOptions(slot))
+	if err != nil {
+		return history
+	}
+	defer connection.Close()
+	history.ID = connection.GetReplicaID()
+	for {
+		event, err := connection.ReadEvent()
+		if err != nil {
+			history.IsPartial = !errors.Is(err, io.EOF)
+			return history
+		}
+		history.Events = append(history.Events, event)
+	}
+}

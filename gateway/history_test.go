@@ -1,0 +1,46 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/replicas"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// Host c has a slow clock, and has not ended the previous slot. Host a returns during the rebuild of that slot.
+func TestRebuildUsesAReplicaThatReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{downHost: "a"}
+		g, _ := startGateway(t, f)
+		history := []duty.Event{f.newVote(slot - 1)}
+		f.update(func() { f.histories = map[string][]duty.Event{"a": history, "b": history} })
+		subscription, err := g.OpenSubscription(t.Context(), duty.SubscribeOptions{FromSlot: new(slot - 1)})
+		require.NoError(t, err)
+		defer subscription.Close()
+		start := time.Now()
+		go func() {
+			time.Sleep(replicas.RetryDelay / 2)
+			f.update(func() { f.downHost = "" })
+			time.Sleep(replicas.RetryDelay)
+			f.sendVote("a")
+			f.sendVote("b")
+		}()
+		var statuses []duty.Status
+		for event := (duty.Event{}); event.Slot != slot || event.Kind != duty.DutyEvent; {
+			event, err = subscription.Next(t.Context())
+			require.NoError(t, err)
+			if len(event.Validators) > 0 {
+				statuses = append(statuses, event.Status)
+			}
+		}
+		harness.AssertContains(t, fmt.Sprint(statuses), "[expired fired]")
+		if elapsed := time.Since(start) - replicas.RetryDelay; elapsed >= 100*time.Millisecond {
+			t.Errorf("the live duty arrived %s after host a reconnected, expected less than 100ms", elapsed)
+		}
+	})
+}
