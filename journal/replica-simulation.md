@@ -39,12 +39,16 @@ nearly all involved ended slots, which the model lacks. Each fixed one has a pla
 | 0 to 399, after 5 more | 100 | 21, and 2 after the next two | 1 |
 | 1 to 1,000 | 200 | 15 | 3 |
 | 50,000,001 to 50,001,000, never traced | 200 | 8 | 1 |
+| 50,001,001 to 50,002,000, never traced, after two more fixes | 200 | 7 | 4 |
 
-Of the 8 failures in the untraced range, 3 were skipped `expired` events, 2 unreported losses, 1 a performed duty that was later reported as
+Of the 8 failures in the first untraced range, 3 were skipped `expired` events, 2 unreported losses, 1 a performed duty that was later reported as
 `missed`, and 2 unresolved queries, one of them at the gateway. Seed 939 and about 1,100 further seeds then showed a cause of each of the first two kinds, but not
 of `fired_and_missed` or of the gateway's query. Two causes in the gateway are [fixed](replicas.md): a live duty behind a rebuild
 (4 seeds, all at 2 s slots), and a false `missed` after a pause. Three known issues remain: `head-before-reorg-blocks-proposals`, `first-sync-committee-is-late` and `unresolved-without-headers`
 in a node. Seed 1539 has a replica's unreported miss under a wrong clock, and was not traced.
+
+In the second untraced range the signer performed 1,152,845 duties. The gateway's three failures are one required duty that was not
+delivered, one duty with two votes reported as `missed`, and one skipped `expired` event. The target of no violation is not met.
 
 ## Wrong guesses
 
