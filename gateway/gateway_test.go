@@ -113,10 +113,16 @@ func (f *fakeReplicas) sendEvent(host string, event duty.Event) {
 
 func (f *fakeReplicas) sendVote(host string) { f.sendEvent(host, f.newVote(slot)) }
 
+// newSpec returns a chain that is 1 s into slot.
+func newSpec() duty.ChainSpec {
+	const slotDuration = 12 * time.Second
+	genesisTime := time.Now().Add(-time.Duration(slot)*slotDuration - time.Second)
+	return duty.ChainSpec{GenesisTime: genesisTime, SlotDuration: slotDuration, SlotsPerEpoch: 32}
+}
+
 // startGateway runs a gateway 1 s into slot. stop returns once Run has.
 func startGateway(t *testing.T, f *fakeReplicas) (g *gateway.Gateway, stop func()) {
-	f.spec = duty.ChainSpec{SlotDuration: 12 * time.Second, SlotsPerEpoch: 32}
-	f.spec.GenesisTime = time.Now().Add(-time.Duration(slot)*f.spec.SlotDuration - time.Second)
+	f.spec = newSpec()
 	f.streams = map[string]*io.PipeWriter{}
 	g, err := gateway.New(gateway.Config{Replicas: urls, HTTPClient: &http.Client{Transport: f}})
 	require.NoError(t, err)

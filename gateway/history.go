@@ -32,7 +32,7 @@ func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (his
 	g.startRequests(replicas.ListHistorySources(status), func(voter replicas.Voter) {
 		for {
 			regained := *g.replicaRegained.Load()
-			history := g.fetchHistory(fetchContext, voter.Index, slot)
+			history := g.fetchHistory(fetchContext, voter.Index, replicas.GetHistoryOptions(slot))
 			select {
 			case answers <- history:
 			case <-ctx.Done():
@@ -64,10 +64,27 @@ func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (his
 	return histories
 }
 
+// replayAttestations passes the events that options selects to the machine. It retries until it has all, or
+// until ctx or their epoch ends.
+func (g *Gateway) replayAttestations(ctx context.Context, index int, options duty.SubscribeOptions) {
+	spec := g.status.Load().Chain
+	for ctx.Err() == nil && g.status.Load().Epoch <= spec.EpochOf(*options.ToSlot) {
+		history := g.fetchHistory(ctx, index, options)
+		for _, event := range history.Events {
+			g.sendInput(replicas.Replayed{Index: index, Event: event})
+			options.FromSlot = &event.Slot
+		}
+		if !history.IsPartial {
+			return
+		}
+		g.sleep(replicas.PollInterval)
+	}
+}
+
 // fetchHistory returns a history without a replica ID if the request fails.
-func (g *Gateway) fetchHistory(ctx context.Context, index int, slot duty.Slot) replicas.SlotHistory {
-	history := replicas.SlotHistory{Voter: replicas.Voter{Index: index}}
-	connection, err := g.replicas[index].queryClient.Load().Connect(ctx, replicas.GetHistoryOptions(slot))
+func (g *Gateway) fetchHistory(ctx context.Context, index int, options duty.SubscribeOptions) replicas.SlotHistory {
+	history := replicas.SlotHistory{Voter: replicas.Voter{Index: index}, IsPartial: true}
+	connection, err := g.replicas[index].queryClient.Load().Connect(ctx, options)
 	if err != nil {
 		return history
 	}

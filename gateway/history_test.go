@@ -44,3 +44,30 @@ func TestRebuildUsesAReplicaThatReturns(t *testing.T) {
 		}
 	})
 }
+
+// Before the gateway started, all replicas attested under root 3 until a reorg, and host b then under root 2.
+func TestNewGatewayFindsAReplicaThatHasAttestedOnAFork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{spec: newSpec()}
+		newAttestation := func(slot duty.Slot, root byte) duty.Event {
+			event := f.newVote(slot)
+			event.Type, event.DependentRoot = duty.Attester, duty.Root{root}
+			return event
+		}
+		canonical := []duty.Event{newAttestation(slot-3, 3), newAttestation(slot-2, 1)}
+		f.histories = map[string][]duty.Event{
+			"a": canonical, "b": {newAttestation(slot-3, 3), newAttestation(slot-2, 2)}, "c": canonical,
+		}
+		g, _ := startGateway(t, f)
+		notice := newAttestation(f.spec.FirstSlot(f.spec.EpochOf(slot)), 1)
+		notice.Kind, notice.Status = duty.EpochNotice, duty.Resolved
+		for host := range f.histories {
+			f.sendEvent(host, notice)
+		}
+		var states []duty.ReplicaState
+		for _, replica := range g.GetStatus().Replicas {
+			states = append(states, replica.State)
+		}
+		harness.AssertContains(t, fmt.Sprint(states), "[voting conflicting voting]")
+	})
+}

@@ -77,7 +77,8 @@ func (g *Gateway) forwardEvents(target *replica) error {
 	timeout := time.AfterFunc(replicas.ResponseTimeout, func() {
 		cancel(fmt.Errorf("no response within %s", replicas.ResponseTimeout))
 	})
-	connection, err := target.voteClient.Load().Connect(ctx, *g.streamOptions.Load())
+	options := g.streamOptions.Load()
+	connection, err := target.voteClient.Load().Connect(ctx, *options)
 	timeout.Stop()
 	if err != nil {
 		return err
@@ -87,6 +88,11 @@ func (g *Gateway) forwardEvents(target *replica) error {
 		return errNoReplicaID
 	}
 	g.sendInput(replicas.Connected{Index: target.index, ID: connection.GetReplicaID()})
+	if replay, ok := replicas.GetAttestationOptions(g.status.Load().Chain, *options.FromSlot); ok {
+		g.startRequests([]replicas.Voter{{Index: target.index}}, func(replicas.Voter) {
+			g.replayAttestations(ctx, target.index, replay)
+		})
+	}
 	for {
 		switch event, err := connection.ReadEvent(); {
 		case err == nil:

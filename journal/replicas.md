@@ -60,7 +60,8 @@ The price is that 94% of that flood is answered `unresolved`, as 93% was before.
 - A replica that returned from a fork reported thousands of attestations as moved, which the gateway had delivered. One replica's `reorg`
   is no longer a miss.
 - That replica was `voting` again at once, although it had spent attestations on the fork. The loss of a second replica then cost 456 of
-  them. It now stays `conflicting` until the epoch ends.
+  them. It now stays `conflicting` until the epoch ends. A restart of the gateway forgot that, so each new stream is now accompanied by a
+  replay of the replica's attestations of the epoch. Starting the stream itself there would put up to 31 slots before the live votes.
 - An addition of validators made all replicas `not_ready`, so the gateway reported a lost quorum while every earlier validator fired.
 - Beside a forked replica, a rebuild with a partial third history reported the fork's duties. Two votes under another root now refute them.
 

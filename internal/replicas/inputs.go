@@ -9,7 +9,7 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// Input is a StatusReport, Connected, Disconnected or Received. The nil Input only advances the time.
+// Input is a StatusReport, Connected, Disconnected, Received or Replayed. The nil Input only advances the time.
 type Input interface{ apply(*Machine) }
 
 // StatusReport is the result of a status request to the replica at Index.
@@ -40,6 +40,10 @@ type Received struct {
 	Index int
 	Event duty.Event
 }
+
+// Replayed is an event of the replica at Index from the subscription of GetAttestationOptions. It affects only the
+// replica's state in the status.
+type Replayed Received
 
 // Effects is the result of one step.
 type Effects struct {

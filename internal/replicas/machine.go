@@ -32,6 +32,8 @@ type Machine struct {
 	overdue overdueSlot
 	// slots holds the head slot, the next one, and the newest of each replica. That bounds the memory on any clock.
 	slots map[duty.Slot]*slotState
+	// attesters holds the replicas that have attested in each slot of the current epoch, under each root.
+	attesters map[slotRoot]replicaSet
 	// head is the last block that two replicas have announced as their head at the same time.
 	head duty.Block
 	// listVersions counts, by type and parity of the epoch, the notices that a replica repeats when its list changes.
@@ -54,7 +56,7 @@ type slotState struct {
 
 // New returns a machine that knows no replica's status yet.
 func New(config Config) *Machine {
-	m := &Machine{config: config, slots: map[duty.Slot]*slotState{}}
+	m := &Machine{config: config, slots: map[duty.Slot]*slotState{}, attesters: map[slotRoot]replicaSet{}}
 	for index := range m.replicas {
 		m.replicas[index].Index = index
 	}
@@ -179,6 +181,7 @@ func (r Received) apply(m *Machine) {
 }
 
 func (m *Machine) addReport(sender *replica, added *report) {
+	m.recordAttestation(added)
 	if !m.isSlotInUse(added.Slot) {
 		return
 	}
@@ -224,6 +227,7 @@ func (m *Machine) startSlot(slot duty.Slot) {
 	m.nextSlot = slot + 1
 	m.hasChangedNotices = true
 	m.removeUnusedSlots()
+	m.removeAttestationsBefore(m.spec.EpochOf(slot))
 }
 
 func (m *Machine) publishFirings() {
@@ -262,6 +266,5 @@ func (m *Machine) endSlot(slot duty.Slot) {
 	m.effects.Publish = append(m.effects.Publish, remaining...)
 	for index := range m.replicas {
 		m.replicas[index].countDisagreements(tallies)
-		m.replicas[index].recordSpentRoots(&tallies[duty.Attester])
 	}
 }

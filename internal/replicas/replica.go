@@ -1,7 +1,6 @@
 package replicas
 
 import (
-	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -19,17 +18,8 @@ type replica struct {
 	// chain is from the last status that had one.
 	chain *duty.ChainSpec
 
-	// spent holds the dependent roots under which it alone has attested in an epoch. It cannot vote for those validators
-	// again in that epoch.
-	spent spentRoots
-
 	voteCount, disagreementCount, absenceCount uint64
 	voteLag                                    time.Duration
-}
-
-type spentRoots struct {
-	epoch duty.Epoch
-	roots []duty.Root
 }
 
 // stream is the state of one connection.
@@ -85,28 +75,6 @@ func (r *replica) hasReached(slot duty.Slot) bool {
 func (r *replica) knowsDuties(key epochKey) bool {
 	notice, found := r.epochs[key]
 	return !found || notice.status == duty.Resolved || notice.reason == duty.ReasonUnverified
-}
-
-// recordSpentRoots follows the end of a slot with the tally of its attestations.
-func (r *replica) recordSpentRoots(attestations *tally) {
-	for _, vote := range attestations.reports {
-		if vote.Index != r.Index || !vote.isVote() || !slices.Contains(vote.isMatched, false) {
-			continue
-		}
-		if vote.Epoch != r.spent.epoch {
-			r.spent = spentRoots{epoch: vote.Epoch}
-		}
-		if !slices.Contains(r.spent.roots, vote.DependentRoot) {
-			r.spent.roots = append(r.spent.roots, vote.DependentRoot)
-		}
-	}
-}
-
-// hasSpentAttestations reports whether it has attested alone in epoch, under a root that it has since left.
-func (r *replica) hasSpentAttestations(epoch duty.Epoch) bool {
-	notice := r.epochs[epochKey{epoch, duty.Attester}]
-	isOtherRoot := func(root duty.Root) bool { return root != notice.root }
-	return r.spent.epoch == epoch && notice.status == duty.Resolved && slices.ContainsFunc(r.spent.roots, isOtherRoot)
 }
 
 // countDisagreements compares the replica's votes of an ended slot with the duties that had two.

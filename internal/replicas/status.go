@@ -140,7 +140,7 @@ func (m *Machine) findState(r *replica, lagSlots int64) (state duty.ReplicaState
 			r.clockGap.Round(time.Millisecond))
 	case m.hasConflictingRoot(r):
 		return duty.ReplicaConflicting, "no other replica has the dependent root of its attestations"
-	case m.spec != nil && r.hasSpentAttestations(m.spec.EpochOf(m.getCurrentSlot())):
+	case m.hasAttestedOnFork(r):
 		return duty.ReplicaConflicting, "it has attested on a fork, and cannot vote for those validators in this epoch"
 	case !r.status.Ready && len(r.status.ReadyTypes) < int(duty.TypeCount): // Fenced additions leave all types ready.
 		return duty.ReplicaNotReady, strings.Join(r.status.NotReadyReasons, ", ")
