@@ -9,8 +9,23 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/replicas"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
+
+// readUntilLiveDuty returns the statuses of the events with validators, up to the first duty event of slot.
+func readUntilLiveDuty(t *testing.T, subscription duty.Subscription) (statuses []duty.Status) {
+	for {
+		event, err := subscription.Next(t.Context())
+		require.NoError(t, err)
+		if len(event.Validators) > 0 {
+			statuses = append(statuses, event.Status)
+		}
+		if event.Slot == slot && event.Kind == duty.DutyEvent {
+			return statuses
+		}
+	}
+}
 
 // Host c has a slow clock, and has not ended the previous slot. Host a returns during the rebuild of that slot.
 func TestRebuildUsesAReplicaThatReturns(t *testing.T) {
@@ -30,17 +45,30 @@ func TestRebuildUsesAReplicaThatReturns(t *testing.T) {
 			f.sendVote("a")
 			f.sendVote("b")
 		}()
-		var statuses []duty.Status
-		for event := (duty.Event{}); event.Slot != slot || event.Kind != duty.DutyEvent; {
-			event, err = subscription.Next(t.Context())
-			require.NoError(t, err)
-			if len(event.Validators) > 0 {
-				statuses = append(statuses, event.Status)
-			}
-		}
+		statuses := readUntilLiveDuty(t, subscription)
 		harness.AssertContains(t, fmt.Sprint(statuses), "[expired fired]")
 		if elapsed := time.Since(start) - replicas.RetryDelay; elapsed >= 100*time.Millisecond {
 			t.Errorf("the live duty arrived %s after host a reconnected, expected less than 100ms", elapsed)
+		}
+	})
+}
+
+// Host c has not ended the previous slot, and host a fails after its vote.
+func TestLiveDutyDoesNotWaitForTheHistoryOfAFailedVoter(t *testing.T) {
+	knownbug.ExpectFailure(t, "rebuild-outlasts-a-failed-voter", "the live duty arrived")
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{}
+		g, _ := startGateway(t, f)
+		f.sendVote("a")
+		f.sendVote("b")
+		f.update(func() { f.downHost, f.histories = "a", map[string][]duty.Event{"b": {f.newVote(slot - 1)}} })
+		subscription, err := g.OpenSubscription(t.Context(), duty.SubscribeOptions{FromSlot: new(slot - 1)})
+		require.NoError(t, err)
+		defer subscription.Close()
+		start := time.Now()
+		readUntilLiveDuty(t, subscription)
+		if elapsed := time.Since(start); elapsed >= 100*time.Millisecond {
+			t.Errorf("the live duty arrived %s after its second vote, expected less than 100ms", elapsed)
 		}
 	})
 }

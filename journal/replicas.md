@@ -64,6 +64,7 @@ The price is that 94% of that flood is answered `unresolved`, as 93% was before.
   replay of the replica's attestations of the epoch. Starting the stream itself there would put up to 31 slots before the live votes.
 - An addition of validators made all replicas `not_ready`, so the gateway reported a lost quorum while every earlier validator fired.
 - Beside a forked replica, a rebuild with a partial third history reported the fork's duties. Two votes under another root now refute them.
+  The fork's proposal is refuted by the slot's attestations. In a slot without them it stays `unconfirmed`, because the third can still vote.
 
 ## Changed tests
 

@@ -122,7 +122,11 @@ func (s *slotTallies) listRemaining(
 		header.Type = dutyType
 		header.DueAt = header.SlotStart.Add(spec.Offset(dutyType, header.Epoch))
 		if len(s[dutyType].reports) > 0 || dutytable.CanFire(spec, dutyType, slot, 0) {
-			records = append(records, s[dutyType].listRemaining(header, getCoverage(dutyType))...)
+			known := getCoverage(dutyType)
+			if dutyType == duty.Proposer {
+				known.forked = s[duty.Attester].findForkedReplica()
+			}
+			records = append(records, s[dutyType].listRemaining(header, known)...)
 		}
 	}
 	return records

@@ -27,6 +27,9 @@ type coverage struct {
 	complete replicaSet
 	// unknown holds the replicas that can have cast a vote that the reports lack.
 	unknown replicaSet
+	// forked holds a replica that has attested in the slot only under other roots than a quorum of others. That refutes
+	// its proposal, for which the others have no duty of the same type to agree on.
+	forked replicaSet
 	// isObserved is true if this process has run for the whole slot, so that what it has not delivered is missed.
 	isObserved bool
 }
@@ -107,6 +110,9 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 	records := t.listExpired()
 	duties, unnamed := t.collectEvidence()
 	known.complete &^= unnamed.named
+	if unnamed.named != 0 {
+		known.forked = 0
+	}
 	known.unknown |= unnamed.possibleVotes
 	recordIndices := map[outcome]int{}
 	for _, key := range slices.SortedFunc(maps.Keys(duties), compareDutyKeys) {
@@ -128,13 +134,34 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 	return records
 }
 
-// isOutvoted reports whether two replicas besides named are complete, or have fired only under other roots than root.
+// isOutvoted reports whether two replicas besides named are complete, or have fired only under other roots than root,
+// or whether named is on a fork.
 func (t *tally) isOutvoted(named replicaSet, root duty.Root, known coverage) bool {
 	against := known.complete
 	for _, voters := range t.agreedVoters {
 		against |= voters &^ t.agreedVoters[root]
 	}
-	return (against &^ named).hasQuorum()
+	return (against &^ named).hasQuorum() || named == known.forked
+}
+
+// findForkedReplica returns the replica that shares no root with the other two, if those have voted under one.
+func (t *tally) findForkedReplica() replicaSet {
+	var all, sharing replicaSet
+	for _, first := range t.reports {
+		for _, second := range t.reports {
+			if !first.isVote() || !second.isVote() {
+				continue
+			}
+			all.add(first.Index)
+			if first.isDistinctFrom(second.Voter) && first.DependentRoot == second.DependentRoot {
+				sharing.add(first.Index)
+			}
+		}
+	}
+	if sharing == 0 {
+		return 0
+	}
+	return all &^ sharing
 }
 
 func compareDutyKeys(a, b dutyKey) int {

@@ -155,6 +155,7 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 	vote := withStatus(newVote(1), duty.Expired, "")
 	downtime, fenced := withStatus(vote, duty.Missed, duty.ReasonDowntime),
 		withStatus(vote, duty.Missed, duty.ReasonHistoryUnknown)
+	proposal := withType(newVote(3), duty.Proposer)
 	duplicate := complete(1, vote)
 	duplicate.ID = "id0"
 	partialVote, partialEmpty := complete(1, newVote(1)), complete(1)
@@ -196,6 +197,16 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 			"a forked replica beside a partial history",
 			histories{complete(0, withRoot(newVote(2), 2)), complete(2, vote), partialVote},
 			[]string{known, "attester expired [1]"},
+		},
+		{
+			"a fork's proposal beside a partial history",
+			histories{complete(0, withRoot(proposal, 2), withRoot(newVote(2), 2)), complete(2, vote), partialVote},
+			[]string{known, "attester expired [1]"},
+		},
+		{
+			"a proposal that a partial history can still get",
+			histories{complete(0, proposal, vote), complete(2, withRoot(newVote(2), 2)), partialVote},
+			[]string{known, "attester expired [1]", "proposer unconfirmed no_quorum [3]"},
 		},
 		{"a forked replica", histories{complete(0, vote), complete(1), complete(2)}, []string{known}},
 		{
