@@ -28,11 +28,12 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 10632 | A lagging backend's header made a rival provisional, which ended the suspension. | A rival that is no earlier than the root in use is no old head. | None |
 | 13201, 13304 | A response with a root that the stream had left always counted as a lagging endpoint. | Not after a response has followed the stream. | `response_returns_to_a_root_that_the_stream_has_left` |
 | 13078, 13143 | A majority in empty slots counted as stalled once a fork had won in its absence. | It is stalled only behind a known block. | `majority_in_empty_slots_returns_beside_a_fork` |
+| A replica seed | The head event of a reorg to an old slot counted as catching up if it preceded its `chain_reorg`. | Both orders have the same effect. | `head_event_of_an_old_slot_precedes_its_reorg_event` |
 | 10553, 10066 | A held `chain_reorg` overrode the roots of its own head event. | It does not. | `held_reorg_event_follows_its_head_event` |
 
 ## Result
 
-517 seeds of 1,000 slots from 50000001, which nobody traced. The build has that hour's changes to the clock and the records too, and lacks the fix for seed 13190.
+517 seeds of 1,000 slots from 50000001, which nobody traced. The build has that hour's changes to the clock and the records too, and lacks the fixes for seed 13190 and the replica seed.
 The totals were read four times on the first 150 to 300 of these seeds, and one reading decided to keep the rule on optimistic starts. The baseline is
 `experiments/seedbaseline`. It also fails the checker's later rules on records, so its number of failing seeds does not compare.
 
@@ -103,7 +104,6 @@ payload committee beside a second upstream. Each prevents a wrong answer that ha
 | 10627 | A lagging backend answers an empty payload committee while the view's head is in its epoch. |
 | 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. By reading the code, they queue behind a saved record whose root is suspended. |
 | 10041, 13406 | A new store fetches no duties while the only heads are over an epoch old, on a young chain. Outcome 2 asks for them. |
-| A replica seed | Before Fulu, the head event of a reorg to an old slot precedes its `chain_reorg`, and counts as catching up. The next epoch's proposals wait for a lease. |
 | 9800821 | A silent return to a branch whose last known block is higher still counts as a stall. |
 
 ## Changed tests

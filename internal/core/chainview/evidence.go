@@ -48,6 +48,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	isChild := !followsReorg && head.Slot > v.head.Slot && (v.isHeadAnnounced || !s.isOfOtherBranch(v, v.head.Block)) && !slices.ContainsFunc(v.evidence, func(e evidence) bool {
 		return e.isFinal && e.root != head.getRoot(s.spec, e.boundary)
 	})
+	v.formerCaughtUpAt = v.caughtUpAt
 	if !followsReorg && s.now >= v.resumedAt.Add(BurstDuration) {
 		s.noteCatchUp(v, &head, s.now)
 	}
@@ -138,6 +139,9 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	}
 	v.gaps, v.openGap = slices.DeleteFunc(v.gaps, func(gap headGap) bool { return gap.to.block == head.Block }), headGap{}
 	v.probedSlot = 0
+	if head.Block == v.head.Block && s.now < v.announcedAt.Add(BurstDuration) {
+		v.caughtUpAt = min(v.caughtUpAt, v.formerCaughtUpAt) // The reorg explains the old slot of its head event.
+	}
 	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
 	}), observedBlock{event.OldHead, s.now})

@@ -93,6 +93,8 @@ type view struct {
 	firstHeadAt clock.Instant
 	// caughtUpAt is the date from which a header shows that the upstream is not importing old blocks.
 	caughtUpAt clock.Instant
+	// formerCaughtUpAt is its value before the last head event, whose chain_reorg can follow it.
+	formerCaughtUpAt clock.Instant
 	// probeFailedAt is when a probe last failed for another reason than a rate limit, or zero.
 	probeFailedAt clock.Instant
 	// probeRefusedAt is when a probe last had a failure that a rate limit can have caused, or zero.
