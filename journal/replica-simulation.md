@@ -44,7 +44,7 @@ nearly all involved ended slots, which the model lacks. Each fixed one has a pla
 Of the 8 failures in the first untraced range, 3 were skipped `expired` events, 2 unreported losses, 1 a performed duty that was later reported as
 `missed`, and 2 unresolved queries, one of them at the gateway. Seed 939 and about 1,100 further seeds then showed a cause of each of the first two kinds, but not
 of `fired_and_missed` or of the gateway's query. Two causes in the gateway are [fixed](replicas.md): a live duty behind a rebuild
-(4 seeds, all at 2 s slots), and a false `missed` after a pause. Three known issues remain: `head-before-reorg-blocks-proposals`, `first-sync-committee-is-late` and `unresolved-without-headers`
+(4 seeds, all at 2 s slots), and a false `missed` after a pause. Three known issues remained: `head-before-reorg-blocks-proposals` ([since fixed](vote-seeds.md)), `first-sync-committee-is-late` and `unresolved-without-headers`
 in a node. Seed 1539 has a replica's unreported miss under a wrong clock, and was not traced.
 
 In the second untraced range the signer performed 1,152,845 duties. The gateway's three failures are one required duty that was not

@@ -28,7 +28,7 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 10632 | A lagging backend's header made a rival provisional, which ended the suspension. | A rival that is no earlier than the root in use is no old head. | None |
 | 13201, 13304 | A response with a root that the stream had left always counted as a lagging endpoint. | Not after a response has followed the stream. | `response_returns_to_a_root_that_the_stream_has_left` |
 | 13078, 13143 | A majority in empty slots counted as stalled once a fork had won in its absence. | It is stalled only behind a known block. | `majority_in_empty_slots_returns_beside_a_fork` |
-| A replica seed | The head event of a reorg to an old slot counted as catching up if it preceded its `chain_reorg`. | Both orders have the same effect. | `head_event_of_an_old_slot_precedes_its_reorg_event` |
+| A replica seed | The head event of a reorg to an old slot counted as catching up if it preceded its `chain_reorg`. | Both orders have the same effect. | `head_precedes_its_reorg_before_an_epoch` |
 | 10553, 10066 | A held `chain_reorg` overrode the roots of its own head event. | It does not. | `held_reorg_event_follows_its_head_event` |
 
 ## Result

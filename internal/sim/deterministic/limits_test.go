@@ -24,9 +24,6 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"head_precedes_its_reorg_before_an_epoch": {
-		bugName: "head-before-reorg-blocks-proposals", ruleNames: `(P[35]/\w+ ?)+`,
-	},
 	"first_sync_committee_waits_for_a_retry": {
 		bugName: "first-sync-committee-is-late", ruleNames: "P3/unresolved_without_cause",
 	},
