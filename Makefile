@@ -1,6 +1,6 @@
 .PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-synctest-race test-real-time-race test-scenarios test-chaos test-disk-scenario
 .PHONY: test-experiments test-mutation test-simulation-mutants test-process-mutants simulate install-lodestar
-.PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-upgrade test-install bench bench-smoke
+.PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-upgrade test-install test-history bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -130,6 +130,11 @@ test-upgrade: build bin/0.1.0/dutyd bin/0.2.0/dutyd bin/0.3.0/dutyd
 
 test-install:
 	go test -tags install -count 1 -timeout 30m ./test/install
+
+# CI does not run this: it takes 4 minutes, many idle cores and 20 GiB. For example: HISTORY_FLAGS="-run TestHistory/node"
+test-history: build
+	go test -tags history -count 1 -timeout 40m -parallel 40 -v ./test/history $(HISTORY_FLAGS) \
+		-bin-dir "$(CURDIR)/bin" -output-dir "$(CURDIR)/bin/history"
 
 # Linux only. For example: make bench BENCH_FLAGS="-cases stream-40k -slots 32"
 bench: build
