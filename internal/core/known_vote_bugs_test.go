@@ -23,6 +23,8 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"absent-majority-suspends-a-split":         `got \[343=a287,verified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
 		"reorg-looks-like-a-replay":                `at 343\+0s: got \[\]`,
+		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
+		"forked-majority-fails":                    `at 346\+2s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {
