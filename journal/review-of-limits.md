@@ -45,3 +45,41 @@ At `a101c2d0` the seed has no repeat.
 | [Gloas](gloas.md) | Accepted. Two changes are unlisted: `checkNoRepeats` skips the new preferences, and no test has a real node before Fulu any more. |
 | [Slot schedule](slot-schedule.md) | The table is accepted. **`TestChangeOfTheSlotDurationIsLearnedAfterItsEpoch` changed its fault after it failed.** The late firings after a plain restart break P2. They are now the expected failure `downtime-across-an-unknown-slot-duration`. In an outage the input equals that of a restart without a fork, whose known duties must fire. |
 | [Vote](vote-seeds.md), up to `da97f5c8` | Accepted as the third kind, with two exceptions. `fork_of_a_majority_that_refuses_requests_does_not_fire` **asserts a silence that outcome 2 forbids,** where its predecessor was an expected failure; it should forbid only the fork. The former input of `silent-return-to-older-head`, a node that drops the block, is no longer run. |
+
+## Later changes of tests, and the checker's loosened rules
+
+A second model that wrote none of them reviewed these up to `a014429f`. The verdicts are model-labelled. It ran the former inputs and the mutant, and judged the checker by reading only.
+
+### The vote's tests
+
+| Test | Verdict |
+|-|-|
+| `fork_of_a_majority_that_refuses_requests_does_not_fire` | **Rejected as the third kind.** The upstream that answers is healthy and the others are down, so outcome 2 decides. The fork fires in slot 343, slots 344 to 349 are lost, and the canonical root fires from 350. `8568c0eb` moved the asserted silence from slot 346 to 344, which is inside the recovery time and so permitted, but then no test showed the loss. `absent-majority-suspends-a-split` expects the *majority's* root, and so does not cover it. The former script is now the expected failure `forked-majority-fails`. |
+| `silent-return-to-older-head` | **Rejected as fixed.** Its former input, a sole upstream that no longer serves the block, still fails. The row of `lower-head-in-a-reconnect` does not name that trigger. It is an expected failure again. |
+| `head_event_of_an_old_slot_precedes_its_reorg_event`, deleted | **Rejected.** The plan that remained lacks `v1_only`. It is restored, and passes. |
+| `head_precedes_its_reorg_before_an_epoch`, moved from the limits | Accepted. The file is unchanged, and no longer an expected failure. |
+| `first_sync_committee_waits_for_a_retry`, which lost `missing_endpoints` | Accepted. It remains an expected failure, and another plan keeps that trait. |
+| `only_upstream_is_used_whatever_its_flag`, and the two scripts on a lasting flag | Accepted as the third kind: no upstream is healthy, and the changelog has it. The design requires `unresolved` and a reported miss there. Neither script asserts the miss, and the one for a first start asserts no answer. |
+| `late_import_of_a_last_block_elects_neither_root` | Accepted as the third kind. The first upstream is under 8 slots behind, so no outcome applies. |
+| The mutant `stalled view wins a tie` | Accepted. The patch is unchanged, and at least 7 scripts fail with it. |
+
+### The checker
+
+No rule was changed by this review. A rejected rule can hide a violation; no seeds were run to count how often it does.
+
+| Commit | Allowance | Verdict |
+|-|-|-|
+| `c808a340` | A gateway's replay may wait for a replica that has just failed | Accepted with under two reachable replicas. **Rejected with two:** their records decide a slot. A third that is neither `reachable` nor `unreachable`, as with a wrong clock or a blocked disk, waives all remaining slots of every delayed subscriber, instead of a bounded wait. |
+| `e9612770` | A paused gateway cannot see a replica return | **Rejected.** It copies the gateway's status poll. After the pause a gateway can ask that replica, and the design has it reconnect within 250 ms and rebuild past slots. |
+| `60a8fa7e` | A replica that answers only a later rebuild can name other duties | **Rejected.** A slot that the records do not decide is unknown, which the rule already accepts. This allows no event at all. The rule's older waiver for one unsettled replica has the same defect. |
+| `547a894b`, `b47da2e5` | No report of a miss in a downtime or a pause, once the root has changed | Accepted after a reorg. **Rejected for `hasOtherRoot`:** one outvoted fork waives the report, although outcomes 1 and 3 keep the root. Otherwise the result must be unknown, not empty. |
+| `c4c53601` | The downtime fence covers duties that are due 4 s later | Accepted as a [change of the design](restart-rules.md#a-standby-with-a-fast-clock) with a counterexample. The design's second restart rule still lacks that constant. |
+| `d8ed8ea3`, which replaces `31179a3e` | A reorg in a lossy or buffered stream is a conflict | Accepted. Every `chain_reorg` ends its upstream's leases, and the outcomes still apply. |
+| `8a29b8d5` | A late `chain_reorg` explains an unresolved answer | Accepted, by the same invariant. It is wider than that needs, because a minority's event counts too. |
+| `97ae6e7f` | A corruption can destroy an abort | Accepted. That is a history loss, and a miss or a delayed sync is still required. |
+| `7dc35112` | An addition is fenced up to a fast clock's cursor; a standby's root counts as seen by its receipt | Accepted, by the first two behaviours that the design gives up |
+| `7dc35112`, `51d87aa9` | A reload waits for a blocked disk | Accepted, because the design sets no bound. Its 1 s is still the scheduler's constant. |
+| `51d87aa9` | After a boot, a head must still be recent when it is seen | Accepted, by the clock's third invariant |
+| `d93a6619`, `df8ca524`, `3df4653e` | The class `no_window`; no report for a disabled type; a slot's own duration | Accepted. The first changes only the class of a duty that was not required. |
+
+Not reviewed: the first version of the gateway's rules (`b7dbbeec`) as a whole, the checker's own tests, and the changed tests of the gateway, the Beacon API and the restart rules after `035807db`.
