@@ -47,12 +47,13 @@ The host had 32 cores and was shared, so no run had the idle host that the time 
 | Run | Load average | Result |
 |-|-|-|
 | 20 gateway scenarios, before the fixes | 65 | No loss with one faulty replica. Findings 1 and 3. |
-| 9 scenarios, with the new ones of forks and gateway kills | 50 to 70 | Finding 6 |
+| 9 scenarios, with the new ones of forks and gateway kills | 52 | Finding 6 |
 | All 33, before the fixes | 177 | Finding 6. Queries took up to 178 ms and exits 152 ms, and control requests up to 183 ms. |
 | All 25 gateway scenarios, at `ea65f105` | 60 | No violation of P1, P2, P4 or P5. 9 of 256,662 queries took 51 to 82 ms, and control requests up to 44 ms. The slowest of 32 exits took 62 ms. |
 | 6 gateway scenarios with equal clocks, and the 8 of a plain node, at `db8f58e4` | 33 | No violation. The slowest query at a gateway took 23 ms. |
+| All 25 gateway scenarios, at `8174914e` | 57 | No violation of P1, P2, P4 or P5. 5 of 266,278 queries took 53 to 81 ms, and control requests up to 27 ms: finding 8. The slowest of 32 exits took 51 ms. |
 
-Seven of those nine queries were in `two_down`, where each waits for the whole 30 ms timeout and so has the least margin.
+Seven of the nine slow queries at `ea65f105` were in `two_down`, where each waits for the whole 30 ms timeout and so has the least margin.
 
 With equal clocks, the time from an instant's second vote to the signer's last event was 9.3 to 11.6 ms at p50 in the six
 scenarios, and at most 28 to 81 ms, over 36 instants each. **That does not confirm the targets of 5 and 25 ms.** It is an upper bound:
@@ -60,7 +61,7 @@ the host was saturated, the recorder reads the votes without definitions and so 
 With unequal clocks the figure is meaningless beside a fork or a cut link, because the recorder then sees votes that the gateway cannot count.
 
 By hand, with 400 validators and 4 s slots, these worked as the manual says: the example signer through 14 kills of the gateway;
-`watch`, `status`, `query`, `quorum`, `duties` and `validators`; notices, tokens and 20 sets of flags, mostly invalid; the migration from a node of 0.3.0
+`watch`, `status`, `query`, `quorum`, `duties` and `validators`; notices, tokens and about 20 sets of flags, mostly invalid; the migration from a node of 0.3.0
 and back; the replacement of a replica; a copied data directory; and a rolling restart.
 
 Not tested: a partition that drops packets, a power loss, a real disk, 2 s slots, Gloas, the Compose file, and a rolling upgrade between
@@ -74,9 +75,10 @@ two releases, because only one supports replicas. Durability is checked only thr
 | 2 | A gateway with a clock over a slot fast, or a `max-drift` that closes windows, lost duties but was ready, with three `voting` replicas. | Not ready, with the cause |
 | 3 | A replica's fork reached the signer as misses: 6,794 attestations that had all fired, and 7,245 duties of the fork after a gateway's restart. | None in the signer's stream. A replay still has the fork's duties if a healthy replica is down. |
 | 4 | The manual had no procedure to replace tokens, and the obvious one lost the quorum. | Documented |
-| 5 | An error redacted its own example URL, and a healthy start logged a warning. A slot without records replays with five `unconfirmed` events. | The first two are reported fixed. The events stay. |
+| 5 | An error redacted its own example URL, and a healthy start logged a warning. A slot without records replays with five `unconfirmed` events. | The first two are reported fixed. The events stay, and are documented. |
 | 6 | A replica that had left a fork was `voting`, but could not vote for the attestations that it had fired there. The loss of another replica then cost 456 attestations in two slots. | It is `conflicting` until the epoch ends |
 | 7 | Adding validators made all replicas `not_ready` until the epoch ended, which is the condition of the critical alert `DutydNoReplicaQuorum`. | They stay `voting` |
+| 8 | On the loaded host, four queries that began within 23 ms of a gateway's restart took 55 to 81 ms, and were `unresolved`. The cause is not traced. | Open |
 
 ## Mistakes of the test
 
