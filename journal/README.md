@@ -37,7 +37,7 @@ the fix, its cost and its test.
 | | [Start time](start-time.md) | From exec to the first firing |
 | Upstreams | [Votes and leases](votes-and-leases.md) | How release 0.1.0 chose the root in use, and for how long it was verified |
 | | [Block tree](block-tree.md) | Headers by root decide incorrect roots, v1 proposers and checkpoints; empty committees and omitted validators |
-| | [A smaller vote](smaller-vote.md) | Half the lines and as many failing seeds, but failing scripts; the gain of each rule |
+| | [A smaller vote](smaller-vote.md) | Half the lines, but no fewer failures, so it stays an experiment; the gain of each rule |
 | | [Chain discovery](chain-discovery.md) | Only a genesis response proves a chain, and an old head does not withhold slots |
 | | [Unanswered requests](unanswered-requests.md) | Stalled responses, hung requests, polls under a rate limit and slow uploads |
 | | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |

@@ -5,7 +5,7 @@
 `chainview` and `quorum` had 3,530 lines, and grew by one rule for each failing seed. The question was whether stored evidence and one function that derives the root from it
 can do as well in a third of that. A model wrote the experiment, [`experiments/blocktree`](../experiments/blocktree), in 90 minutes. No person has reviewed it.
 
-**Result.** It has half the lines, not a third. On unseen seeds it fails about as often as the old vote. But it fires fewer canonical duties, and it fires or answers in 33 scripts that forbid it, so it has not replaced the vote.
+**Result.** It has half the lines, not a third. On unseen seeds it failed less often than the old vote in one run (17 against 23 of 500). It failed more often in the later one (25 against 20 of 387), with more wrong seeds (8 against 6). It also fires or answers in 33 scripts that forbid it. So it has not replaced the vote.
 
 ## Design
 
@@ -36,32 +36,35 @@ Both sides of a run have the same checker, and the seeds have 1,000 slots. None 
 
 | | A: old | A: new | B: old | B: new |
 |-|-|-|-|-|
-| Seeds | 500 | 500 | 71 | 71 |
-| Failing seeds | 23 | 17 | 3 | 3 |
-| Seeds with a wrong firing or answer | 8 | 7 | 2 | 0 |
+| Seeds | 500 | 500 | 387 | 387 |
+| Failing seeds | 23 | 17 | 20 | 25 |
+| Seeds with a wrong firing or answer | 8 | 7 | 6 | 8 |
 | Seeds with a repeat | 0 | 0 | 0 | 0 |
-| Canonical firings | 10,496,398 | 10,468,287 | 1,585,397 | 1,584,048 |
-| Firings under another root | 692,550 | 686,002 | 65,403 | 68,411 |
-| Stale answers | 1,749,868 | 1,218,177 | 183,165 | 116,941 |
-| Firings before their slot | 16,209 | 16,243 | 980 | 970 |
-| Firings after their slot | 932 | 982 | 146 | 141 |
-| Requests | 23,559,262 | 22,001,226 | 3,227,835 | 2,563,543 |
+| Canonical firings | 10,496,398 | 10,468,287 | 7,823,353 | 7,833,465 |
+| Firings under another root | 692,550 | 686,002 | 529,474 | 552,858 |
+| Stale answers | 1,749,868 | 1,218,177 | 1,044,643 | 957,517 |
+| Firings before their slot | 16,209 | 16,243 | 11,316 | 11,290 |
+| Firings after their slot | 932 | 982 | 644 | 696 |
+| Requests | 23,559,262 | 22,001,226 | 19,382,669 | 16,375,729 |
 
-Both sides fail on the same 13 seeds in run A and 1 in run B, so the differences in failures rest on a few seeds and can be chance. Single seeds dominate the totals. In run A:
+Both sides fail on the same 13 seeds in run A and 9 in run B, so the differences in failures rest on a few seeds and can be chance. Single seeds dominate the totals. In run A:
 
 - Three seeds give 21,844 of the 28,111 lost canonical firings. Two of them also lose 9,117 firings under another root, so the new vote probably suspends where the old one fires.
 - One seed gives 483,264 of the fall in stale answers, and 1.0 million of that in requests.
 - Two seeds add 1.7 and 0.6 million requests. That is a defect, probably polling without an end. Requests fell in 376 seeds and rose in 124.
 - One seed gives 43 of the 50 added firings after their slot.
 
+In run B, firings under another root rise by 4.4%, and four seeds give 19,034 of those 23,384. One seed adds 11,921 canonical firings, more than the whole gain.
+The old vote had gained rules between the two runs, such as that for a branch that is optimistic from the start, which the patch lacks.
+
 | Other tests, with the patch | Result |
 |-|-|
 | Scripts | 67 of 618 fail: 33 use a forbidden root, 6 lose a duty, 14 resolve later, and 14 assert the old mechanism |
 | `TestPlans` | `queries_follow_an_addition` fails: a query falls into a reload of 3 ms. With 12 other values of `seed` it passed on both sides. |
 | Vote cases | A sole balancer that streams from a frozen backend loses a proposal at 2 s slots. |
-| Fleet | The start's p99 is 13.40 s against a limit of 13.125 s. The reorg beside a lossy upstream failed before the three changes of run B, and was not run again. |
-| 33 plans of earlier failing seeds | 4 failed against 2, at a version just before run A. Both new failures have three balancers whose streaming backend restarts behind. |
-| Expected failures | `reorg-looks-like-a-replay` and `optimistic-fork-beside-a-frozen-upstream` passed, at versions near that of run A. Four others failed differently, and three of those now use a root instead of none. |
+| Fleet | The start's p99 is 13.40 s against a limit of 13.125 s. |
+| 33 plans of earlier failing seeds | 3 fail against 2. That of seed 9800686 loses firings. |
+| Expected failures | `reorg-looks-like-a-replay` and `optimistic-fork-beside-a-frozen-upstream` pass. `stall-inside-a-gap`, `restart-on-an-orphaned-last-block` and `balancer-suspends-the-root` use a wrong root instead of none. |
 
 ## Rules and ablations
 
