@@ -52,6 +52,7 @@ The host had 32 cores and was shared, so no run had the idle host that the time 
 | All 25 gateway scenarios, at `ea65f105` | 60 | No violation of P1, P2, P4 or P5. 9 of 256,662 queries took 51 to 82 ms, and control requests up to 44 ms. The slowest of 32 exits took 62 ms. |
 | 6 gateway scenarios with equal clocks, and the 8 of a plain node, at `db8f58e4` | 33 | No violation. The slowest query at a gateway took 23 ms. |
 | All 25 gateway scenarios, at `8174914e` | 57 | No violation of P1, P2, P4 or P5. 5 of 266,278 queries took 53 to 81 ms, and control requests up to 27 ms: finding 8. The slowest of 32 exits took 51 ms. |
+| Gateway kills alone and beside a killed or forked replica, at `eed4fb11`, with the processes started in slot 100 so that most of an epoch is stored | 32 | No violation. The slowest query took 36 ms. |
 
 Seven of the nine slow queries at `ea65f105` were in `two_down`, where each waits for the whole 30 ms timeout and so has the least margin.
 
