@@ -42,6 +42,7 @@ the fix, its cost and its test.
 | | [Unanswered requests](unanswered-requests.md) | Stalled responses, hung requests, polls under a rate limit and slow uploads |
 | | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |
 | | [Invariants of the vote](vote-invariants.md) | Stored suspensions, impaired upstreams, and what headers by root decide |
+| | [Causes of failing seeds](seed-triage.md) | A verdict on each failure among 1,100 seeds |
 | | [Failing seeds of the vote](vote-seeds.md) | Their causes, firings under another root, and a healthy node's requests |
 | | [Indistinguishable inputs](indistinguishable-inputs.md) | The two situations of each wrong answer that remains |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |

@@ -123,3 +123,14 @@ Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing whe
 | The known bugs `two-incorrect-roots-agree`, `lagging-backend-names-a-first-root`, `flagged-reorg-beside-a-fork` | | Fixed; their scripts are unchanged |
 
 A model that did not write these tests [checked the list](review-of-limits.md#changed-tests).
+
+## 2,000 unseen seeds
+
+At `a014429f`, 1,999 of the seeds of 1,000 slots from 50000001 finished. 101 fail, 38 of them with a wrong firing or answer, and none loses a record. The next comparison
+needs another range, because three of these were traced:
+
+| Seed | Finding |
+|-|-|
+| 50001491 | A repeat: `lost-spec-repeats-slots`. Release 0.3.0 passes the seed, but fails the reduced plan in the same way. The frozen head counts as recent under slots of 24 s, which proves that duration. Not tried: refuse a slot duration under which the stored records lie in the future, or have other times. |
+| 50001899 | A repeat: `first-start-attests-on-another-chain`. Release 0.3.0 binds the wrong chain too, but fences the whole first epoch, so **this repeat is new** with the fifth restart rule. Not tried: revoke that rule's permission while an upstream names another chain. |
+| 50001607 | Stopped after about three minutes. From slot 281 on, the node repeats head, spec and duty probes at each response, beside four balancers with a frozen backend. Release 0.3.0 finishes with 525,215 requests. |
