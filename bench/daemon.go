@@ -121,14 +121,20 @@ func (d *daemon) startUntilListening() {
 func (d *daemon) startUntilReady() time.Duration {
 	start := time.Now()
 	d.startUntilListening()
+	d.waitUntilReady(0)
+	return time.Since(start)
+}
+
+// waitUntilReady polls /readyz, with a pause of at least interval.
+func (d *daemon) waitUntilReady(interval time.Duration) {
 	waitUntil("the daemon is ready", func() bool {
+		time.Sleep(interval)
 		response, err := http.Get(d.getURL() + "/readyz")
 		fatal.ExitOnError(err)
 		defer response.Body.Close()
 		fatal.RequireValue(io.Copy(io.Discard, response.Body))
 		return response.StatusCode == http.StatusOK
 	})
-	return time.Since(start)
 }
 
 func (d *daemon) getURL() string { return "http://" + d.address }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,7 +72,7 @@ func (o *options) runSelectedCases(results *sampleSet) error {
 	}
 	// Burst cases saturate the disk, so they do not run beside the cases that measure firings.
 	return errors.Join(o.runCases(listSteadyCases(), o.parallelCount, results), o.runCases(listBurstCases(), o.parallelCount, results),
-		o.runCases(listExclusiveCases(), o.getExclusiveParallelCount(), results))
+		o.runCases(slices.Concat(listExclusiveCases(), listFetchCases()), o.getExclusiveParallelCount(), results))
 }
 
 // getExclusiveParallelCount lets the cases of a smoke run, which measures nothing, run side by side.

@@ -21,6 +21,7 @@ const (
 	roleVariable   = "BENCH_ROLE"
 	workerRole     = "worker"
 	upstreamRole   = "upstream"
+	networkRole    = "network"
 	floorRole      = "floor"
 	queryRole      = "query"
 	loadRole       = "load"
@@ -40,6 +41,8 @@ func runRole(role string) {
 		runInstance(readConfig[instance]())
 	case upstreamRole:
 		serveInheritedListener(newUpstreamHandler())
+	case networkRole:
+		serveInheritedListener(newNetworkHandler())
 	case floorRole:
 		serveInheritedListener(newFloorHandler())
 	case queryRole:

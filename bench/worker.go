@@ -63,7 +63,7 @@ func runInstance(i instance) {
 	config.SlotDuration, config.SyncCommitteeSize = slotDuration, syncCommitteeSize
 	log.SetPrefix(fmt.Sprintf("%s (chain seed %d): ", i.CaseName, config.Seed))
 	w := &worker{instance: i, chain: fatal.RequireValue(beacontest.NewChain(config))}
-	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases(), listBusyHostCases())
+	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases(), listFetchCases(), listBusyHostCases())
 	cases[slices.IndexFunc(cases, func(c benchmarkCase) bool { return c.name == i.CaseName })].measure(w)
 	w.printSamples()
 }

@@ -1,0 +1,29 @@
+//go:build linux
+
+package main
+
+// listFetchCases returns the cases that measure how a node learns its duties, and what it costs.
+func listFetchCases() []benchmarkCase {
+	slowLink := networkConfig{BitsPerSecond: 100e6}
+	compressedLink := networkConfig{BitsPerSecond: 100e6, ServesGzip: true}
+	newReorgCase := func(name string, config networkConfig, latency latencyModel) benchmarkCase {
+		return benchmarkCase{name, 40_000, 1, func(w *worker) { measureLinkReorgs(w, config, latency) }}
+	}
+	newStartCase := func(name string, validatorCount int, latency latencyModel) benchmarkCase {
+		return benchmarkCase{name, validatorCount, 1, func(w *worker) { measureColdStarts(w, latency) }}
+	}
+	return []benchmarkCase{
+		newReorgCase("link-plain", slowLink, noLatency),
+		newReorgCase("link-gzip", compressedLink, noLatency),
+		newReorgCase("link-plain-slow", slowLink, tailLatency),
+		newReorgCase("link-gzip-slow", compressedLink, tailLatency),
+		newReorgCase("link-unlimited", networkConfig{ServesGzip: true}, noLatency),
+		newStartCase("cold-400k", 400_000, noLatency),
+		newStartCase("cold-400k-slow", 400_000, tailLatency),
+		newStartCase("cold-1m-slow", 1_000_000, tailLatency),
+		{"cpu-idle", 40_000, 1, measureIdleCPU},
+		{"cpu-40k", 40_000, 1, measureEpochCPU},
+		{"upload", 40_000, 1, measureUpload},
+		{"memory-1m", 1_000_000, 1, measurePeakMemory},
+	}
+}
