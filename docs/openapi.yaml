@@ -465,6 +465,8 @@ components:
         offset_seconds: {type: number}
         uncertainty_seconds: {type: number}
         margin_seconds: {type: number}
+        max_drift_seconds: {type: number}
+        date_lead_seconds: {type: number, description: How far the beacon nodes' Date headers put true time after `latest`.}
         state: {type: string, enum: [provisional, accepted, spanning]}
         suspect: {type: string}
         confirmed: {type: boolean}
@@ -514,6 +516,13 @@ components:
         slot: {$ref: "#/components/schemas/Decimal"}
         lag_slots: {type: integer, format: int64}
         ahead_slots: {type: integer, minimum: 0, description: Set while the subscriber waits for a future slot.}
+        filter:
+          type: object
+          description: Absent if the subscriber receives every duty, without an end. An absent key selects all.
+          properties:
+            clusters: {type: array, items: {type: string}}
+            types: {type: array, items: {$ref: "#/components/schemas/DutyType"}}
+            to_slot: {$ref: "#/components/schemas/Decimal"}
     StoreStatus:
       type: object
       properties:
@@ -522,5 +531,7 @@ components:
         marker_on_disk: {type: boolean, description: The runtime directory is not on tmpfs.}
         error: {type: string}
         fenced_until: {$ref: "#/components/schemas/Time"}
+        lacks_records: {type: boolean, description: The data directory has changed and lacks records of this epoch.}
+        commit_lead_seconds: {type: number}
         reboot_cost: {type: string, description: Why a reboot would cost the rest of this epoch's attestations.}
         reboot_safe_until: {$ref: "#/components/schemas/Time"}

@@ -14,6 +14,10 @@ type ClockStatus struct {
 	UncertaintySeconds float64 `json:"uncertainty_seconds"`
 	// MarginSeconds is Estimate minus Earliest, which is how long a proposal waits.
 	MarginSeconds float64 `json:"margin_seconds"`
+	// MaxDriftSeconds is a node's setting max-drift.
+	MaxDriftSeconds float64 `json:"max_drift_seconds,omitempty"`
+	// DateLeadSeconds is how far the upstreams' Date headers put true time after Latest. It lengthens a new fence.
+	DateLeadSeconds float64 `json:"date_lead_seconds,omitempty"`
 	// State is provisional until the upstreams have confirmed the wall clock, then accepted. It is spanning while the
 	// interval also covers the clock from before a large step.
 	State string `json:"state,omitempty"`

@@ -112,6 +112,12 @@ type EpochStatus struct {
 	DutyCount     int    `json:"duty_count"`
 }
 
+// ObserverPrefix starts the name of a subscriber that performs no duties, such as "dutyd watch".
+const ObserverPrefix = "dutyd "
+
+// GatewaySubscriber names a gateway's subscription at a replica.
+const GatewaySubscriber = ObserverPrefix + "gateway"
+
 // SubscriberStatus describes one open subscription.
 type SubscriberStatus struct {
 	Name string `json:"name"`
@@ -120,6 +126,17 @@ type SubscriberStatus struct {
 	LagSlots uint64 `json:"lag_slots"`
 	// AheadSlots is how far Slot is in the node's future. The subscriber receives nothing until then.
 	AheadSlots uint64 `json:"ahead_slots,omitempty"`
+	// Filter is nil if the subscriber receives every duty, and its subscription has no end. It must not be modified.
+	Filter *SubscriberFilter `json:"filter,omitempty"`
+}
+
+// SubscriberFilter says which duties a subscriber receives.
+type SubscriberFilter struct {
+	// Clusters and Types select all if they are empty.
+	Clusters []string `json:"clusters,omitempty"`
+	Types    []Type   `json:"types,omitempty"`
+	// ToSlot is the subscription's last slot, or nil.
+	ToSlot *Slot `json:"to_slot,omitempty"`
 }
 
 // StoreStatus describes the durable records.
@@ -133,6 +150,10 @@ type StoreStatus struct {
 	Error string `json:"error,omitempty"`
 	// FencedUntil is set while duties are reported missed with ReasonHistoryUnknown. All firing resumes then.
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
+	// LacksRecords is true if a change of the data directory has lost records of this epoch. Any start is then fenced.
+	LacksRecords bool `json:"lacks_records,omitempty"`
+	// CommitLeadSeconds is the setting commit-lead.
+	CommitLeadSeconds float64 `json:"commit_lead_seconds,omitempty"`
 	// RebootCost says why a reboot would cost the rest of this epoch's attestations. It is empty if it would not.
 	RebootCost string `json:"reboot_cost,omitempty"`
 	// RebootSafeUntil is the time on the node's wall clock by which a rebooted node must be running again to resume its

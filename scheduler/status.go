@@ -23,6 +23,9 @@ func (s *Scheduler) getMachineStatus() duty.NodeStatus {
 	status, now := *s.status.Load(), s.actor.ReadClock()
 	status.FaultInjection, status.SnapshotVersion = s.faults != nil, s.actor.GetSnapshot().Version
 	status.Clock.Wall, status.Clock.Estimate, status.Clock.Earliest, status.Clock.Latest = now.Wall, now.Estimate, now.Earliest, now.Latest
+	status.Clock.MaxDriftSeconds = s.config.MaxDrift.Seconds()
+	status.Clock.DateLeadSeconds = now.Accepted.DateLead.Seconds()
+	status.Store.CommitLeadSeconds = s.config.CommitLead.Seconds()
 	if spec := status.Chain; spec != nil {
 		status.Slot = spec.SlotAt(now.Estimate)
 		status.Epoch = spec.EpochOf(status.Slot)

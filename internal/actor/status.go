@@ -28,6 +28,7 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 	}
 	if spec := status.Chain; spec != nil {
 		epochEnd := spec.EpochStart(firingStatus.Epoch + 1)
+		status.Store.LacksRecords = a.store.HasLostRecords(spec.FirstSlot(firingStatus.Epoch))
 		if status.Store.RebootCost == "" {
 			reading := a.reading.Load()
 			lead := reading.Accepted.DateLead

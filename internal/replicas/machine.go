@@ -90,7 +90,7 @@ func (m *Machine) Step(wall time.Time, input Input) Effects {
 // that a vote counts however old it is. ok is false until the chain is known.
 func (m *Machine) GetStreamOptions() (options duty.SubscribeOptions, ok bool) {
 	return duty.SubscribeOptions{
-		Name: "gateway", FromSlot: new(m.getCurrentSlot()), ClusterKeys: true,
+		Name: duty.GatewaySubscriber, FromSlot: new(m.getCurrentSlot()), ClusterKeys: true,
 		Notices: []duty.EventKind{
 			duty.EpochNotice, duty.UpcomingNotice, duty.HeadNotice, duty.PayloadNotice, duty.ProposerPreferencesNotice,
 		},
