@@ -34,19 +34,30 @@ func (m *standbyModel) visitForkSteps(s standbyState, visit standbyVisitor) {
 	if s.lastHost == m.getGuardedHost() {
 		next.fork = forkSeen
 	}
-	if store := &next.hosts[s.lastHost].store; m.revocation == revokesDurably && store.wasDownAtEpochStart {
+	store := &next.hosts[s.lastHost].store
+	if m.getRevocationRule() == revokesDurably && store.wasDownAtEpochStart {
 		// The upstreams now serve two roots, so at least one is not the permitted one.
 		store.barsEpoch = true
 	}
 	visit(next, "%[1]s sees slot %[2]d", s.lastHost, s.forkRoot)
-	visit(fetchSet(next, s.forkRoot), "%[1]s elects slot %[2]d", s.lastHost, s.forkRoot)
+	if !m.isForkAnotherChain || store.rootInUse == noSlot {
+		visit(fetchSet(next, s.forkRoot), "%[1]s elects slot %[2]d", s.lastHost, s.forkRoot)
+	}
+}
+
+// getRevocationRule returns the rule that applies to the model's fork.
+func (m *standbyModel) getRevocationRule() revocationRule {
+	if m.isForkAnotherChain && m.ignoresOtherChain {
+		return keepsPermittedRoot
+	}
+	return m.revocation
 }
 
 // isBlockedByFork reports whether the running process still awaits the forked upstream's answer, or has revoked its
 // permitted root in memory.
 func (m *standbyModel) isBlockedByFork(s *standbyState) bool {
 	if s.hasSeenFork {
-		return m.revocation == revokesInMemory && s.hosts[s.lastHost].store.wasDownAtEpochStart
+		return m.getRevocationRule() == revokesInMemory && s.hosts[s.lastHost].store.wasDownAtEpochStart
 	}
 	return s.lastHost == m.getGuardedHost() && s.isForkServed() && !m.hidesFork
 }

@@ -93,6 +93,8 @@ type downtimeRules struct {
 	storesSetBeforeFence bool
 	// revocation says what a process does with the permitted root when an upstream serves another one.
 	revocation revocationRule
+	// ignoresOtherChain exempts an upstream of another chain from the revocation, because it has no vote.
+	ignoresOtherChain bool
 }
 
 type revocationRule int8
@@ -126,6 +128,8 @@ type standbyFaults struct {
 	// hasFork lets an upstream serve another root, which either host can elect. It answers before the guarded host's
 	// first lock or attestation, and lasts until that host has seen it, unless hidesFork is true.
 	hasFork, hidesFork bool
+	// isForkAnotherChain gives that upstream another genesis. Only a store without a set can bind to it.
+	isForkAnotherChain bool
 }
 
 type standbyModel struct {

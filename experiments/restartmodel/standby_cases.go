@@ -50,6 +50,10 @@ func listStandbyCases() (cases []standbyCase) {
 			standbyFaults{rootCount: 1, hasFork: true, hidesFork: true}},
 		{"recent init, a visible fork", [...]bool{true, false, false, true},
 			standbyFaults{origin: afterRecentInit, rootCount: 1, hasFork: true}},
+		{"recent init, another chain", [...]bool{true, false, false, true},
+			standbyFaults{origin: afterRecentInit, rootCount: 1, hasFork: true, isForkAnotherChain: true}},
+		{"the primary keeps its marker, another chain", [...]bool{true, false, false, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true, isForkAnotherChain: true}},
 		{"old init, no reorg", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 1}},
 		{"old init, any roots", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 3, revertsReorgs: true, firesStoredSet: both}},
 		{"recent init, both keep markers, no reorg", [...]bool{true, false, true, true}, standbyFaults{keepsMarker: both, origin: afterRecentInit, rootCount: 1}},
@@ -78,5 +82,10 @@ func listStandbyCases() (cases []standbyCase) {
 	fork := standbyFaults{rootCount: 1, hasFork: true}
 	addMutant("a fork revokes nothing", func(r *downtimeRules) { r.revocation = keepsPermittedRoot }, fork)
 	addMutant("a revocation is not stored", func(r *downtimeRules) { r.revocation = revokesInMemory }, fork)
+	ignoreOtherChain := func(r *downtimeRules) { r.ignoresOtherChain = true }
+	fork.isForkAnotherChain = true
+	addMutant("another chain revokes nothing", ignoreOtherChain, fork)
+	fork.origin = afterRecentInit
+	addMutant("another chain revokes nothing after init", ignoreOtherChain, fork)
 	return cases
 }
