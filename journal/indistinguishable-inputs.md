@@ -80,6 +80,16 @@ scheduler must use neither root, so such a case is a bug and is not listed here.
 - **A:** The fork was postponed, and the first is healthy in empty slots. The old offsets apply.
 - **B:** The first has missed the fork.
 - **Decided by** outcome 1, until the first is 8 slots behind.
+- **With shorter slots,** B fires late. Firing only inside the slot of both schedules would prevent that. But from 12 s to 10 s the two windows of an aggregation no longer
+  overlap in the fork's second slot, and those of any duty from its sixth, so A would lose the duties that outcome 1 requires.
+
+## `downtime-across-an-unknown-slot-duration`
+
+- **Input:** A store with a spec of 12 s slots and the sets of the current slot. The downtime was 4 minutes, and no upstream answers.
+- **A:** No fork was scheduled. The stored duties must fire, because a resolved set stays required through an outage.
+- **B:** The upstreams were upgraded in the downtime, and slots have lasted 10 s since. The stored duties are late.
+- **Decided by** the rule on outages. An upstream that answers late gives the same input until its spec arrives. Stored sets end with the next sync period, so B needs a fork that
+  is announced under 55 hours ahead on mainnet. No other model has checked this pair, apart from [one sentence](review-of-limits.md#changed-tests).
 
 ## Pairs that the review rejected
 

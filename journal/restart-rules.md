@@ -81,6 +81,30 @@ The third figure of the first row is from the 72 plans that repeated in either e
 Long seed 10025 repeated behind a load balancer with one forked backend, whose root was only the view's rival. A rival now revokes too. In 1,000 runs of five
 variants of that plan, 25 still repeat. In none of them did an input name the standby's root before the second firing, and the same holds for the seed itself.
 
+## An upstream of another chain
+
+Seed 50001899 repeated: a standby attested, and the first start after `init` bound the first upstream's other chain and attested under its assignment. An upstream of
+another chain has no view, so its root revoked nothing. The model showed the mirror image too, which a plan confirmed with 3 repeats that the checker counted as given up:
+the standby binds the other chain, and the primary returns with its marker.
+
+| Rule | First start | Returning primary |
+|-|-|-|
+| Only a view's root revokes | Repeats | Repeats |
+| **Another genesis revokes too** | Safe in 2.4 million states | Safe in 2.9 million |
+| Permit any root only on a chain that a majority has named (not built) | Would lose the epoch beside one hung upstream of two | Would repeat |
+
+The cost: a restart across an epoch's start loses that epoch's attestations while an upstream is on another chain, as it does beside a fork.
+
+## A lost spec
+
+Seed 50001491 repeated after both manifests were corrupt. Its upstreams were frozen and reported slots of 24 s, under which their head was recent. The node reached fired slots
+again, and the fence of the history loss covers only the past of the spec in use. The store's fired records hold their slot's start, so a spec that postpones the last one is
+now refused. The reduced plan failed with 12 of 16 seeds before, and with none of 40 after.
+
+- **The slot duration in the checkpoint** needs a format change, and is lost with that one frame.
+- **Refusing any other time** would refuse a right spec with a fork to shorter slots that the store had not learned. Earlier times repeat nothing.
+- **A wiped store** has no such record. Its input is that of a chain with slots of 24 s and empty slots, so only `--network` protects it.
+
 ## Result
 
 `TestEveryDutyFiresFromSixSecondsAfterARestart` runs 180 restarts in virtual time: 12 s slots, starts across a whole epoch, downtimes of 0.1 s to 192 s, clocks

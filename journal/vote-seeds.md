@@ -131,6 +131,6 @@ needs another range, because three of these were traced:
 
 | Seed | Finding |
 |-|-|
-| 50001491 | A repeat: `lost-spec-repeats-slots`. Release 0.3.0 passes the seed, but fails the reduced plan in the same way. The frozen head counts as recent under slots of 24 s, which proves that duration. Not tried: refuse a slot duration under which the stored records lie in the future, or have other times. |
-| 50001899 | A repeat: `first-start-attests-on-another-chain`. Release 0.3.0 binds the wrong chain too, but fences the whole first epoch, so **this repeat is new** with the fifth restart rule. Not tried: revoke that rule's permission while an upstream names another chain. |
+| 50001491 | A repeat: `lost-spec-repeats-slots`. Release 0.3.0 passes the seed, but fails the reduced plan in the same way. The frozen head counts as recent under slots of 24 s, which proves that duration. [Fixed since](restart-rules.md#a-lost-spec). |
+| 50001899 | A repeat: `first-start-attests-on-another-chain`. Release 0.3.0 binds the wrong chain too, but fences the whole first epoch, so **this repeat is new** with the fifth restart rule. [Fixed since](restart-rules.md#an-upstream-of-another-chain). |
 | 50001607 | Stopped after about three minutes. From slot 281 on, the node repeats head, spec and duty probes at each response, beside four balancers with a frozen backend. Release 0.3.0 finishes with 525,215 requests. |

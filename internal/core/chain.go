@@ -24,7 +24,7 @@ func (m *Machine) startIdentity() {
 	m.identity = identity.New(identity.Config{
 		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
 		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
-		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot,
+		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot, LastFiring: m.config.Start.LastFiring,
 		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool { return set.Endpoint == dutyset.ProposerEndpoint }),
 	}, m.now.Elapsed)
 }

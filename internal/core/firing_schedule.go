@@ -77,6 +77,9 @@ func (m firingSchedule) GetRootState(dutyType duty.Type, slot duty.Slot, root du
 }
 
 func (m firingSchedule) HasConflictingRoot(epoch duty.Epoch, root duty.Root) bool {
+	if m.identity.IsAnotherGenesisServed() {
+		return true
+	}
 	boundary := dutytable.GetDependency(m.spec, dutyset.AttesterEndpoint, epoch).Boundary
 	// An upstream that names two roots of the next boundary has a second branch, which can differ at this one too.
 	hasTwoBranches := func(report chainview.UpstreamRoot) bool {

@@ -111,7 +111,10 @@ func New(config Config) *Machine {
 	m := &Machine{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), snapshot: NewSnapshot(config.Registry)}
 	// The machine must not keep the first registry and the stored sets alive.
 	m.savedState, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
-	m.savedState.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, HistoryLoss: config.Start.HistoryLoss, LastEarliest: config.Start.LastEarliest}
+	m.savedState.List, m.config.Start = stored.List{}, stored.Start{
+		Chain: config.Start.Chain, HistoryLoss: config.Start.HistoryLoss,
+		LastEarliest: config.Start.LastEarliest, LastFiring: config.Start.LastFiring,
+	}
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())

@@ -194,7 +194,7 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 // listNotReadyReasons lists what affects every duty type.
 func (m *Machine) listNotReadyReasons() (reasons []string) {
 	if m.spec == nil {
-		if err := m.findChainConflict(); err != nil {
+		if err := cmp.Or(m.findChainConflict(), m.identity.CheckSlotTimes()); err != nil {
 			return []string{"starting: " + err.Error()}
 		}
 		return []string{"starting: no beacon node has provided the chain's genesis and spec"}

@@ -49,6 +49,11 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	}
 	s.saver.manifest.syncedSets = m.Sets
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.StalledBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
+	if start.Spec == nil {
+		if start.LastFiring, err = s.catalog.findLastFiring(); err != nil {
+			return err
+		}
+	}
 	switch start.ListOrigin {
 	case stored.ListImported:
 		err = errors.Join(s.importListRecord(start), s.importLookupCache(start))

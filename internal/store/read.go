@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -59,6 +60,24 @@ func (s *Store) LoadHistory(request record.HistoryRequest) (history record.Histo
 		return history, fmt.Errorf("%w from slot %d: %w", record.ErrIncompleteHistory, request.FromSlot, err)
 	}
 	return history, nil
+}
+
+// findLastFiring returns the header of the latest fired record in the slots of the newest log that has one, or zero.
+func (c *catalog) findLastFiring() (last duty.Event, err error) {
+	reader := recordReader{catalog: c}
+	defer reader.closeFiles()
+	for _, s := range slices.Backward(c.selectSegments(func(s *segment) bool { return !s.Slots.IsEmpty() })) {
+		events, err := reader.readEvents(s.Slots)
+		for _, event := range events {
+			if event.Header.Status == duty.Fired && event.Header.SlotStart.After(last.SlotStart) {
+				last = event.Header
+			}
+		}
+		if err != nil || last.Status == duty.Fired {
+			return last, err
+		}
+	}
+	return last, nil
 }
 
 // HasRecords reports whether any log holds a record. It performs no I/O.

@@ -76,3 +76,15 @@ func TestOnlyASlotThatNeedsTheDiskReadsIt(t *testing.T) {
 		requireEqual(t, "NeedsDisk and read", []bool{n.NewArchive(miss.Timing{}, miss.Coverage{}).NeedsDisk(slot), hasRead}, []bool{isStored, isStored})
 	}
 }
+
+func TestStartWithoutASpecHasTheLastFiring(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	events := n.fireSlots(40, 42)
+	n.reopenStore()
+	require.NoError(t, n.Commit(newCommit(newMissedRecord(50, duty.Proposer, nil))))
+	n.reopenStore()
+	start, err := n.Load(t.Context())
+	require.NoError(t, err)
+	requireEqual(t, "LastFiring.ID", start.LastFiring.ID, events[2].ID)
+	requireEqual(t, "LastFiring.SlotStart", start.LastFiring.SlotStart, getSlotStart(42))
+}

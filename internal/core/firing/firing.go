@@ -32,6 +32,7 @@ type Schedule interface {
 	// GetRootState judges the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
 	GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) RootState
 	// HasConflictingRoot reports whether an upstream holds a final root other than root for the attesters of epoch.
+	// An upstream of another chain does, because a new store can bind to it.
 	HasConflictingRoot(epoch duty.Epoch, root duty.Root) bool
 	// ListKnownSets returns the sets of the current and the next epoch as of the previous step, also those not in use.
 	ListKnownSets() []stored.Set

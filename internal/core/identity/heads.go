@@ -75,7 +75,7 @@ func (t *Tracker) refutesSlotDuration(h head, spec *duty.ChainSpec, now *clock.R
 // NeedsForeignHead reports whether the head of an upstream that has no view can decide the slot duration.
 func (t *Tracker) NeedsForeignHead(upstream int) bool {
 	spec := t.nodes[upstream].spec
-	if t.GetState(upstream) != Foreign || spec == nil || !t.config.Required.matches(spec) {
+	if t.GetState(upstream) != Foreign || spec == nil || !t.config.permitsSpec(spec) {
 		return false
 	}
 	return !t.isBound || (spec.GenesisTime.Equal(t.spec.GenesisTime) && spec.SlotDuration != t.spec.GetSlotDuration(0))

@@ -9,6 +9,7 @@ package identity
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -33,6 +34,19 @@ type Config struct {
 	IsStoreBound, HasStoredProposers bool
 	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
 	StoredHeadSlot duty.Slot
+	// LastFiring is that of stored.Start.
+	LastFiring duty.Event
+}
+
+// permitsSpec reports whether spec is of the required chain, and does not postpone a slot that has fired.
+func (c *Config) permitsSpec(spec *duty.ChainSpec) bool {
+	return c.Required.matches(spec) && !c.postponesLastFiring(spec)
+}
+
+// postponesLastFiring is true for a spec with longer slots than those of the store's records. Under it, the process
+// would reach the fired slots again, and no fence covers them.
+func (c *Config) postponesLastFiring(spec *duty.ChainSpec) bool {
+	return c.LastFiring.Status == duty.Fired && spec.SlotStart(c.LastFiring.Slot).After(c.LastFiring.SlotStart)
 }
 
 // State says whether an upstream serves this chain.
@@ -126,7 +140,7 @@ func (t *Tracker) GetState(upstream int) State {
 	switch n := &t.nodes[upstream]; {
 	case t.spec == nil || n.genesisSentAt == 0:
 		return Unknown
-	case n.genesis.ValidatorsRoot != t.spec.GenesisValidatorsRoot || !n.genesis.Time.Equal(t.spec.GenesisTime):
+	case t.hasOtherGenesis(*n):
 		return Foreign
 	case n.spec == nil:
 		return Unknown
@@ -135,6 +149,17 @@ func (t *Tracker) GetState(upstream int) State {
 	default:
 		return Matching
 	}
+}
+
+// IsAnotherGenesisServed reports whether an upstream has named another genesis than that of the spec in use, which must
+// not be nil.
+func (t *Tracker) IsAnotherGenesisServed() bool {
+	return slices.ContainsFunc(t.nodes, t.hasOtherGenesis)
+}
+
+func (t *Tracker) hasOtherGenesis(n node) bool {
+	isEqual := n.genesis.ValidatorsRoot == t.spec.GenesisValidatorsRoot && n.genesis.Time.Equal(t.spec.GenesisTime)
+	return n.genesisSentAt != 0 && !isEqual
 }
 
 // HasShownChain reports whether the upstream serves this chain, and has answered a genesis request of since or later.
@@ -200,7 +225,7 @@ func (t *Tracker) IsSpecCurrent(upstream int) bool {
 func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needsSpec bool) {
 	n := &t.nodes[upstream]
 	needsGenesis, needsSpec = n.genesis.ValidatorsRoot.IsZero(), !t.IsSpecCurrent(upstream)
-	if t.GetState(upstream) == Foreign || (n.spec != nil && !t.config.Required.matches(n.spec)) {
+	if t.GetState(upstream) == Foreign || (n.spec != nil && !t.config.permitsSpec(n.spec)) {
 		return true, needsSpec || t.spec == nil || n.genesis.ValidatorsRoot == t.spec.GenesisValidatorsRoot
 	}
 	if t.GetState(upstream) == Matching {

@@ -69,7 +69,7 @@ type election struct {
 // their own best. A tie goes to the earliest upstream.
 func (t *Tracker) electChain(now *clock.Reading) (e election) {
 	getGenesis := func(spec *duty.ChainSpec) Chain { return NewChain(spec).getGenesis() }
-	votes := t.listSpecs(func(n *node) bool { return t.config.Required.matches(n.spec) })
+	votes := t.listSpecs(func(n *node) bool { return t.config.permitsSpec(n.spec) })
 	if e.leader, e.genesisCount = findPlurality(votes, getGenesis); e.leader == nil {
 		return e
 	}
@@ -243,6 +243,17 @@ func (t *Tracker) adoptSpec(reported *duty.ChainSpec) error {
 
 // GetError returns why the configuration cannot work on the chain, or nil.
 func (t *Tracker) GetError() error { return t.err }
+
+// CheckSlotTimes returns an error if an upstream's spec is refused because it postpones a slot that has fired.
+func (t *Tracker) CheckSlotTimes() error {
+	specs := t.listSpecs(func(n *node) bool { return t.config.postponesLastFiring(n.spec) })
+	if len(specs) == 0 {
+		return nil
+	}
+	fired := &t.config.LastFiring
+	return fmt.Errorf("the stored spec is lost, and a beacon node serves %s, in which slot %d starts at %s, but the store has fired it at %s",
+		NewChain(specs[0]), fired.Slot, specs[0].SlotStart(fired.Slot).UTC().Format(time.RFC3339), fired.SlotStart.UTC().Format(time.RFC3339))
+}
 
 // FindConflict returns the required chain and that of the first upstream, if no spec is in use and every upstream serves
 // another chain. With a stored spec the process has duties to fire, and reports such upstreams as in any outage.

@@ -102,6 +102,8 @@ type Start struct {
 
 	// Chain is zero if no commit has bound the store. Otherwise Spec is nil or of this chain.
 	Chain record.ChainID
+	// LastFiring is the header of the latest readable record that has fired. It is zero unless Spec is nil.
+	LastFiring duty.Event
 	// LastEarliest is the Earliest of the last commit that had one.
 	LastEarliest time.Time
 	// UnreportedSince is that of the last commit that had one, or else LastEarliest.

@@ -24,11 +24,9 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"lost_spec_beside_frozen_upstreams_with_longer_slots": {
-		bugName: "lost-spec-repeats-slots", ruleNames: `(P2/\w+ )*P2/fired_twice`,
-	},
+	// No attestation may repeat, so P2/fired_twice is not among these rules.
 	"first_start_after_a_standby_binds_another_chain": {
-		bugName: "first-start-attests-on-another-chain", ruleNames: `P2/fired_twice( P\d/\w+)*`,
+		bugName: "first-start-binds-a-wrong-chain", ruleNames: `((P2/(orphaned|wrong)_\w+|P[35]/\w+) ?)+`,
 	},
 	"first_sync_committee_waits_for_a_retry": {
 		bugName: "first-sync-committee-is-late", ruleNames: "P3/unresolved_without_cause",
