@@ -46,6 +46,9 @@ func listBurstCases() []benchmarkCase {
 // listExclusiveCases returns the cases that saturate processors, which run one at a time.
 func listExclusiveCases() []benchmarkCase {
 	return []benchmarkCase{
+		{"peak-120k", 120_000, 1, measurePeak},
+		{"peak-400k", 400_000, 1, measurePeak},
+		{"peak-1m", 1_000_000, 1, measurePeak},
 		{"overload-40k", 40_000, 1, measureOverload},
 		{"overload-400k", 400_000, 1, measureOverload},
 		{"overload-1m", 1_000_000, 1, measureOverload},

@@ -81,18 +81,26 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 
 func newFloorHandler() http.Handler {
 	config := readConfig[floorConfig]()
-	if config.Body == nil {
-		config.Body = append((&duty.Result{Status: duty.NotAssigned}).AppendJSON(nil), '\n')
-	}
+	constant := newConstantHandler(config.Body)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/firings" {
 			config.serveFirings(writer)
 			return
 		}
+		constant.ServeHTTP(writer, request)
+	})
+}
+
+// newConstantHandler answers with body, or with one short result if that is nil.
+func newConstantHandler(body []byte) http.Handler {
+	if body == nil {
+		body = append((&duty.Result{Status: duty.NotAssigned}).AppendJSON(nil), '\n')
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		fatal.RequireValue(io.Copy(io.Discard, request.Body))
 		writer.Header().Set("Content-Type", "application/json")
-		writer.Header().Set("Content-Length", strconv.Itoa(len(config.Body)))
-		fatal.RequireValue(writer.Write(config.Body))
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		fatal.RequireValue(writer.Write(body))
 	})
 }
 

@@ -18,17 +18,19 @@ import (
 
 // roleVariable makes this program one of its own child processes, which reads its configuration from stdin.
 const (
-	roleVariable   = "BENCH_ROLE"
-	workerRole     = "worker"
-	upstreamRole   = "upstream"
-	networkRole    = "network"
-	floorRole      = "floor"
-	queryRole      = "query"
-	loadRole       = "load"
-	beaconLoadRole = "beacon-load"
-	neighborRole   = "neighbor"
-	startFloorRole = "start-floor"
-	exitFloorRole  = "exit-floor"
+	roleVariable    = "BENCH_ROLE"
+	workerRole      = "worker"
+	upstreamRole    = "upstream"
+	networkRole     = "network"
+	floorRole       = "floor"
+	queryRole       = "query"
+	loadRole        = "load"
+	beaconLoadRole  = "beacon-load"
+	neighborRole    = "neighbor"
+	startFloorRole  = "start-floor"
+	exitFloorRole   = "exit-floor"
+	peakStreamsRole = "peak-streams"
+	peakFloorRole   = "peak-floor"
 
 	nodeProcessorCount = 2
 	// listenerDescriptor is the first descriptor of exec.Cmd.ExtraFiles.
@@ -51,6 +53,10 @@ func runRole(role string) {
 		runStartFloor(readConfig[startFloorConfig]())
 	case exitFloorRole:
 		runExitFloor()
+	case peakStreamsRole:
+		runPeakStreams(readConfig[peakConfig]())
+	case peakFloorRole:
+		runPeakFloor(readConfig[peakConfig]())
 	case neighborRole:
 		runNeighbor(readConfig[neighborConfig]())
 	case loadRole:

@@ -48,6 +48,24 @@ func (s *sampleSet) addDuration(name string, duration time.Duration) {
 	s.addValues(name+"_ms", duration.Seconds()*1000)
 }
 
+func (s *sampleSet) getSorted(name string) []float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(slices.Values(s.series[name]))
+}
+
+// addRatio adds the quotient of a percentile of two series, if both exist.
+func (s *sampleSet) addRatio(name, dividend, divisor string, percent int) {
+	if dividends, divisors := s.getSorted(dividend), s.getSorted(divisor); len(dividends) > 0 && len(divisors) > 0 {
+		s.addValues(name, getPercentile(dividends, percent)/getPercentile(divisors, percent))
+	}
+}
+
+// addCountAbove adds the number of values in the series source that exceed limit.
+func (s *sampleSet) addCountAbove(name, source string, limit float64) {
+	s.addValues(name, float64(len(slices.DeleteFunc(s.getSorted(source), func(value float64) bool { return value <= limit }))))
+}
+
 func (s *sampleSet) printTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "case\tmetric\tcount\tp50\tp90\tp99\tmax")

@@ -101,4 +101,5 @@ the fix, its cost and its test.
 | | [Simulating replicas](replica-simulation.md) | A gateway is judged by a node's rules and by its replicas' votes, and what its seeds found |
 | | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
 | | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |
+| | [Peak load](peak-load.md) | Where one node's time goes under 10,000 streams, queries and a reorg, and what each change gained |
 | | [Scale runs](scale-runs.md) | The collective, ten times it and one process per seat, as a ratio to a bare sleep and sync |

@@ -1,0 +1,144 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
+)
+
+// broadcast names the events of all streams that are due at one instant.
+type broadcast struct {
+	kind string
+	slot duty.Slot
+}
+
+// peakChecker compares every event of the peak load with the chain, and collects the lags.
+type peakChecker struct {
+	*worker
+	lastSlot duty.Slot
+	lags     map[broadcast][]float64
+	// statusCounts counts the events by kind and status.
+	statusCounts map[string]float64
+	// attestations holds the fired ones.
+	attestations map[attestationKey]bool
+}
+
+type attestationKey struct {
+	validator duty.ValidatorIndex
+	epoch     duty.Epoch
+}
+
+// checkPeakStreams adds each event's lag, and for each broadcast the lags by which the first, half, 90% and all of
+// its streams had received it.
+func (w *worker) checkPeakStreams(config *peakConfig, streams []recordedStream) {
+	c := &peakChecker{worker: w, lastSlot: config.getLastSlot(), lags: map[broadcast][]float64{}}
+	c.attestations = map[attestationKey]bool{}
+	c.statusCounts = map[string]float64{"slot_late": 0, "duty_expired": 0, "duty_missed": 0}
+	for index := range streams {
+		if err := c.checkStream(&streams[index]); err != nil {
+			fatal.ExitOnError(fmt.Errorf("stream of %s: %w", streams[index].cluster, err))
+		}
+	}
+	for name, count := range c.statusCounts {
+		w.addValues("events/"+name, count)
+	}
+	for key, lags := range c.lags {
+		slices.Sort(lags)
+		w.addValues(key.kind+"_ms", lags...)
+		if len(lags) > syncCommitteeSize {
+			w.addValues(key.kind+"/stream_count", float64(len(lags)))
+			w.addValues(key.kind+"/first_ms", lags[0])
+			w.addValues(key.kind+"/half_ms", getPercentile(lags, 50))
+			w.addValues(key.kind+"/ninety_ms", getPercentile(lags, 90))
+			w.addValues(key.kind+"/last_ms", getPercentile(lags, 100))
+		}
+	}
+}
+
+// isAfterReorg reports whether a reorg has replaced the duties of slot's epoch. Its misses are then counted, not refused.
+func (c *peakChecker) isAfterReorg(slot duty.Slot) bool {
+	return len(c.chain.GetConfig().Reorgs) > 0 && slot >= peakReorgSlot && c.chain.GetEpoch(slot) == c.chain.GetEpoch(peakReorgSlot)
+}
+
+func (c *peakChecker) checkStream(stream *recordedStream) error {
+	checker := c.newClusterChecker(duty.SubscribeOptions{FromSlot: new(duty.Slot(peakFirstSlot)), ToSlot: &c.lastSlot}, stream.members)
+	checker.isReplay = true
+	listExpected := checker.listExpected
+	checker.listExpected = func(dutyType duty.Type, slot duty.Slot, root duty.Root) []duty.ValidatorIndex {
+		if c.isAfterReorg(slot) {
+			return nil
+		}
+		return listExpected(dutyType, slot, root)
+	}
+	for event, receivedAt := range stream.listEvents {
+		c.addEvent(event, receivedAt)
+		err := error(nil)
+		if event.Kind == duty.DutyEvent && c.isAfterReorg(event.Slot) {
+			err = c.checkAfterReorg(event, listExpected(event.Type, event.Slot, event.DependentRoot), receivedAt)
+		} else {
+			err = checker.checkEvent(event)
+		}
+		if err := errors.Join(err, c.checkNoRepeat(event)); err != nil {
+			return err
+		}
+	}
+	return checker.checkEnd()
+}
+
+func (c *peakChecker) checkNoRepeat(event *duty.Event) error {
+	if event.Type != duty.Attester || event.Status != duty.Fired {
+		return nil
+	}
+	for _, index := range event.Validators {
+		key := attestationKey{index, event.Epoch}
+		if c.attestations[key] {
+			return fmt.Errorf("event %s repeats the attestation of validator %d in epoch %d", event.ID, index, event.Epoch)
+		}
+		c.attestations[key] = true
+	}
+	return nil
+}
+
+// checkAfterReorg requires a firing to have a canonical root, and only duties that this root assigns to the cluster.
+func (c *peakChecker) checkAfterReorg(event *duty.Event, assigned []duty.ValidatorIndex, receivedAt time.Time) error {
+	if event.Status != duty.Fired {
+		return nil
+	}
+	for _, index := range event.Validators {
+		if _, isAssigned := slices.BinarySearch(assigned, index); !isAssigned {
+			return fmt.Errorf("event %s has validator %d, which has no such duty in the cluster", event.ID, index)
+		}
+	}
+	if err := checkRoot(c.chain, event.Type, event.Slot, event.DependentRoot, event.FiredAt, receivedAt); err != nil {
+		return err
+	}
+	return checkDefinitions(c.chain, event.Type, event.Slot, event.DependentRoot, event.Validators, event.Definitions)
+}
+
+// addEvent judges the status at the subscriber, because a socket hides delay from the daemon. The lag of a duty that
+// resolved after its due time counts from its firing.
+func (c *peakChecker) addEvent(event *duty.Event, receivedAt time.Time) {
+	key, dueAt, status := broadcast{"slot", event.Slot}, c.getDueTime(duty.Proposer, event.Slot), event.Status
+	if event.Kind == duty.DutyEvent {
+		key.kind, dueAt = event.Type.String(), c.getDueTime(event.Type, event.Slot)
+	}
+	if event.Late && c.isAfterReorg(event.Slot) {
+		dueAt = event.FiredAt
+	}
+	switch {
+	case status == duty.OnTime && receivedAt.Sub(dueAt) > duty.LateThreshold:
+		status = duty.Late
+	case status == duty.Fired && receivedAt.After(event.Deadline):
+		status = duty.Expired
+	}
+	c.statusCounts[fmt.Sprintf("%s_%s", event.Kind, status)]++
+	if event.Kind == duty.SlotEvent || status != duty.Missed {
+		c.lags[key] = append(c.lags[key], receivedAt.Sub(dueAt).Seconds()*1000)
+	}
+}

@@ -1,0 +1,125 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"log"
+	"net"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
+)
+
+// recordedStream holds a response and the arrival times of its bytes. It is decoded after the measurement.
+type recordedStream struct {
+	cluster  string
+	members  []duty.ValidatorIndex
+	data     []byte
+	receipts []receipt
+}
+
+// receipt is one read of a stream, which ended at offset.
+type receipt struct {
+	offset     int
+	receivedAt time.Time
+}
+
+// listPeakStreams returns a stream for each of the largest clusters.
+func (w *worker) listPeakStreams() []recordedStream {
+	members := map[string][]duty.ValidatorIndex{}
+	for _, validator := range w.listValidators() {
+		members[validator.Cluster] = append(members[validator.Cluster], validator.Index)
+	}
+	streams := make([]recordedStream, min(maxClusterStreamCount/w.Divisor, len(members)))
+	for index := range streams {
+		streams[index] = recordedStream{cluster: getClusterID(index), members: members[getClusterID(index)]}
+	}
+	return streams
+}
+
+func runPeakStreams(config peakConfig) {
+	w := newLoadWorker(config.Instance, config.Chain)
+	streams := w.listPeakStreams()
+	for index := range streams {
+		streams[index].reserveMemory(w.SlotCount)
+	}
+	gcPercent := debug.SetGCPercent(-1)
+	start := w.chain.GetSpec().SlotStart(peakFirstSlot)
+	time.Sleep(time.Until(start.Add(-connectionLead)))
+	var dialers errgroup.Group
+	var readers sync.WaitGroup
+	dialers.SetLimit(queryConnectionCount)
+	for index := range streams {
+		dialers.Go(func() error {
+			connection := streams[index].openConnection(&config)
+			readers.Go(func() { streams[index].recordResponse(connection) })
+			return nil
+		})
+	}
+	if fatal.ExitOnError(dialers.Wait()); time.Now().After(start) {
+		log.Fatalf("the last stream connected %s after the first measured slot's start", time.Since(start))
+	}
+	readers.Wait()
+	debug.SetGCPercent(gcPercent)
+	w.checkPeakStreams(&config, streams)
+	w.printSamples()
+}
+
+// reserveMemory touches the pages, because a page fault in a virtual machine can take longer than a delivery.
+func (s *recordedStream) reserveMemory(slotCount int) {
+	rowCount := 2 * (len(s.members)*slotCount/slotsPerEpoch + 1)
+	s.data = bytes.Repeat([]byte{1}, smallBufferSize+(slotCount+min(rowCount, 2*slotCount))*streamHeaderSize+rowCount*streamRowSize)[:0]
+	s.receipts = slices.Repeat([]receipt{{offset: 1}}, 4*slotCount)[:0]
+}
+
+// openConnection returns once the response has begun. HTTP/1.0 has no chunk framing.
+func (s *recordedStream) openConnection(config *peakConfig) net.Conn {
+	connection := fatal.RequireValue(net.Dial("tcp", config.Address))
+	end := config.Chain.GenesisTime.Add(config.Chain.GetSlotStart(config.getLastSlot() + 1))
+	fatal.ExitOnError(connection.SetDeadline(end.Add(waitTimeout)))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s&from_slot=%d&to_slot=%d HTTP/1.0\r\n\r\n", s.cluster, peakFirstSlot, config.getLastSlot()))
+	fatal.ExitOnError(s.recordRead(connection))
+	return connection
+}
+
+func (s *recordedStream) recordResponse(connection net.Conn) {
+	defer connection.Close()
+	for !bytes.HasSuffix(s.data, []byte(endComment)) {
+		if err := s.recordRead(connection); err != nil {
+			log.Fatalf("read the stream of %s after %.200q: %v", s.cluster, s.data[max(0, len(s.data)-200):], err)
+		}
+	}
+}
+
+func (s *recordedStream) recordRead(connection net.Conn) error {
+	s.data = slices.Grow(s.data, streamHeaderSize)
+	count, err := connection.Read(s.data[len(s.data):cap(s.data)])
+	if count == 0 {
+		return err
+	}
+	s.data = s.data[:len(s.data)+count]
+	s.receipts = append(s.receipts, receipt{len(s.data), time.Now()})
+	return nil
+}
+
+// listEvents yields each event with the arrival time of its last byte.
+func (s *recordedStream) listEvents(yield func(*duty.Event, time.Time) bool) {
+	offset, receipts := 0, s.receipts
+	for line := range bytes.Lines(s.data) {
+		offset += len(line)
+		for receipts[0].offset < offset {
+			receipts = receipts[1:]
+		}
+		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData && !yield(decodeEvent(data), receipts[0].receivedAt) {
+			return
+		}
+	}
+}
