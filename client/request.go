@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"bifrost.internal/dutyd/duty"
 )
@@ -14,6 +15,8 @@ const (
 	// maxMessageBytes bounds a response or an event. An attester event of 1,000,000 validators has about 8 MiB.
 	maxMessageBytes = 256 << 20
 	maxErrorBytes   = 64 << 10
+	// maxTargetBytes is the daemon's limit on a path and its query. A longer query goes into the body of a POST.
+	maxTargetBytes = 2 << 10
 )
 
 // Error is a response with a status code other than 200.
@@ -39,7 +42,15 @@ func (e *Error) Unwrap() error {
 }
 
 func (c *Client) newRequest(ctx context.Context, method, target string) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, nil)
+	var body io.Reader
+	if path, query, hasQuery := strings.Cut(target, "?"); hasQuery && len(target) > maxTargetBytes {
+		method, target, body = http.MethodPost, path, strings.NewReader(query)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, body)
+	if err == nil && body != nil {
+		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		request.Header["Idempotency-Key"] = nil // It is not sent, and lets net/http repeat the request like a GET.
+	}
 	if err == nil && c.options.AuthToken != "" {
 		request.Header.Set("Authorization", "Bearer "+c.options.AuthToken)
 	}

@@ -38,9 +38,7 @@ func buildEventsTarget(options *duty.SubscribeOptions) string {
 	for _, dutyType := range options.Types {
 		query.Add("types", dutyType.String())
 	}
-	if options.Cluster != "" {
-		query.Set("cluster", options.Cluster)
-	}
+	query["cluster"] = options.ListClusters()
 	if options.OmitDefinitions {
 		query.Set("definitions", "false")
 	}

@@ -3,21 +3,16 @@ package client
 import (
 	"bytes"
 	"context"
-	"net/http"
-	"net/url"
 
 	"github.com/go-faster/jx"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 )
 
 // ListValidators returns the managed validators with their states, or one cluster's if cluster is not empty.
 func (c *Client) ListValidators(ctx context.Context, cluster string) ([]duty.ValidatorStatus, error) {
-	target := "/v1/validators"
-	if cluster != "" {
-		target += "?cluster=" + url.QueryEscape(cluster)
-	}
-	return fetchJSON[validatorList](ctx, c, http.MethodGet, target)
+	return c.ListFilteredValidators(ctx, clusterset.ListID(cluster))
 }
 
 // validatorList decodes 1,000,000 validators in a third of the time of encoding/json.

@@ -4,6 +4,9 @@ import "time"
 
 // NodeStatus describes a scheduler at one instant.
 type NodeStatus struct {
+	// Clusters is set only for a token that is limited to these clusters. Its status has no counts, no errors of
+	// upstreams, and of the store only FencedUntil.
+	Clusters []string `json:"clusters,omitempty"`
 	// Ready is true if the node can fire all of its duties. Otherwise NotReadyReasons says why.
 	Ready           bool     `json:"ready"`
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`

@@ -41,6 +41,8 @@ type SubscribeOptions struct {
 	// Types and Cluster filter duty events, never slot events.
 	Types   []Type
 	Cluster string
+	// Clusters selects several clusters, beside Cluster if that is set.
+	Clusters []string
 	// OmitDefinitions leaves Event.Definitions empty.
 	OmitDefinitions bool
 	// ClusterKeys sets Event.ClusterKeys, by which a gateway filters. It is off because it adds 22 bytes per duty that
@@ -50,6 +52,14 @@ type SubscribeOptions struct {
 	// that every event is a slot or duty event. Set it to prepare duties ahead of their firing.
 	// See journal/notices.md.
 	Notices []EventKind
+}
+
+// ListClusters returns Clusters and Cluster together. It is empty if the subscription selects all validators.
+func (o *SubscribeOptions) ListClusters() []string {
+	if o.Cluster == "" {
+		return o.Clusters
+	}
+	return append([]string{o.Cluster}, o.Clusters...)
 }
 
 // Subscription delivers every slot once, in increasing order, each followed by its duty events.

@@ -8,6 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/replicas"
 )
@@ -35,11 +36,18 @@ func (g *Gateway) OpenSubscription(ctx context.Context, options duty.SubscribeOp
 func (g *Gateway) ReadDuty(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
 ) (duty.Result, error) {
+	return g.ReadFilteredDuty(ctx, dutyType, slot, validator, nil)
+}
+
+// ReadFilteredDuty is ReadDuty as if only the validators of clusterIDs were listed, or all if that is empty.
+func (g *Gateway) ReadFilteredDuty(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string,
+) (duty.Result, error) {
 	if err := dutyType.Check(); err != nil {
 		return duty.Result{}, err
 	}
 	return mergeAnswers(ctx, g, queryTimeout, func(ctx context.Context, replica *client.Client) (duty.Result, error) {
-		return replica.ReadDuty(ctx, dutyType, slot, validator)
+		return replica.ReadFilteredDuty(ctx, dutyType, slot, validator, clusterIDs)
 	}, replicas.MergeResults)
 }
 
@@ -48,11 +56,18 @@ func (g *Gateway) ReadDuty(
 func (g *Gateway) ReadDuties(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
 ) (duty.SetResult, error) {
+	return g.ReadFilteredDuties(ctx, dutyType, slot, clusterset.ListID(clusterID))
+}
+
+// ReadFilteredDuties is ReadDuties for several clusters, or for all validators if clusterIDs is empty.
+func (g *Gateway) ReadFilteredDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterIDs []string,
+) (duty.SetResult, error) {
 	if err := dutyType.Check(); err != nil {
 		return duty.SetResult{}, err
 	}
 	deadline := time.Now().Add(queryTimeout)
-	if clusterID == "" {
+	if len(clusterIDs) == 0 {
 		waitContext, cancel := context.WithTimeout(ctx, maxSetQueryWait)
 		defer cancel()
 		if g.setQueries.Acquire(waitContext, 1) != nil {
@@ -62,7 +77,7 @@ func (g *Gateway) ReadDuties(
 	}
 	timeout := time.Until(deadline)
 	return mergeAnswers(ctx, g, timeout, func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
-		return replica.ReadDuties(ctx, dutyType, slot, clusterID)
+		return replica.ReadFilteredDuties(ctx, dutyType, slot, clusterIDs)
 	}, replicas.MergeSetResults)
 }
 
@@ -77,7 +92,12 @@ func (g *Gateway) ReadStatus(ctx context.Context) (duty.NodeStatus, error) {
 // ListValidators returns the validators that two replicas list, in one cluster or in all if clusterID is empty.
 // The error wraps [duty.ErrUnavailable] if fewer than two answer.
 func (g *Gateway) ListValidators(ctx context.Context, clusterID string) ([]duty.ValidatorStatus, error) {
-	if clusterID == "" {
+	return g.ListFilteredValidators(ctx, clusterset.ListID(clusterID))
+}
+
+// ListFilteredValidators is ListValidators for several clusters, or for all validators if clusterIDs is empty.
+func (g *Gateway) ListFilteredValidators(ctx context.Context, clusterIDs []string) ([]duty.ValidatorStatus, error) {
+	if len(clusterIDs) == 0 {
 		if err := g.listQueries.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
@@ -86,7 +106,7 @@ func (g *Gateway) ListValidators(ctx context.Context, clusterID string) ([]duty.
 	answerCount := 0
 	validators, err := mergeAnswers(ctx, g, listTimeout,
 		func(ctx context.Context, replica *client.Client) ([]duty.ValidatorStatus, error) {
-			return replica.ListValidators(ctx, clusterID)
+			return replica.ListFilteredValidators(ctx, clusterIDs)
 		},
 		func(answers []replicas.Answer[[]duty.ValidatorStatus]) ([]duty.ValidatorStatus, bool) {
 			answerCount = len(answers)

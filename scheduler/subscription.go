@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
@@ -37,8 +38,9 @@ func (s *Subscription) Close() { (*eventlog.Cursor)(s).Close() }
 // A Cluster that is not in the validator list is logged but accepted, since a later list can add it.
 func (s *Scheduler) Subscribe(options SubscribeOptions) (*Subscription, error) {
 	cursor, err := s.log.Subscribe(options)
-	if err == nil && options.Cluster != "" && s.actor.IsClusterUnlisted(options.Cluster) {
-		s.telemetry.ObserveUnknownCluster(options.Name, options.Cluster)
+	clusterIDs := options.ListClusters()
+	if index := slices.IndexFunc(clusterIDs, s.actor.IsClusterUnlisted); err == nil && index >= 0 {
+		s.telemetry.ObserveUnknownCluster(options.Name, clusterIDs[index])
 	}
 	if len(options.Notices) > 0 {
 		s.observations.wakeup.wakeWorker()

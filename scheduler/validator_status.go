@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/core/firing"
 )
 
@@ -16,7 +17,13 @@ func (s *Scheduler) ListValidators() iter.Seq[duty.ValidatorStatus] {
 
 // ListClusterValidators is ListValidators for the validators of one cluster, or for all if clusterID is empty.
 func (s *Scheduler) ListClusterValidators(clusterID string) iter.Seq[duty.ValidatorStatus] {
-	validators, fences := s.actor.GetSnapshot().Registry.ListValidators(s.getMachineStatus().Epoch, clusterID), s.fences.Load()
+	return s.ListFilteredValidators(clusterset.ListID(clusterID))
+}
+
+// ListFilteredValidators is ListValidators for the validators of several clusters, or for all if clusterIDs is empty.
+func (s *Scheduler) ListFilteredValidators(clusterIDs []string) iter.Seq[duty.ValidatorStatus] {
+	validators := s.actor.GetSnapshot().Registry.ListValidators(s.getMachineStatus().Epoch, clusterset.New(clusterIDs))
+	fences := s.fences.Load()
 	if fences == nil {
 		return validators
 	}

@@ -64,8 +64,9 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 	flags.Var(settings.NewDurationValue(&options.Timeout, 3*time.Second), "timeout", "`DURATION` after which an operator that has not answered counts as down")
 	flags.Var(settings.NewStringsValue(&tokenFiles), "auth-token-files", "comma-separated token `FILES`, one per URL")
 	flags.StringVar(&exporter.ListenAddress, "exporter-listen", "", "`HOST:PORT` at which to serve the margins as metrics")
-	flags.StringVar(&exporter.TokenFile, "exporter-token-file", "",
-		"`FILE` that holds the bearer token of --exporter-listen; a non-loopback address needs it")
+	flags.StringVar(&exporter.AuthTokenFile, "exporter-token-file", "",
+		"`FILE` that holds the bearer token of --exporter-listen; a non-loopback address needs it or --access-file")
+	addAccessFlags(flags, &exporter.AccessOptions)
 	addAuthTokenFlag(flags, &tokenFile)
 	addClusterFlag(flags, &options.Cluster)
 	addJSONFlag(flags, &session.isJSON)

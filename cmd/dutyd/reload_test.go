@@ -108,7 +108,7 @@ func TestReloadReplacesTheToken(t *testing.T) {
 		require.NoError(t, err)
 		harness.AssertContains(t, string(metrics), "dutyd_reload_failed 1")
 	}
-	process.WaitForOutput("the previous token stays in use")
+	process.WaitForOutput("the previous tokens stay in use")
 }
 
 func TestReloadRefusesTheRemovalOfANeededOffset(t *testing.T) {

@@ -55,8 +55,15 @@ func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 
 func addAPIFlags(flags *pflag.FlagSet, options *daemon.Options) {
 	flags.StringVar(&options.ListenAddress, listenFlag, defaultListenAddress,
-		"`HOST:PORT` of the HTTP API; a non-loopback address needs --auth-token-file")
+		"`HOST:PORT` of the HTTP API; a non-loopback address needs --auth-token-file or --access-file")
 	addAuthTokenFlag(flags, &options.AuthTokenFile)
+	addAccessFlags(flags, &options.AccessOptions)
+}
+
+func addAccessFlags(flags *pflag.FlagSet, options *daemon.AccessOptions) {
+	flags.StringVar(&options.AccessFile, "access-file", "", "YAML `FILE` that lists tokens with their roles and clusters")
+	flags.StringVar(&options.TLSCertFile, tlsCertFlag, "", "PEM `FILE` of the certificate chain; turns on TLS on every listener")
+	flags.StringVar(&options.TLSKeyFile, "tls-key-file", "", "PEM `FILE` of that certificate's private key")
 }
 
 func addLogFlags(flags *pflag.FlagSet, options *daemon.Options) {

@@ -18,6 +18,7 @@ const (
 	beaconNodesFlag = "beacon-nodes"
 	configFlag      = "config"
 	listenFlag      = "listen"
+	tlsCertFlag     = "tls-cert-file"
 	urlFlag         = "url"
 
 	defaultListenAddress = "127.0.0.1:3700"

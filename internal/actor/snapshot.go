@@ -29,6 +29,9 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 	}
 }
 
+// IsListLoaded reports whether the snapshot has the validator list. It is safe for concurrent use.
+func (a *Actor) IsListLoaded() bool { return a.isListLoaded.Load() }
+
 // IsClusterUnlisted is false while the list is still being loaded. It is safe for concurrent use.
 func (a *Actor) IsClusterUnlisted(clusterID string) bool {
 	return a.isListLoaded.Load() && !a.GetSnapshot().Registry.HasCluster(record.NewClusterKey(clusterID))

@@ -2,6 +2,7 @@ package beaconapi
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,8 +22,11 @@ const (
 	readTimeout              = 30 * time.Second
 )
 
-// Serve answers requests until ctx is cancelled, and then returns nil. It does not wait for the handlers.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+// Serve answers requests until ctx is cancelled, and then returns nil. It does not wait for the handlers. tlsConfig is
+// nil for plain HTTP.
+func Serve(
+	ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger,
+) error {
 	var fileLimit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
 		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
@@ -38,6 +42,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	listener = netutil.LimitListener(listener, int(min(maxConnections, fileLimit.Cur/descriptorsPerConnection)))
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the Beacon API on %s: %w", listener.Addr(), err)
 	}

@@ -97,7 +97,7 @@ func (h *host) queryDuties(typeName, epoch, cluster string) []string {
 
 // describeLookup returns a validator's state and the first byte of its public key, as in "active,5".
 func (h *host) describeLookup(index duty.ValidatorIndex) []string {
-	for status := range h.snapshot.Registry.ListValidators(h.spec.EpochOf(h.spec.SlotAt(h.now)), "") {
+	for status := range h.snapshot.Registry.ListValidators(h.spec.EpochOf(h.spec.SlotAt(h.now)), nil) {
 		if *status.Index == index {
 			return []string{fmt.Sprintf("%s,%d", status.State, status.PublicKey[0])}
 		}

@@ -3,43 +3,20 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
 	"net/http"
 
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/beaconapi"
 	"bifrost.internal/dutyd/scheduler"
 )
 
-// resolveBeaconAPIAddress returns nil if the Beacon API is off.
-func (o *Options) resolveBeaconAPIAddress(hasToken bool) (*net.TCPAddr, error) {
-	if o.BeaconAPIAddress == "" {
-		if o.HasBeaconAPIGate {
-			return nil, errors.New("--beacon-api-gate needs --beacon-api-listen")
-		}
-		return nil, nil
-	}
-	address, err := resolveListenAddress(o.BeaconAPIAddress)
-	if err != nil {
-		return nil, fmt.Errorf("--beacon-api-listen: %w", err)
-	}
-	if !address.IP.IsLoopback() && !hasToken {
-		return nil, fmt.Errorf("--beacon-api-listen: %q is not a loopback address and needs --auth-token-file",
-			o.BeaconAPIAddress)
-	}
-	return address, nil
-}
+const beaconAPIFlag = "--beacon-api-listen"
 
-func (d *daemon) openBeaconAPI() error {
-	address, err := d.options.resolveBeaconAPIAddress(d.reloader.hadTokenAtStart)
-	if address == nil {
-		return err
+func (d *daemon) openBeaconAPI() (err error) {
+	if address := d.options.BeaconAPIAddress; address != "" {
+		d.beaconListener, err = d.reloader.credentials.openListener(&d.options.AccessOptions, beaconAPIFlag, address)
 	}
-	if d.beaconListener, err = net.ListenTCP("tcp", address); err != nil {
-		return fmt.Errorf("--beacon-api-listen: %w", markTransient(err))
-	}
-	d.reloader.isBeaconAPIPublic = !address.IP.IsLoopback()
-	return nil
+	return err
 }
 
 func (d *daemon) serveBeaconAPI(ctx context.Context) error {
@@ -53,9 +30,10 @@ func (d *daemon) serveBeaconAPI(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.logger.Info("beacon API started", "url", "http://"+d.beaconListener.Addr().String(),
+	d.logger.Info("beacon API started", "url", d.reloader.credentials.formatURL(d.beaconListener),
 		"gate", d.options.HasBeaconAPIGate)
-	return markTransient(beaconapi.Serve(ctx, d.beaconListener, handler, d.logger))
+	tlsConfig := d.reloader.credentials.NewTLSConfig()
+	return markTransient(beaconapi.Serve(ctx, d.beaconListener, tlsConfig, handler, d.logger))
 }
 
 // checkBeaconAPIAccess also takes the token as a password, because many validator clients accept only a URL.
@@ -64,5 +42,12 @@ func (d *daemon) checkBeaconAPIAccess(request *http.Request) (statusCode int, er
 		request = request.Clone(request.Context())
 		request.Header.Set("Authorization", "Bearer "+password)
 	}
-	return d.reloader.token.CheckRequest(request)
+	grant, err := d.reloader.credentials.GetPolicy().CheckRequest(request)
+	if err == nil {
+		err = grant.CheckRoute(access.Read, false)
+	}
+	if refusal, isRefused := errors.AsType[*access.Refusal](err); isRefused {
+		return refusal.StatusCode, refusal
+	}
+	return http.StatusOK, nil
 }

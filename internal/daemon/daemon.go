@@ -31,8 +31,8 @@ type Options struct {
 
 	ValidatorsPath    string
 	BeaconHeadersFile string
-	AuthTokenFile     string
-	ListenAddress     string
+	AccessOptions
+	ListenAddress string
 	// BeaconAPIAddress is empty unless the Beacon API is served.
 	BeaconAPIAddress string
 	HasBeaconAPIGate bool
@@ -54,7 +54,8 @@ func Run(ctx context.Context, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	d := &daemon{options: options, logger: newLogger(logs, &options)}
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
-	d.reloader = &reloader{options: &d.options, scheduler: d.scheduler, logger: d.logger}
+	d.reloader = newReloader(&d.options, d.logger)
+	d.reloader.scheduler = d.scheduler
 	d.reloads, d.registry = newReloadQueue(d.reloader.reloadFiles), newMetricsRegistry(options.Version, logs, d.reloader)
 	LockMemory(d.logger)
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
@@ -103,7 +104,7 @@ func (d *daemon) openAPI() (err error) {
 		return err
 	}
 	d.api = httpapi.Options{
-		Token: &d.reloader.token, ReadNextToken: d.reloader.readNextToken,
+		Guard: &d.reloader.credentials.Guard, ReadNextPolicy: d.reloader.readNextPolicy,
 		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
 		ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
 	}
@@ -130,7 +131,7 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	if err := runUntilCancelled(ctx, d.createScheduler); err != nil || ctx.Err() != nil {
 		return err
 	}
-	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url", "http://"+d.listener.Addr().String(),
+	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url", d.reloader.credentials.formatURL(d.listener),
 		"data_dir", d.options.Scheduler.DataDir)
 	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloads.requestReload(ctx) }) // The result is logged.
 	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)

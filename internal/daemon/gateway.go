@@ -30,7 +30,7 @@ type GatewayOptions struct {
 
 type gatewayDaemon struct {
 	options *GatewayOptions
-	// reloader serves only the listener's token.
+	// reloader serves only the listener's credentials.
 	reloader *reloader
 	gateway  *gateway.Gateway
 	listener net.Listener
@@ -43,7 +43,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	logs := startLogWriter(options.LogOutput)
 	defer logs.flushAndStop()
 	logger := newLogger(logs, &options.Options)
-	d := &gatewayDaemon{options: &options, reloader: &reloader{options: &options.Options, logger: logger}}
+	d := &gatewayDaemon{options: &options, reloader: newReloader(&options.Options, logger)}
 	registry := newMetricsRegistry(options.Version, logs, d.reloader)
 	LockMemory(logger)
 	options.Gateway.Logger = logger
@@ -53,11 +53,11 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	api := httpapi.Options{
-		Scheduler: gatewayAPI{d.gateway, groupContext}, Token: &d.reloader.token,
+		Scheduler: gatewayAPI{d.gateway, groupContext}, Guard: &d.reloader.credentials.Guard,
 		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true,
 	}
 	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),
-		"url", "http://"+d.listener.Addr().String())
+		"url", d.reloader.credentials.formatURL(d.listener))
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, api)) })
 	group.Go(func() error { return markTransient(d.gateway.Run(groupContext)) })
 	go handleSignals(groupContext, signals.validators, d.reloadTokens)
@@ -97,10 +97,10 @@ func (d *gatewayDaemon) loadReplicaTokens() (err error) {
 }
 
 func (d *gatewayDaemon) reloadTokens() {
-	err := cmp.Or(d.reloader.reloadToken(d.options.AuthTokenFile), d.loadReplicaTokens())
+	err := cmp.Or(d.reloader.credentials.reloadFiles(&d.options.AccessOptions), d.loadReplicaTokens())
 	d.reloader.hasFailed.Store(err != nil)
 	if err != nil {
-		d.reloader.logger.Error("reload failed, the previous token stays in use", "error", err)
+		d.reloader.logger.Error("reload failed", "error", err)
 		return
 	}
 	d.reloader.logger.Info("tokens reloaded")
@@ -112,40 +112,27 @@ type gatewayAPI struct {
 	ctx context.Context
 }
 
-// queryDuty is unresolved after an error, which means that the gateway is stopping.
-func (a gatewayAPI) queryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
-	result, err := a.ReadDuty(a.ctx, dutyType, slot, validator)
+// QueryFilteredDuty is unresolved after an error, which means that the gateway is stopping.
+func (a gatewayAPI) QueryFilteredDuty(
+	dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string,
+) duty.Result {
+	result, err := a.ReadFilteredDuty(a.ctx, dutyType, slot, validator, clusterIDs)
 	if err != nil {
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
 	}
 	return result
 }
 
-func (a gatewayAPI) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
-	return a.queryDuty(dutyType, slot, duty.Validator{Index: index})
-}
-
-func (a gatewayAPI) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) duty.Result {
-	if publicKey.IsZero() { // In a duty.Validator, the zero key would name index 0.
-		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
-	}
-	return a.queryDuty(dutyType, slot, duty.Validator{PublicKey: publicKey})
-}
-
-func (a gatewayAPI) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResult {
-	return a.QueryClusterDuties(dutyType, slot, "")
-}
-
-func (a gatewayAPI) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
-	result, err := a.ReadDuties(a.ctx, dutyType, slot, cluster)
+func (a gatewayAPI) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult {
+	result, err := a.ReadFilteredDuties(a.ctx, dutyType, slot, clusterIDs)
 	if err != nil {
 		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
 	}
 	return result
 }
 
-func (a gatewayAPI) ListValidators(cluster string) (iter.Seq[duty.ValidatorStatus], error) {
-	validators, err := a.Gateway.ListValidators(a.ctx, cluster)
+func (a gatewayAPI) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
+	validators, err := a.ListFilteredValidators(a.ctx, clusterIDs)
 	return slices.Values(validators), err
 }
 

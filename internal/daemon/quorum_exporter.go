@@ -2,77 +2,14 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
-	"os/signal"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/inspect"
-	"bifrost.internal/dutyd/internal/settings"
 )
-
-const exporterTimeout = 30 * time.Second
-
-// ExporterOptions configures RunQuorumExporter.
-type ExporterOptions struct {
-	ListenAddress string
-	// TokenFile is required unless ListenAddress is a loopback address.
-	TokenFile string
-	Logger    *slog.Logger
-}
-
-// RunQuorumExporter serves the monitor's margins at /metrics until ctx is cancelled or the process receives SIGTERM or
-// SIGINT. A scrape gets the last report, so that a slow operator cannot make it time out.
-func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options ExporterOptions) error {
-	token, listener, err := options.openListener()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
-	defer cancel()
-	collector, registry, mux := newQuorumCollector(), prometheus.NewRegistry(), http.NewServeMux()
-	registry.MustRegister(collector)
-	mux.Handle("GET /metrics", token.ProtectHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
-	server := &http.Server{Handler: mux, ReadTimeout: exporterTimeout, WriteTimeout: exporterTimeout}
-	context.AfterFunc(ctx, func() { server.Close() })
-	options.Logger.Info("dutyd started", "command", "quorum", "url", "http://"+listener.Addr().String())
-	go collector.updateReports(ctx, monitor, options.Logger)
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
-	}
-	return nil
-}
-
-func (o *ExporterOptions) openListener() (*httpapi.Token, net.Listener, error) {
-	value, err := settings.ReadToken(o.TokenFile)
-	if err != nil {
-		return nil, nil, fmt.Errorf("--exporter-token-file: %w", err)
-	}
-	address, err := resolveListenAddress(o.ListenAddress)
-	if err != nil {
-		return nil, nil, fmt.Errorf("--exporter-listen: %w", err)
-	}
-	if !address.IP.IsLoopback() && value == "" {
-		return nil, nil, fmt.Errorf("--exporter-listen: %q is not a loopback address and needs --exporter-token-file",
-			o.ListenAddress)
-	}
-	listener, err := net.ListenTCP("tcp", address)
-	if err != nil {
-		return nil, nil, fmt.Errorf("--exporter-listen: %w", markTransient(err))
-	}
-	token := &httpapi.Token{}
-	token.Replace(value)
-	return token, listener, nil
-}
 
 type quorumReport struct {
 	inspect.Quorum

@@ -10,42 +10,33 @@ import (
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/httpapi"
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/scheduler"
 )
 
 // reloader applies changed files to a running scheduler and logs the outcome.
 type reloader struct {
-	options   *Options
-	scheduler *startingScheduler
-	logger    *slog.Logger
-	token     httpapi.Token
-	// isLoopback is true if the listener of the HTTP API needs no token.
-	isLoopback bool
-	// isBeaconAPIPublic is true if the listener of the Beacon API needs one.
-	isBeaconAPIPublic bool
-	hadTokenAtStart   bool
+	options     *Options
+	scheduler   *startingScheduler
+	logger      *slog.Logger
+	credentials credentials
 	// hasFailed is true from a failed reload until a successful one.
 	hasFailed atomic.Bool
 	// reloaded holds the last valid settings that a reload has read, or nil.
 	reloaded atomic.Pointer[Options]
 }
 
-// openListener listens on --listen, and installs the first token.
+func newReloader(options *Options, logger *slog.Logger) *reloader {
+	return &reloader{options: options, logger: logger, credentials: credentials{logger: logger}}
+}
+
+// openListener installs the first tokens and certificate, and listens on --listen.
 func (r *reloader) openListener() (net.Listener, error) {
-	token, address, err := r.options.readAPISettings()
-	if err != nil {
+	if err := cmp.Or(r.credentials.loadFiles(&r.options.AccessOptions), r.options.checkListeners()); err != nil {
 		return nil, err
 	}
-	listener, err := net.ListenTCP("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("--listen: %w", markTransient(err))
-	}
-	r.token.Replace(token)
-	r.hadTokenAtStart = token != ""
-	r.isLoopback = address.IP.IsLoopback()
-	return listener, nil
+	return r.credentials.openListener(&r.options.AccessOptions, "--listen", r.options.ListenAddress)
 }
 
 func (r *reloader) getValidatorsPath() string {
@@ -80,9 +71,9 @@ func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 	if err != nil {
 		return err
 	}
-	// The token comes first, so that no other error delays its revocation.
-	if err := r.reloadToken(next.AuthTokenFile); err != nil {
-		return fmt.Errorf("--auth-token-file: %w; the previous token stays in use", err)
+	// The tokens come first, so that no other error delays a revocation.
+	if err := r.credentials.reloadFiles(&next.AccessOptions); err != nil {
+		return err
 	}
 	var chain *duty.ChainSpec
 	if spec, isKnown := current.GetReportedChainSpec(); isKnown {
@@ -100,29 +91,12 @@ func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 	return current.SetBeaconNodes(urls, headers)
 }
 
-func (r *reloader) reloadToken(path string) error {
-	token, err := settings.ReadToken(path)
-	if err != nil {
-		return err
-	}
-	if token == "" && !r.isLoopback {
-		return fmt.Errorf("it is not set, but this process listens on %q, which needs a token", r.options.ListenAddress)
-	}
-	if token == "" && r.isBeaconAPIPublic {
-		return fmt.Errorf("it is not set, but the Beacon API on %q needs a token", r.options.BeaconAPIAddress)
-	}
-	if r.token.Replace(token) {
-		r.logger.Info("auth token replaced, and its event streams ended", "path", path)
-	}
-	return nil
-}
-
-func (r *reloader) readNextToken() (string, error) {
+func (r *reloader) readNextPolicy() (access.Policy, error) {
 	next, err := r.options.ReadSettings()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return settings.ReadToken(next.AuthTokenFile)
+	return next.readPolicy()
 }
 
 func (r *reloader) reloadFaults() { r.logFaultReload(r.scheduler.current.Load().ReloadFaults()) }

@@ -23,6 +23,10 @@ func (o *Options) FormatRestartSettings() map[string]string {
 		"duty-offsets": fmt.Sprint(config.DutyOffsets),
 		"fault-file":   config.FaultFile,
 
+		// A reload replaces the certificate, but does not turn TLS on or off.
+		"tls-cert-file": fmt.Sprint(o.TLSCertFile != ""),
+		"tls-key-file":  fmt.Sprint(o.TLSKeyFile != ""),
+
 		"beacon-api-listen": o.BeaconAPIAddress,
 		"beacon-api-gate":   fmt.Sprint(o.HasBeaconAPIGate),
 	}

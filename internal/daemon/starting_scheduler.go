@@ -62,27 +62,18 @@ func runUnlessStartIsCancelled(ctx context.Context, current *scheduler.Scheduler
 	}
 }
 
-func (s *startingScheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
+func (s *startingScheduler) QueryFilteredDuty(
+	dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string,
+) duty.Result {
 	if current := s.current.Load(); current != nil {
-		return current.QueryDuty(dutyType, slot, index)
+		return current.QueryFilteredDuty(dutyType, slot, validator, clusterIDs)
 	}
 	return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 }
 
-func (s *startingScheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) duty.Result {
+func (s *startingScheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult {
 	if current := s.current.Load(); current != nil {
-		return current.QueryDutyByPublicKey(dutyType, slot, publicKey)
-	}
-	return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
-}
-
-func (s *startingScheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResult {
-	return s.QueryClusterDuties(dutyType, slot, "")
-}
-
-func (s *startingScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
-	if current := s.current.Load(); current != nil {
-		return current.QueryClusterDuties(dutyType, slot, cluster)
+		return current.QueryFilteredDuties(dutyType, slot, clusterIDs)
 	}
 	return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 }
@@ -95,12 +86,12 @@ func (s *startingScheduler) GetStatus() duty.NodeStatus {
 }
 
 // ListValidators waits until the list is loaded, because an empty result would be wrong.
-func (s *startingScheduler) ListValidators(cluster string) (iter.Seq[duty.ValidatorStatus], error) {
+func (s *startingScheduler) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
 	current, err := s.waitForStart()
 	if err != nil {
 		return nil, err
 	}
-	return current.ListClusterValidators(cluster), nil
+	return current.ListFilteredValidators(clusterIDs), nil
 }
 
 // Subscribe waits for the scheduler, because an error status would end a stock EventSource for good.

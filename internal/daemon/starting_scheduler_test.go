@@ -15,8 +15,8 @@ import (
 func TestQueriesAreUnresolvedUntilTheListIsRead(t *testing.T) {
 	s := &startingScheduler{ctx: t.Context(), created: make(chan struct{})}
 	for _, status := range []duty.Status{
-		s.QueryDuty(duty.Attester, 1, 1).Status, s.QueryDutyByPublicKey(duty.Attester, 1, duty.PublicKey{1}).Status,
-		s.QueryDuties(duty.Attester, 1).Status, s.QueryClusterDuties(duty.Attester, 1, "alpha").Status,
+		s.QueryFilteredDuty(duty.Attester, 1, duty.Validator{Index: 1}, nil).Status,
+		s.QueryFilteredDuties(duty.Attester, 1, nil).Status, s.QueryFilteredDuties(duty.Attester, 1, []string{"alpha"}).Status,
 	} {
 		if status != duty.Unresolved {
 			t.Errorf("status is %s, expected unresolved", status)

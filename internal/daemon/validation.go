@@ -10,23 +10,22 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
-	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/scheduler"
 )
 
-func (o *Options) readAPISettings() (token string, address *net.TCPAddr, err error) {
-	if token, err = settings.ReadToken(o.AuthTokenFile); err != nil {
-		return "", nil, fmt.Errorf("--auth-token-file: %w", err)
+func (o *Options) checkListeners() error {
+	if _, err := o.resolveAddress("--listen", o.ListenAddress); err != nil {
+		return err
 	}
-	if address, err = resolveListenAddress(o.ListenAddress); err != nil {
-		return "", nil, fmt.Errorf("--listen: %w", err)
+	if o.BeaconAPIAddress != "" {
+		_, err := o.resolveAddress(beaconAPIFlag, o.BeaconAPIAddress)
+		return err
 	}
-	if !address.IP.IsLoopback() && token == "" {
-		return "", nil, fmt.Errorf("--listen: %q is not a loopback address and needs --auth-token-file", o.ListenAddress)
+	if o.HasBeaconAPIGate {
+		return errors.New("--beacon-api-gate needs --beacon-api-listen")
 	}
-	_, err = o.resolveBeaconAPIAddress(token != "")
-	return token, address, err
+	return nil
 }
 
 func resolveListenAddress(text string) (*net.TCPAddr, error) {
@@ -56,8 +55,8 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 		return err
 	}
 	hasSameBeaconAPI := o.BeaconAPIAddress == running.BeaconAPIAddress && o.HasBeaconAPIGate == running.HasBeaconAPIGate
-	if o.AuthTokenFile != running.AuthTokenFile || o.ListenAddress != running.ListenAddress || !hasSameBeaconAPI {
-		if _, _, err := o.readAPISettings(); err != nil {
+	if o.AccessOptions != running.AccessOptions || o.ListenAddress != running.ListenAddress || !hasSameBeaconAPI {
+		if err := o.checkListeners(); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,14 +18,14 @@ func TestUnresolvedListenHostPermitsARestart(t *testing.T) {
 	t.Setenv(notifySocketVariable, "unused")
 	// The resolver refuses an empty label without sending a query.
 	for address, expected := range map[string]int{"dutyd..test:3700": 1, "127.0.0.1": exitInvalidSettings, "127.0.0.1:3700/": exitInvalidSettings} {
-		if _, _, err := (&Options{ListenAddress: address}).readAPISettings(); err == nil || GetExitStatus(err) != expected {
+		if err := (&Options{ListenAddress: address}).checkListeners(); err == nil || GetExitStatus(err) != expected {
 			t.Errorf("listen %q: error %v has exit status %d, expected %d", address, err, GetExitStatus(err), expected)
 		}
 	}
 }
 
 func TestErrorOmitsThePathOfAURLInListen(t *testing.T) {
-	if _, _, err := (&Options{ListenAddress: "https://127.0.0.1/secret"}).readAPISettings(); err == nil || strings.Contains(err.Error(), "secret") {
+	if err := (&Options{ListenAddress: "https://127.0.0.1/secret"}).checkListeners(); err == nil || strings.Contains(err.Error(), "secret") {
 		t.Errorf("error %v, expected one without the URL's path", err)
 	}
 }
@@ -32,10 +33,11 @@ func TestErrorOmitsThePathOfAURLInListen(t *testing.T) {
 // newRunningOptions returns valid options and their chain, which has 2 s slots.
 func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
 	directory := t.TempDir()
-	options := Options{ValidatorsPath: "validators.txt", ListenAddress: "127.0.0.1:3700", AuthTokenFile: filepath.Join(directory, "token"), Scheduler: scheduler.Config{
+	options := Options{ValidatorsPath: "validators.txt", ListenAddress: "127.0.0.1:3700", Scheduler: scheduler.Config{
 		BeaconNodes: []string{"http://127.0.0.1:5052"}, DataDir: filepath.Join(directory, "data"), RuntimeDir: filepath.Join(directory, "runtime"),
 		MaxDrift: 700 * time.Millisecond, DutyOffsets: map[duty.Type]time.Duration{duty.Aggregator: time.Second},
 	}}
+	options.AuthTokenFile = filepath.Join(directory, "token")
 	require.NoError(t, os.WriteFile(options.AuthTokenFile, []byte("token"), 0o600))
 	chain := &duty.ChainSpec{SlotDuration: 2 * time.Second, SlotsPerEpoch: 32}
 	chain.Offsets[duty.Aggregator], chain.GloasOffsets[duty.Aggregator] = 1333*time.Millisecond, 1333*time.Millisecond
@@ -45,9 +47,9 @@ func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
 
 func TestReloadKeepsTheTokenOfANonLoopbackListener(t *testing.T) {
 	running, _ := newRunningOptions(t)
-	r := &reloader{options: &running, logger: slog.New(slog.DiscardHandler)}
-	require.NoError(t, r.reloadToken(running.AuthTokenFile))
-	if r.reloadToken("") == nil || r.token.Replace("token") {
+	c := &credentials{logger: slog.New(slog.DiscardHandler), publicAddress: &net.TCPAddr{IP: net.IPv4zero}}
+	require.NoError(t, c.reloadFiles(&running.AccessOptions))
+	if c.reloadFiles(&AccessOptions{}) == nil || len(c.GetPolicy()) != 1 {
 		t.Error("the token was removed")
 	}
 }

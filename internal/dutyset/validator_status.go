@@ -4,16 +4,15 @@ import (
 	"iter"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/clusterset"
 )
 
 // ListValidators iterates over the managed validators with their state in epoch: the confirmed ones in increasing
-// index, then the others. A clusterID that is not empty selects one cluster.
-func (r *Registry) ListValidators(epoch duty.Epoch, clusterID string) iter.Seq[duty.ValidatorStatus] {
-	selected := record.NewClusterKey(clusterID)
+// index, then the others. It selects the validators of clusters.
+func (r *Registry) ListValidators(epoch duty.Epoch, clusters *clusterset.Set) iter.Seq[duty.ValidatorStatus] {
 	return func(yield func(duty.ValidatorStatus) bool) {
 		for position, cluster := range r.clusters {
-			if clusterID != "" && cluster != selected {
+			if !clusters.HasKey(cluster) {
 				continue
 			}
 			lifetime := r.lifetimes[position]
@@ -25,7 +24,7 @@ func (r *Registry) ListValidators(epoch duty.Epoch, clusterID string) iter.Seq[d
 			}
 		}
 		for _, entry := range r.unconfirmed {
-			if clusterID != "" && entry.cluster != selected {
+			if !clusters.HasKey(entry.cluster) {
 				continue
 			}
 			status := duty.ValidatorStatus{PublicKey: entry.publicKey, Cluster: r.clusterNames.getID(entry.cluster), State: duty.ValidatorUnknown}

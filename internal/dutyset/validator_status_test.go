@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 )
@@ -15,7 +16,7 @@ func TestListedValidatorsHaveTheirClusterAndCanBeSelectedByIt(t *testing.T) {
 	registry := dutysettest.ApplyLookup(newRegistry(t, validators...), []dutyset.LookupRow{newActiveRow(1), newActiveRow(2), newActiveRow(3)})
 	for cluster, expected := range map[string][]duty.Validator{"": validators, "a": {validators[0], validators[3]}, "bb": {validators[2]}, "absent": nil} {
 		var actual []duty.Validator
-		for status := range registry.ListValidators(0, cluster) {
+		for status := range registry.ListValidators(0, clusterset.New(clusterset.ListID(cluster))) {
 			actual = append(actual, duty.Validator{Index: *status.Index, Cluster: status.Cluster})
 		}
 		if !slices.Equal(actual, expected) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 )
 
 // clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
@@ -43,6 +44,8 @@ type Cursor struct {
 	// proposals holds the last proposer_preferences notice of each future slot.
 	proposals map[duty.Slot]announcedProposal
 
+	// clusters becomes filter.clusters at the start of each batch. It changes under the notifier's mutex.
+	clusters atomic.Pointer[clusterset.Set]
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot       atomic.Uint64
 	usesSharedEncoding atomic.Bool
@@ -75,9 +78,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 			cursor.position = position{slot: l.getSlotInProgress(current)}
 		}
 	}
-	if selection.cluster != allClusters {
-		l.clusterCursorCount.Add(1)
-	}
+	cursor.clusters.Store(selection.clusters)
 	cursor.reportedSlot.Store(uint64(cursor.position.slot))
 	l.notifier.addCursor(cursor)
 	return cursor, nil
@@ -85,7 +86,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 
 // EnableEncoding declares that the subscriber calls GetSharedJSONSuffix, so that PrepareRows encodes ahead of time.
 func (c *Cursor) EnableEncoding() {
-	if c.filter.cluster == allClusters && !c.filter.omitDefinitions && !c.usesSharedEncoding.Swap(true) {
+	if c.clusters.Load() == nil && !c.filter.omitDefinitions && !c.usesSharedEncoding.Swap(true) {
 		c.log.encodedCursorCount.Add(1)
 	}
 }
@@ -93,6 +94,14 @@ func (c *Cursor) EnableEncoding() {
 // SetResumeFunc lets the cursor wait without a goroutine: NextBatch returns ErrParked instead of waiting for an event or
 // for another replay. resume then runs in a new goroutine, unless the cursor is closed, and must call NextBatch at once.
 func (c *Cursor) SetResumeFunc(resume func()) { c.resume = resume }
+
+// GetClusterIDs returns the sorted IDs of the cursor's clusters, or nil for all. It is safe for concurrent use.
+func (c *Cursor) GetClusterIDs() []string { return c.clusters.Load().GetIDs() }
+
+// SetClusters replaces the cluster filter of later batches. It is safe for concurrent use.
+func (c *Cursor) SetClusters(clusterIDs []string) {
+	c.log.notifier.moveCursor(c, clusterset.New(clusterIDs))
+}
 
 // GetLog returns the log that the cursor reads.
 func (c *Cursor) GetLog() *Log { return c.log }
@@ -103,9 +112,6 @@ func (c *Cursor) Close() {
 		close(c.closed)
 		if c.usesSharedEncoding.Load() {
 			c.log.encodedCursorCount.Add(-1)
-		}
-		if c.filter.cluster != allClusters {
-			c.log.clusterCursorCount.Add(-1)
 		}
 		c.log.notifier.removeCursor(c)
 		if c.resume != nil {
@@ -175,7 +181,7 @@ func (c *Cursor) Next(ctx context.Context) (event duty.Event, err error) {
 // copyEvent returns an event that stays valid after the read. Unfiltered rows are immutable and need no copy.
 func (c *Cursor) copyEvent(delivery *Delivery) duty.Event {
 	event := delivery.Event
-	if c.filter.cluster != allClusters {
+	if c.filter.clusters != nil {
 		event.Validators, event.Definitions = slices.Clone(event.Validators), slices.Clone(event.Definitions)
 	}
 	return event

@@ -1,25 +1,30 @@
 package eventlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
 // filter selects a cursor's duty events and their rows.
 type filter struct {
-	typeMask        uint // zero selects every type
-	cluster         record.ClusterKey
-	clusterID       string
+	typeMask        uint            // zero selects every type
+	clusters        *clusterset.Set // nil selects every validator
 	omitDefinitions bool
 	hasClusterKeys  bool
 	notices         []duty.EventKind
 }
 
 func newFilter(options *duty.SubscribeOptions) (filter, error) {
-	result := filter{cluster: record.NewClusterKey(options.Cluster), clusterID: options.Cluster, omitDefinitions: options.OmitDefinitions, notices: slices.Clone(options.Notices)}
+	result := filter{omitDefinitions: options.OmitDefinitions, notices: slices.Clone(options.Notices)}
+	if slices.Contains(options.Clusters, "") {
+		return filter{}, errors.New("an element of Clusters is empty")
+	}
+	result.clusters = clusterset.New(options.ListClusters())
 	result.hasClusterKeys = options.ClusterKeys
 	for _, kind := range options.Notices {
 		if err := kind.CheckNotice(); err != nil {
@@ -39,15 +44,8 @@ func (f *filter) matchesType(dutyType duty.Type) bool {
 	return f.typeMask == 0 || f.typeMask&(1<<dutyType) != 0
 }
 
-// matchesRecord keeps an event whose validators are unknown, unless the duties of the cluster were known.
 func (f *filter) matchesRecord(stored *record.Record) bool {
-	if !f.matchesType(stored.Header.Type) {
-		return false
-	}
-	if stored.Rows.Len() == 0 {
-		return f.cluster == allClusters || record.MayConcernCluster(stored.UnresolvedClusters, f.cluster)
-	}
-	return f.cluster == allClusters || stored.Rows.GetClusterIndex().HasCluster(f.cluster)
+	return f.matchesType(stored.Header.Type) && f.clusters.MatchesRecord(stored)
 }
 
 // selectRows sets the event's Validators and Definitions. A cluster's rows are copied to buffer.
@@ -59,7 +57,7 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 	if f.omitDefinitions || event.Status != duty.Fired {
 		definitions = nil
 	}
-	if f.cluster == allClusters {
+	if f.clusters == nil {
 		event.Validators, event.Definitions = rows.Validators, definitions
 		if f.hasClusterKeys {
 			event.ClusterKeys = rows.Clusters
@@ -67,7 +65,10 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 		return
 	}
 	buffer.validators, buffer.definitions = buffer.validators[:0], buffer.definitions[:0]
-	for rowIndex := range rows.GetClusterIndex().FindRows(f.cluster) {
+	for _, rowIndex := range buffer.selectIndices(f.clusters, rows) {
+		if f.hasClusterKeys {
+			event.ClusterKeys = append(event.ClusterKeys, rows.Clusters[rowIndex])
+		}
 		buffer.validators = append(buffer.validators, rows.Validators[rowIndex])
 		if len(definitions) > 0 {
 			buffer.definitions = append(buffer.definitions, definitions[rowIndex])
@@ -77,13 +78,22 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 	if len(definitions) > 0 {
 		event.Definitions = buffer.definitions
 	}
-	if f.hasClusterKeys {
-		event.ClusterKeys = slices.Repeat([]duty.ClusterKey{f.cluster}, len(event.Validators))
-	}
 }
 
 // rowBuffer backs the rows of an event that was filtered by cluster.
 type rowBuffer struct {
 	validators  []duty.ValidatorIndex
 	definitions []duty.Definition
+	// indices holds the selected rows of indexedRows, which is nil at the start of a batch.
+	indices     []int
+	indexedRows *record.Rows
+}
+
+// selectIndices returns the indices of the rows of clusters, in increasing order.
+func (b *rowBuffer) selectIndices(clusters *clusterset.Set, rows *record.Rows) []int {
+	if b.indexedRows != rows {
+		b.indices = clusters.AppendRowIndices(b.indices[:0], rows)
+		b.indexedRows = rows
+	}
+	return b.indices
 }

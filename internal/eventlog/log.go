@@ -44,8 +44,8 @@ type Log struct {
 	// batches holds idle *batch values. A goroutine that allocates during a garbage collection must assist it,
 	// which delays every subscriber behind it.
 	batches sync.Pool
-	// encodedCursorCount counts the cursors that use Rows.JSONEncoding, and clusterCursorCount those with a cluster.
-	encodedCursorCount, clusterCursorCount atomic.Int64
+	// encodedCursorCount counts the cursors that use Rows.JSONEncoding.
+	encodedCursorCount atomic.Int64
 
 	done      atomic.Pointer[<-chan struct{}]
 	closed    chan struct{}
@@ -137,7 +137,7 @@ func (l *Log) PrepareRows(rows *record.Rows) {
 	if rows.Len() == 0 {
 		return
 	}
-	if l.clusterCursorCount.Load() > 0 {
+	if l.notifier.clusterCursorCount.Load() > 0 {
 		rows.GetClusterIndex()
 	}
 	if len(rows.Definitions) > 0 && l.encodedCursorCount.Load() > 0 {
@@ -155,6 +155,9 @@ func (l *Log) GetSubscribers() []duty.SubscriberStatus {
 	statuses := make([]duty.SubscriberStatus, len(cursors))
 	for index, cursor := range cursors {
 		statuses[index] = cursor.GetStatus()
+		if clusterIDs := cursor.GetClusterIDs(); clusterIDs != nil { // A heartbeat has the status without them.
+			statuses[index].Filter = &duty.SubscriberFilter{Clusters: clusterIDs}
+		}
 	}
 	return statuses
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 )
 
 // Notice is one fact about the node's present state. Subscribers receive it again when any field changes.
@@ -108,8 +109,8 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 		event.Type, event.Status, event.Reason = notice.Type, notice.Status, notice.Reason
 		if notice.Status == duty.Resolved {
 			event.DependentRoot = notice.Root
-		} else if notice.Reason == duty.ReasonFetching && c.filter.clusterID != "" {
-			if result := list.queryDuties(notice.Type, notice.Slot, c.filter.clusterID); result.Reason == "" {
+		} else if notice.Reason == duty.ReasonFetching && c.filter.clusters != nil {
+			if result := c.queryDuties(list, notice); result.Reason == "" {
 				event.Status, event.Reason, event.DependentRoot = duty.Resolved, "", result.DependentRoot
 			}
 		}
@@ -118,6 +119,13 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 		return c.findNewProposal(list, notice)
 	}
 	return c.buildAssignment(list, notice)
+}
+
+// queryDuties returns the duties of the cursor's clusters, for the notice's type and slot.
+func (c *Cursor) queryDuties(list *noticeList, notice Notice) duty.SetResult {
+	return clusterset.QueryDuties(c.filter.clusters.GetIDs(), func(clusterID string) duty.SetResult {
+		return list.queryDuties(notice.Type, notice.Slot, clusterID)
+	})
 }
 
 func newNoticeEvent(spec *duty.ChainSpec, kind duty.EventKind, slot duty.Slot) duty.Event {
@@ -166,7 +174,7 @@ func (c *Cursor) buildAssignment(list *noticeList, notice Notice) (event duty.Ev
 	if current := c.log.snapshot.Load(); current != nil && notice.Slot <= current.headSlot {
 		return event, false // The slot's event has been published, so its duties are no longer upcoming.
 	}
-	result := list.queryDuties(notice.Type, notice.Slot, c.filter.clusterID)
+	result := c.queryDuties(list, notice)
 	event = newNoticeEvent(list.spec, notice.Kind, notice.Slot)
 	event.Type, event.Status, event.DependentRoot = notice.Type, result.Status, result.DependentRoot
 	for definition := range result.Definitions.Values() {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -27,6 +28,8 @@ type notifier struct {
 	dispatcher sync.WaitGroup
 	// noticeCursorCount counts the cursors that have selected a notice, and payloadCursorCount a payload notice.
 	noticeCursorCount, payloadCursorCount atomic.Int64
+	// clusterCursorCount counts the cursors that have a cluster filter.
+	clusterCursorCount atomic.Int64
 
 	mutex                    sync.Mutex
 	isDispatching, isStopped bool
@@ -51,20 +54,56 @@ type notifier struct {
 // waitState is a cursor's part of the notifier. The notifier's mutex guards it.
 type waitState struct {
 	isParked, isQueued bool
-	index              int           // in notifier.cursors
-	element            *list.Element // in notifier.byCluster
+	index              int // in notifier.cursors
+	// elements holds the cursor's element in notifier.byCluster, for each of its cluster keys.
+	elements []*list.Element
 }
 
 func (n *notifier) addCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	key := cursor.filter.cluster
-	if n.byCluster[key] == nil {
-		n.byCluster[key] = list.New()
-	}
-	cursor.wait.index, cursor.wait.element = len(n.cursors), n.byCluster[key].PushBack(cursor)
+	n.listByCluster(cursor)
+	cursor.wait.index = len(n.cursors)
 	n.cursors = append(n.cursors, cursor)
 	n.countNoticeCursor(cursor, 1)
+}
+
+func (n *notifier) listByCluster(cursor *Cursor) {
+	clusters := cursor.clusters.Load()
+	for _, key := range clusters.GetKeys() {
+		if n.byCluster[key] == nil {
+			n.byCluster[key] = list.New()
+		}
+		cursor.wait.elements = append(cursor.wait.elements, n.byCluster[key].PushBack(cursor))
+	}
+	if clusters != nil {
+		n.clusterCursorCount.Add(1)
+	}
+}
+
+func (n *notifier) unlistByCluster(cursor *Cursor) {
+	clusters := cursor.clusters.Load()
+	for index, key := range clusters.GetKeys() {
+		n.byCluster[key].Remove(cursor.wait.elements[index])
+		if n.byCluster[key].Len() == 0 {
+			delete(n.byCluster, key)
+		}
+	}
+	cursor.wait.elements = nil
+	if clusters != nil {
+		n.clusterCursorCount.Add(-1)
+	}
+}
+
+// moveCursor lists a cursor under other clusters, unless it is closed.
+func (n *notifier) moveCursor(cursor *Cursor, clusters *clusterset.Set) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !isClosed(cursor.closed) {
+		n.unlistByCluster(cursor)
+		cursor.clusters.Store(clusters)
+		n.listByCluster(cursor)
+	}
 }
 
 func (n *notifier) countNoticeCursor(cursor *Cursor, delta int64) {
@@ -76,7 +115,7 @@ func (n *notifier) countNoticeCursor(cursor *Cursor, delta int64) {
 	}
 }
 
-// removeCursor takes constant time. It also wakes the cursor if it is parked.
+// removeCursor takes constant time per cluster. It also wakes the cursor if it is parked.
 func (n *notifier) removeCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -86,11 +125,7 @@ func (n *notifier) removeCursor(cursor *Cursor) {
 	n.cursors[index].wait.index = index
 	n.cursors = slices.Delete(n.cursors, lastIndex, lastIndex+1)
 	n.broadcastCount, n.noticeCount = min(n.broadcastCount, len(n.cursors)), min(n.noticeCount, len(n.cursors))
-	key := cursor.filter.cluster
-	n.byCluster[key].Remove(cursor.wait.element)
-	if n.byCluster[key].Len() == 0 {
-		delete(n.byCluster, key)
-	}
+	n.unlistByCluster(cursor)
 	n.countNoticeCursor(cursor, -1)
 	n.wakeCursor(cursor)
 	if len(n.cursors) == 0 {

@@ -88,16 +88,19 @@ func (p *progress) hasEvent(id duty.EventID) bool {
 }
 
 // findNextRow returns the row index of the record's first event after rowIndex that the filter keeps, or -1.
-func (f *filter) findNextRow(stored *record.Record, rowIndex int) int {
+func (b *batch) findNextRow(stored *record.Record, rowIndex int) int {
 	switch {
-	case !f.matchesRecord(stored):
+	case !b.filter.matchesType(stored.Header.Type):
 		return -1
-	case !isSplit(stored) && rowIndex >= 0:
+	case !isSplit(stored) && (rowIndex >= 0 || !b.filter.clusters.MatchesRecord(stored)):
 		return -1
 	case !isSplit(stored):
 		return 0
-	case f.cluster != allClusters:
-		return stored.Rows.GetClusterIndex().FindNextRow(f.cluster, rowIndex)
+	case b.filter.clusters != nil && stored.Rows.Len() > 0:
+		selected := b.rows.selectIndices(b.filter.clusters, stored.Rows)
+		if next, _ := slices.BinarySearch(selected, rowIndex+1); next < len(selected) {
+			return selected[next]
+		}
 	case rowIndex+1 < stored.Rows.Len():
 		return rowIndex + 1
 	}
@@ -127,7 +130,7 @@ func (b *batch) generateValidatorEvent() (found bool, err error) {
 	}
 	for next := p.lastRow; next.recordIndex < len(records); {
 		stored := &records[next.recordIndex]
-		next.rowIndex = b.filter.findNextRow(stored, next.rowIndex)
+		next.rowIndex = b.findNextRow(stored, next.rowIndex)
 		if next.rowIndex < 0 {
 			next.recordIndex++
 			continue

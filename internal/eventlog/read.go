@@ -47,9 +47,11 @@ func (c *Cursor) readBatch(ctx context.Context, current *snapshot, groupEnd duty
 	if current == nil {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
+	c.filter.clusters = c.clusters.Load()
 	b := c.log.batches.Get().(*batch)
 	defer func() {
 		*b = batch{rows: b.rows}
+		b.rows.indexedRows = nil
 		c.log.batches.Put(b)
 	}()
 	b.Cursor, b.current, b.groupEnd, b.reading = c, current, groupEnd, c.log.readClock()
@@ -208,7 +210,7 @@ func (b *batch) generateRecordEvent(next *record.Record) error {
 		return errClockUnconfirmed
 	}
 	b.filter.selectRows(event, next.Rows, &b.rows)
-	if b.filter.cluster == allClusters && len(event.Definitions) > 0 {
+	if b.filter.clusters == nil && len(event.Definitions) > 0 {
 		b.delivery.sharedRows = next.Rows
 	}
 	return nil

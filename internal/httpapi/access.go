@@ -1,61 +1,89 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
-	"net/netip"
-	"net/url"
-	"strings"
+
+	"bifrost.internal/dutyd/internal/access"
 )
 
-func (s *server) checkAccess(writer http.ResponseWriter, request *http.Request) error {
-	err := s.Token.checkRequest(request)
-	if err == nil || s.Token.getValue() == "" {
+var errTokenRevoked = errors.New("a reload has revoked the token, or removed a cluster of the stream from it")
+
+// checkAccess stores the request's grant in its connection, which carries one request at a time.
+func (s *server) checkAccess(route *route, writer http.ResponseWriter, request *http.Request) error {
+	policy := s.Guard.GetPolicy()
+	grant, err := policy.CheckRequest(request)
+	if err != nil && policy != nil {
+		// "dutyd reload" reads the token file, so after a replacement it sends the token that it is about to install.
+		if grant = s.findNextGrant(request); grant == nil {
+			writer.Header().Set("WWW-Authenticate", `Bearer realm="dutyd"`)
+			return err
+		}
+	} else if err != nil {
 		return err
 	}
-	// "dutyd reload" reads the token file, so after a replacement it sends the token that it is about to install.
-	if request.Pattern == reloadPath && s.hasNextToken(request) {
+	getConnection(request).grant = grant
+	return grant.CheckRoute(route.role, route.appliesScope)
+}
+
+// getGrant returns what the token of a request to a route that is not public permits.
+func getGrant(request *http.Request) *access.Grant { return getConnection(request).grant }
+
+// findNextGrant reads the files for one request at a time, because the caller is not authenticated.
+func (s *server) findNextGrant(request *http.Request) *access.Grant {
+	if s.ReadNextPolicy == nil || request.Pattern != reloadPath {
 		return nil
 	}
-	writer.Header().Set("WWW-Authenticate", `Bearer realm="dutyd"`)
-	return err
-}
-
-// hasNextToken reads the files for one request at a time, because the caller is not authenticated.
-func (s *server) hasNextToken(request *http.Request) bool {
-	if s.ReadNextToken == nil {
-		return false
-	}
 	select {
-	case s.tokenSemaphore <- struct{}{}:
-		defer func() { <-s.tokenSemaphore }()
+	case s.policySemaphore <- struct{}{}:
+		defer func() { <-s.policySemaphore }()
 	case <-request.Context().Done():
-		return false
+		return nil
 	}
-	token, err := s.ReadNextToken()
-	return err == nil && token != "" && hasBearerToken(request, token)
+	policy, err := s.ReadNextPolicy()
+	if err != nil {
+		return nil
+	}
+	return policy[access.ReadToken(request)]
 }
 
-// checkLocalOrigin refuses what a web page can send to a loopback address: a cross-origin request, or a request
-// under the page's own host name after DNS rebinding.
-func checkLocalOrigin(request *http.Request) error {
-	if !isLocalHost(request.Host) {
-		return newError(http.StatusForbidden, "Host %.100q needs an auth token: without one, use localhost or an IP address", request.Host)
+// streamAccess is what a stream needs of its token.
+type streamAccess struct {
+	token access.TokenDigest
+	// followsToken is true if the request has named no cluster, so that the stream has those of its token.
+	followsToken bool
+}
+
+// applyPolicy returns errTokenRevoked unless the stream's token still has all of its clusters. A stream that follows
+// its token gains the token's new clusters, whose duties its subscriber would otherwise never receive.
+func (s *stream) applyPolicy() error {
+	s.server.policyMutex.Lock()
+	defer s.server.policyMutex.Unlock()
+	clusterIDs := s.cursor.GetClusterIDs()
+	grant := s.server.Guard.GetPolicy().FindGrant(s.access.token)
+	if grant == nil || !grant.CoversClusters(clusterIDs) {
+		return errTokenRevoked
 	}
-	if origin := request.Header.Get("Origin"); origin != "" && origin != "http://"+request.Host {
-		return newError(http.StatusForbidden, "requests from Origin %.100q are refused without an auth token", origin)
-	}
-	if site := request.Header.Get("Sec-Fetch-Site"); site != "" && site != "none" && site != "same-origin" {
-		return newError(http.StatusForbidden, "requests with Sec-Fetch-Site %.40q are refused without an auth token", site)
+	if s.access.followsToken && len(grant.Clusters) != len(clusterIDs) {
+		s.cursor.SetClusters(grant.Clusters)
 	}
 	return nil
 }
 
-// isLocalHost accepts the hosts that a browser does not resolve through DNS.
-func isLocalHost(host string) bool {
-	name := (&url.URL{Host: host}).Hostname()
-	if name == "" || strings.EqualFold(name, "localhost") {
-		return true
+func (s *server) applyPolicyToStreams() {
+	for _, open := range s.streams.listStreams() {
+		s.subscribeWork.RunTask(func() { open.closeOnError(open.applyPolicy()) })
 	}
-	_, err := netip.ParseAddr(name)
-	return err == nil
+}
+
+// ProtectHandler applies the API's tokens to another server. newHandler must apply the grant's clusters.
+func ProtectHandler(guard *access.Guard, newHandler func(*access.Grant) http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		grant, err := guard.GetPolicy().CheckRequest(request)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		newHandler(grant).ServeHTTP(writer, request)
+	})
 }

@@ -3,21 +3,28 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
 	"sync"
+
+	"bifrost.internal/dutyd/internal/access"
 )
 
 // connection is an accepted connection. Whether it is refused is decided once, so the limit affects no earlier one.
 // A refused connection carries one request, which cannot be a subscription.
 type connection struct {
+	// Conn is socket, or the *tls.Conn on it.
 	net.Conn
+	socket    net.Conn
 	server    *server
 	isRefused bool
 	closeOnce sync.Once
 	// pendingBody is set while the handler's goroutine is in writePagedBody.
 	pendingBody *pagedBody
+	// grant is that of the request in progress.
+	grant *access.Grant
 }
 
 // limitingListener counts connections, and bounds the refused ones by closing the oldest.
@@ -38,7 +45,11 @@ func (l limitingListener) Accept() (net.Conn, error) {
 
 // admitConnection must not be called concurrently with itself.
 func (s *server) admitConnection(accepted net.Conn) *connection {
-	admitted := &connection{Conn: accepted, server: s, isRefused: s.connectionCount.Load() >= s.limits.maxConnections}
+	admitted := &connection{Conn: accepted, socket: accepted, server: s}
+	admitted.isRefused = s.connectionCount.Load() >= s.limits.maxConnections
+	if s.tlsConfig != nil {
+		admitted.Conn = tls.Server(accepted, s.tlsConfig) // Its first Read performs the handshake.
+	}
 	if admitted.isRefused {
 		if oldest := s.refused.addConnection(admitted, s.limits.refusalConnections); oldest != nil {
 			oldest.Close()
@@ -57,12 +68,12 @@ func (c *connection) Close() error {
 			c.server.connectionCount.Add(-1)
 		}
 	})
-	return c.Conn.Close()
+	return c.socket.Close() // A TLS alert could wait 5 s for a peer that does not read.
 }
 
 // CloseWrite lets net/http deliver a response before it closes a connection with unread input.
 func (c *connection) CloseWrite() error {
-	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
+	if socket, canCloseWrite := c.Conn.(interface{ CloseWrite() error }); canCloseWrite {
 		return socket.CloseWrite()
 	}
 	return nil
@@ -72,6 +83,9 @@ func (c *connection) CloseWrite() error {
 // of connections are accepted before their requests arrive, and a query would wait until all of those are served.
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	if err != nil {
+		answerPlainRequest(err)
+	}
 	if bytes.HasPrefix(buffer[:count], []byte("GET "+eventsPath)) {
 		c.server.subscribeWork.YieldProcessor()
 	}

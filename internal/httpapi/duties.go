@@ -21,9 +21,17 @@ func (s *server) handleDuty(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	result, err := s.queryValidator(dutyType, slot, request.PathValue("validator"))
+	clusterIDs, err := parseClusterQuery(request)
 	if err != nil {
 		return err
+	}
+	result, err := s.queryValidator(dutyType, slot, request.PathValue("validator"), clusterIDs)
+	if err != nil {
+		return err
+	}
+	// With a cluster parameter, which a gateway always passes on, the question itself is inside the token's clusters.
+	if result.Reason == duty.ReasonUnknownValidator && getGrant(request).IsScoped() && request.URL.RawQuery == "" {
+		return newError(http.StatusForbidden, "the validator is not in the token's clusters")
 	}
 	buffer := s.resultBuffers.Get().(*[resultBytes]byte)
 	defer s.resultBuffers.Put(buffer)
@@ -31,19 +39,17 @@ func (s *server) handleDuty(writer http.ResponseWriter, request *http.Request) e
 	return nil
 }
 
-func (s *server) queryValidator(dutyType duty.Type, slot duty.Slot, validator string) (duty.Result, error) {
-	if len(validator) > maxIndexDigits || strings.HasPrefix(validator, "0x") {
-		var publicKey duty.PublicKey
-		if err := publicKey.UnmarshalText([]byte(validator)); err != nil {
+func (s *server) queryValidator(dutyType duty.Type, slot duty.Slot, name string, clusterIDs []string) (duty.Result, error) {
+	var validator duty.Validator
+	if len(name) <= maxIndexDigits && !strings.HasPrefix(name, "0x") {
+		if err := validator.Index.UnmarshalText([]byte(name)); err != nil {
 			return duty.Result{}, err
 		}
-		return s.Scheduler.QueryDutyByPublicKey(dutyType, slot, publicKey), nil
+	} else if err := validator.PublicKey.UnmarshalText([]byte(name)); err != nil || validator.PublicKey.IsZero() {
+		// In a duty.Validator, the zero key would name index 0.
+		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}, err
 	}
-	var index duty.ValidatorIndex
-	if err := index.UnmarshalText([]byte(validator)); err != nil {
-		return duty.Result{}, err
-	}
-	return s.Scheduler.QueryDuty(dutyType, slot, index), nil
+	return s.Scheduler.QueryFilteredDuty(dutyType, slot, validator, clusterIDs), nil
 }
 
 func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request) error {
@@ -51,17 +57,13 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	cluster, err := parseClusterQuery(request)
+	clusterIDs, err := parseClusterQuery(request)
 	if err != nil {
 		return err
 	}
-	var result duty.SetResult
-	if cluster == "" {
-		result = s.Scheduler.QueryDuties(dutyType, slot)
-	} else {
-		result = s.Scheduler.QueryClusterDuties(dutyType, slot, cluster)
-	}
-	if result.Definitions.Len() <= maxInlineRowCount || s.HasUnsharedSets {
+	result := s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
+	isUnshared := s.HasUnsharedSets || len(clusterIDs) > 1
+	if result.Definitions.Len() <= maxInlineRowCount || isUnshared {
 		writeBody(writer, http.StatusOK, result.AppendJSON(nil))
 		return nil
 	}

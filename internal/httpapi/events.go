@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/scheduler"
 )
@@ -12,6 +13,10 @@ import (
 func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request) error {
 	options, err := parseStreamOptions(request)
 	if err != nil {
+		return err
+	}
+	options.access = streamAccess{token: access.ReadToken(request), followsToken: len(options.Clusters) == 0}
+	if options.Clusters, err = getGrant(request).SelectClusters(options.Clusters); err != nil {
 		return err
 	}
 	subscription, err := s.Scheduler.Subscribe(options.SubscribeOptions)
@@ -34,8 +39,8 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		writer.Header().Set("Connection", "close") // A subscriber that retries would keep a connection that is for queries.
 		return err
 	}
-	// A replacement of the token between checkAccess and addStream has not ended this stream.
-	if err := s.Token.checkRequest(request); err != nil {
+	// A policy that came between checkAccess and addStream has not been applied to this stream.
+	if err := opened.applyPolicy(); err != nil {
 		opened.closeOnError(err)
 		return nil
 	}

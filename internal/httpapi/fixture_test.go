@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/harness"
@@ -47,24 +49,18 @@ func (s generatedSet) At(index int) duty.Definition {
 	return duty.Definition{Slot: s.slot, ValidatorIndex: duty.ValidatorIndex(index), CommitteeLength: 500, CommitteesAtSlot: 64}
 }
 
-func (*fakeScheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
-	definition := duty.Definition{Slot: slot, ValidatorIndex: index, CommitteeLength: 500, CommitteesAtSlot: 64}
+func (*fakeScheduler) QueryFilteredDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator, _ []string) duty.Result {
+	definition := duty.Definition{Slot: slot, ValidatorIndex: validator.Index, PublicKey: validator.PublicKey, CommitteeLength: 500, CommitteesAtSlot: 64}
 	return duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{byte(dutyType)}, Definition: definition}
 }
 
-func (f *fakeScheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) duty.Result {
-	result := f.QueryDuty(dutyType, slot, 0)
-	result.Definition.PublicKey = publicKey
-	return result
-}
-
 func (f *fakeScheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResult {
-	return f.QueryClusterDuties(dutyType, slot, "every cluster")
+	return f.QueryFilteredDuties(dutyType, slot, nil)
 }
 
-func (f *fakeScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
+func (f *fakeScheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult {
 	root := duty.Root{byte(dutyType)}
-	copy(root[1:], cluster)
+	copy(root[1:], strings.Join(clusterIDs, "+"))
 	return duty.SetResult{Status: duty.Assigned, DependentRoot: root, Definitions: duty.NewDefinitionList(generatedSet{slot, f.rowCount, &f.readRowCount})}
 }
 
@@ -84,6 +80,7 @@ type fixture struct {
 	node       *fakeScheduler
 	archive    *eventlogtest.Archive
 	address    string
+	token      string
 	httpClient *http.Client
 	stopServer func()
 }
@@ -123,8 +120,13 @@ func (f *fixture) startServer() *fixture {
 	return f
 }
 
+func (f *fixture) setAdminToken(token string) {
+	f.token = token
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{token: {Role: access.Admin}}))
+}
+
 func (f *fixture) newClient() *client.Client {
-	apiClient, err := client.New("http://"+f.address, client.Options{AuthToken: f.Token.getValue(), HTTPClient: f.httpClient})
+	apiClient, err := client.New("http://"+f.address, client.Options{AuthToken: f.token, HTTPClient: f.httpClient})
 	require.NoError(f.t, err)
 	return apiClient
 }

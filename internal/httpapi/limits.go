@@ -15,6 +15,8 @@ const (
 	maxHeaderBytes = 16 << 10
 	maxTargetBytes = 2 << 10
 	maxNameBytes   = 128
+	// maxFormBytes holds the 10,000 parameters that net/url accepts, with cluster IDs of the length of a lock hash.
+	maxFormBytes = 1 << 20
 )
 
 type limits struct {

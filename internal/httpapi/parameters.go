@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -36,7 +37,7 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 		if !slices.Contains(names, name) {
 			return nil, fmt.Errorf("unknown parameter %.40q, expected %s", name, cmp.Or(strings.Join(names, ", "), "none"))
 		}
-		if len(values) > 1 && name != "types" {
+		if len(values) > 1 && name != "types" && name != "cluster" {
 			return nil, fmt.Errorf("parameter %s occurs %d times, expected once", name, len(values))
 		}
 	}
@@ -49,6 +50,7 @@ type streamOptions struct {
 	// hasHeartbeatEvents turns the heartbeat comment into an event. EventSource hides comments from its caller. It is
 	// off by default because a client can take every event for a slot or a duty. See journal/cursor-log.md.
 	hasHeartbeatEvents bool
+	access             streamAccess
 }
 
 func parseStreamOptions(request *http.Request) (options streamOptions, err error) {
@@ -62,7 +64,7 @@ func parseStreamOptions(request *http.Request) (options streamOptions, err error
 	options.FromSlot, errs[0] = parseSlot(query, "from_slot")
 	options.ToSlot, errs[1] = parseSlot(query, "to_slot")
 	options.Types, errs[2] = parseTypes(query["types"])
-	options.Cluster, errs[3] = parseCluster(query)
+	options.Clusters, errs[3] = parseClusterIDs(query)
 	hasDefinitions, errs[4] = parseBool(query, "definitions", true)
 	options.OmitDefinitions = !hasDefinitions
 	options.Name, errs[5] = parseName(query)
@@ -98,20 +100,49 @@ func parseTypes(lists []string) ([]duty.Type, error) {
 	return types, nil
 }
 
-// parseClusterQuery parses a query that can have no other parameter than cluster.
-func parseClusterQuery(request *http.Request) (string, error) {
+// parseClusterQuery is parseClusters for a query that can have no other parameter than cluster.
+func parseClusterQuery(request *http.Request) ([]string, error) {
 	query, err := parseQuery(request, "cluster")
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return parseCluster(query)
+	return parseClusters(request, query)
 }
 
-func parseCluster(query url.Values) (string, error) {
-	if query.Has("cluster") && query.Get("cluster") == "" {
-		return "", errors.New("parameter cluster is empty: omit it to select every cluster")
+// parseClusters returns the clusters that a response may cover, or nil for all: those of the query, which the token
+// must have, or else those of the token.
+func parseClusters(request *http.Request, query url.Values) ([]string, error) {
+	clusterIDs, err := parseClusterIDs(query)
+	if err != nil {
+		return nil, err
 	}
-	return parseText(query, "cluster", dutyset.MaxClusterIDLength)
+	return getGrant(request).SelectClusters(clusterIDs)
+}
+
+// parseClusterIDs takes one ID from each parameter, because an ID can contain a comma.
+func parseClusterIDs(query url.Values) ([]string, error) {
+	for _, id := range query["cluster"] {
+		if id == "" {
+			return nil, errors.New("parameter cluster is empty: omit it to select every cluster")
+		}
+		if len(id) > dutyset.MaxClusterIDLength {
+			return nil, fmt.Errorf("parameter cluster has %d bytes, the limit is %d", len(id), dutyset.MaxClusterIDLength)
+		}
+	}
+	slices.Sort(query["cluster"])
+	return slices.Compact(query["cluster"]), nil
+}
+
+// moveFormToQuery appends the parameters in the body of a POST request to its query.
+func moveFormToQuery(writer http.ResponseWriter, request *http.Request) error {
+	form, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxFormBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", maxFormBytes)
+	} else if err != nil {
+		return fmt.Errorf("read the body: %w", err)
+	}
+	request.URL.RawQuery += "&" + string(form)
+	return nil
 }
 
 // parseName accepts only printable UTF-8, so the name is safe in a log or a terminal.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 )
 
 // apiError is the body of every error response.
@@ -25,10 +26,12 @@ func newError(code int, format string, arguments ...any) *apiError {
 
 func (e *apiError) Error() string { return e.Message }
 
-// writeError answers 400 unless err is an apiError.
+// writeError answers 400 unless err is an apiError or an access.Refusal.
 func writeError(writer http.ResponseWriter, err error) {
 	response, hasCode := errors.AsType[*apiError](err)
-	if !hasCode {
+	if refusal, isRefusal := errors.AsType[*access.Refusal](err); isRefusal {
+		response = newError(refusal.StatusCode, "%v", err)
+	} else if !hasCode {
 		response = newError(http.StatusBadRequest, "%v", err)
 	}
 	body, _ := json.Marshal(response) // Integers and strings always encode.

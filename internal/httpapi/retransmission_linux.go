@@ -29,7 +29,7 @@ func selectBackoffLimit(info *unix.TCPInfo) time.Duration {
 
 // updateBackoffLimit applies selectBackoffLimit. It has no effect before Linux 6.15.
 func (s *stream) updateBackoffLimit() {
-	socket, isTCP := s.connection.Conn.(*net.TCPConn)
+	socket, isTCP := s.connection.socket.(*net.TCPConn)
 	if !isTCP {
 		return
 	}

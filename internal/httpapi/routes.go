@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 )
 
 const (
@@ -22,24 +23,40 @@ type route struct {
 	handle  handlerFunc
 	// isPublic exempts the route from checkAccess.
 	isPublic bool
+	// role is the lowest that can use the route. It is access.Admin unless it is set.
+	role access.Role
+	// appliesScope admits tokens that have only some clusters. The response must then depend on no other cluster: see
+	// parseClusters. Such a route also takes its parameters in the body of a POST, because a list of IDs can be long.
+	appliesScope bool
 	// hasParameters is true if handle parses the query. Otherwise any parameter is an error.
 	hasParameters bool
+}
+
+// newClusterRoute returns a route for every token. handle must take its clusters from parseClusters.
+func newClusterRoute(methods []string, pattern string, handle handlerFunc) route {
+	return route{
+		methods: methods, pattern: pattern, handle: handle, role: access.Read, appliesScope: true, hasParameters: true,
+	}
+}
+
+func (r *route) acceptsForm() bool {
+	return r.appliesScope && r.hasParameters && slices.Contains(r.methods, http.MethodGet)
 }
 
 // listRoutes returns the enabled routes.
 func (s *server) listRoutes() []route {
 	readMethods := []string{http.MethodGet, http.MethodHead}
 	routes := []route{
-		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}/{validator}", handle: s.handleDuty},
-		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}", handle: s.handleDuties, hasParameters: true},
-		{methods: []string{http.MethodGet}, pattern: eventsPath, handle: s.handleEvents, hasParameters: true},
-		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus},
-		{methods: readMethods, pattern: "/v1/validators", handle: s.handleValidators, hasParameters: true},
+		newClusterRoute(readMethods, "/v1/duties/{type}/{slot}/{validator}", s.handleDuty),
+		newClusterRoute(readMethods, "/v1/duties/{type}/{slot}", s.handleDuties),
+		newClusterRoute([]string{http.MethodGet}, eventsPath, s.handleEvents),
+		newClusterRoute(readMethods, "/v1/validators", s.handleValidators),
+		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus, role: access.Read, appliesScope: true},
 		{methods: readMethods, pattern: "/livez", handle: handleLiveness, isPublic: true},
 		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},
 	}
 	if s.Metrics != nil {
-		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics})
+		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics, role: access.Read})
 	}
 	if s.Reload != nil {
 		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: reloadPath, handle: s.handleReload})
@@ -49,7 +66,8 @@ func (s *server) listRoutes() []route {
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range append(s.listRoutes(), route{pattern: "/", handle: handleUnknownPath, hasParameters: true}) {
+	unknownPath := route{pattern: "/", handle: handleUnknownPath, role: access.Read, appliesScope: true, hasParameters: true}
+	for _, route := range append(s.listRoutes(), unknownPath) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := s.serveRoute(&route, writer, request); err != nil {
 				writeError(writer, err)
@@ -71,11 +89,15 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 		return err
 	}
 	if !route.isPublic {
-		if err := s.checkAccess(writer, request); err != nil {
+		if err := s.checkAccess(route, writer, request); err != nil {
 			return err
 		}
 	}
-	if route.methods != nil && !slices.Contains(route.methods, request.Method) {
+	if route.acceptsForm() && request.Method == http.MethodPost {
+		if err := moveFormToQuery(writer, request); err != nil {
+			return err
+		}
+	} else if route.methods != nil && !slices.Contains(route.methods, request.Method) {
 		allowed := strings.Join(route.methods, ", ")
 		writer.Header().Set("Allow", allowed)
 		return newError(http.StatusMethodNotAllowed, "method %.20q is not allowed for %s, expected %s", request.Method, route.pattern, allowed)

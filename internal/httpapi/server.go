@@ -4,6 +4,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/scheduler"
@@ -40,13 +42,11 @@ const catchUpTimeSlice = 2 * time.Millisecond
 
 // Scheduler is the part of [scheduler.Scheduler] that the API exposes.
 type Scheduler interface {
-	QueryDuty(duty.Type, duty.Slot, duty.ValidatorIndex) duty.Result
-	QueryDutyByPublicKey(duty.Type, duty.Slot, duty.PublicKey) duty.Result
-	QueryDuties(duty.Type, duty.Slot) duty.SetResult
-	QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult
+	// QueryFilteredDuty, QueryFilteredDuties and ListValidators select all validators if clusterIDs is empty.
+	QueryFilteredDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string) duty.Result
+	QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult
+	ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error)
 	GetStatus() duty.NodeStatus
-	// ListValidators selects all validators if cluster is empty.
-	ListValidators(cluster string) (iter.Seq[duty.ValidatorStatus], error)
 	Subscribe(duty.SubscribeOptions) (*scheduler.Subscription, error)
 }
 
@@ -57,10 +57,10 @@ type Options struct {
 	ReplicaID string
 	// HasUnsharedSets is true if Scheduler allocates a new set for each query, which the page cache would only retain.
 	HasUnsharedSets bool
-	// Token must hold a value unless the listener is on a loopback address.
-	Token *Token
-	// ReadNextToken returns the token that Reload would install. It authorizes only POST /v1/reload.
-	ReadNextToken func() (string, error)
+	// Guard must hold a policy unless the listener is on a loopback address. With a certificate, the listener has TLS.
+	Guard *access.Guard
+	// ReadNextPolicy returns the policy that Reload would install. It authorizes only POST /v1/reload.
+	ReadNextPolicy func() (access.Policy, error)
 	// Metrics serves GET /metrics.
 	Metrics http.Handler
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.
@@ -88,16 +88,20 @@ type server struct {
 	chunks       chunkPool
 	// resultBuffers holds *[resultBytes]byte.
 	resultBuffers sync.Pool
-	// tokenSemaphore admits one call of ReadNextToken.
-	tokenSemaphore chan struct{}
+	// policySemaphore admits one call of ReadNextPolicy.
+	policySemaphore chan struct{}
+	// policyMutex keeps an older policy from being applied to a stream after a newer one.
+	policyMutex sync.Mutex
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
 }
 
 // Serve answers requests until ctx is cancelled, then closes the listener and every connection and returns nil.
 // It does not wait for a handler or a replay, whose disk read can hang.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer listener.Close()
-	options.Token = cmp.Or(options.Token, &Token{})
-	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.Token.getValue() == "" {
+	options.Guard = cmp.Or(options.Guard, &access.Guard{})
+	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.Guard.GetPolicy() == nil {
 		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
 	}
 	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
@@ -119,10 +123,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.Token = cmp.Or(options.Token, &Token{})
+	options.Guard = cmp.Or(options.Guard, &access.Guard{})
 	return &server{
-		tokenSemaphore: make(chan struct{}, 1),
-		Options:        options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: lowpriority.NewQueue(1, lowpriority.TimeSlice)},
+		policySemaphore: make(chan struct{}, 1),
+		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: lowpriority.NewQueue(1, lowpriority.TimeSlice)},
 		bulkWork: lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice), statusWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), metricsWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
 		replayWork: lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
@@ -146,7 +150,8 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 	if err := s.streams.startWatcher(); err != nil {
 		return fmt.Errorf("watch event streams: %w", err)
 	}
-	s.Token.streams.Store(&s.streams)
+	s.Guard.SetChangeFunc(s.applyPolicyToStreams)
+	s.tlsConfig = s.Guard.NewTLSConfig()
 	ctx, cancel := context.WithCancel(ctx)
 	httpServer := &http.Server{
 		Handler:        s.newHandler(),

@@ -40,7 +40,7 @@ func (f *fixture) expectSuccess(target string, headers ...string) {
 
 func TestClientReceivesSchedulerResults(t *testing.T) {
 	f := newFixture(t)
-	f.Token.Replace("secret")
+	f.setAdminToken("secret")
 	apiClient, ctx, publicKey := f.startServer().newClient(), t.Context(), duty.PublicKey{0xab}
 	expectResult := func(expected any) func(any, error) {
 		return func(actual any, err error) {
@@ -52,10 +52,10 @@ func TestClientReceivesSchedulerResults(t *testing.T) {
 			}
 		}
 	}
-	expectResult(f.node.QueryDuty(duty.Attester, 5, 7))(apiClient.QueryDuty(ctx, duty.Attester, 5, 7))
-	expectResult(f.node.QueryDutyByPublicKey(duty.Proposer, 6, publicKey))(apiClient.QueryDutyByPublicKey(ctx, duty.Proposer, 6, publicKey))
+	expectResult(f.node.QueryFilteredDuty(duty.Attester, 5, duty.Validator{Index: 7}, nil))(apiClient.QueryDuty(ctx, duty.Attester, 5, 7))
+	expectResult(f.node.QueryFilteredDuty(duty.Proposer, 6, duty.Validator{PublicKey: publicKey}, nil))(apiClient.QueryDutyByPublicKey(ctx, duty.Proposer, 6, publicKey))
 	expectResult(f.node.QueryDuties(duty.Aggregator, 8))(apiClient.QueryDuties(ctx, duty.Aggregator, 8))
-	expectResult(f.node.QueryClusterDuties(duty.SyncMessage, 9, "a&b=é #;"))(apiClient.QueryClusterDuties(ctx, duty.SyncMessage, 9, "a&b=é #;"))
+	expectResult(f.node.QueryFilteredDuties(duty.SyncMessage, 9, []string{"a&b=é #;"}))(apiClient.QueryClusterDuties(ctx, duty.SyncMessage, 9, "a&b=é #;"))
 	expectResult(f.node.QueryDuties(duty.Aggregator, 8))(apiClient.QueryClusterDuties(ctx, duty.Aggregator, 8, ""))
 	expectResult(f.node.GetStatus())(apiClient.GetStatus(ctx))
 	changes, _ := f.Reload(t.Context())
@@ -70,10 +70,10 @@ func TestInvalidRequestsGetJSONErrors(t *testing.T) {
 		"/v1/duties/attester/18446744073709551616":                     `slot "18446744073709551616"`,
 		"/v1/duties/attester/1/seven":                                  `validator index "seven"`,
 		"/v1/duties/attester/1/0xab":                                   "has 2 hex digits, expected 96",
-		"/v1/duties/attester/1/1?cluster=a":                            `unknown parameter "cluster"`,
+		"/v1/duties/attester/1/1?clusters=a":                           `unknown parameter "clusters"`,
 		"/v1/duties/attester/1?clusters=a":                             `unknown parameter "clusters"`,
 		"/v1/duties/attester/1?cluster=":                               "cluster is empty",
-		"/v1/events?cluster=a&cluster=b":                               "cluster occurs 2 times",
+		"/v1/events?subscriber=a&subscriber=b":                         "subscriber occurs 2 times",
 		"/v1/events?cluster=%zz":                                       "invalid URL escape",
 		"/v1/events?cluster=" + strings.Repeat("a", 257):               "the limit is 256",
 		"/v1/events?lastEventId=12":                                    "parameter lastEventId",
@@ -115,7 +115,7 @@ func TestFailuresReportTheirCause(t *testing.T) {
 
 func TestTokenProtectsEveryRouteExceptHealthChecks(t *testing.T) {
 	f := newFixture(t)
-	f.Token.Replace("secret")
+	f.setAdminToken("secret")
 	for _, route := range f.startServer().listRoutes() {
 		if route.pattern == "/livez" || route.pattern == "/readyz" {
 			f.expectSuccess(route.pattern)

@@ -9,13 +9,13 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) error {
+func (s *server) handleStatus(writer http.ResponseWriter, request *http.Request) error {
 	var body []byte
 	var err error
 	s.statusWork.RunTask(func() {
 		status := s.Scheduler.GetStatus()
 		status.ReplicaID = s.ReplicaID
-		body, err = json.Marshal(status)
+		body, err = json.Marshal(restrictStatus(&status, getGrant(request)))
 	})
 	if err != nil {
 		return newError(http.StatusInternalServerError, "encode status: %v", err)

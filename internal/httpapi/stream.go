@@ -38,6 +38,7 @@ type stream struct {
 	server     *server
 	connection *connection
 	cursor     *eventlog.Cursor
+	access     streamAccess
 	// id is the stream's key in server.streams.
 	id                                       uint64
 	name                                     string
@@ -51,7 +52,7 @@ type stream struct {
 
 func (s *server) newStream(accepted *connection, cursor *eventlog.Cursor, options *streamOptions, isChunked bool) *stream {
 	opened := &stream{
-		server: s, connection: accepted, cursor: cursor, name: options.Name,
+		server: s, connection: accepted, cursor: cursor, name: options.Name, access: options.access,
 		isChunked: isChunked, isResumed: !options.Cursor.IsZero(), hasHeartbeatEvents: options.hasHeartbeatEvents,
 	}
 	opened.heartbeat = time.AfterFunc(math.MaxInt64, func() { opened.closeOnError(opened.writeHeartbeat()) })

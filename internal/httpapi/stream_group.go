@@ -14,10 +14,7 @@ import (
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
-var (
-	errDisconnected  = errors.New("the subscriber closed the connection")
-	errTokenReplaced = errors.New("a reload has replaced the token")
-)
+var errDisconnected = errors.New("the subscriber closed the connection")
 
 // streamGroup limits and closes the event streams, which net/http does not track after a hijack.
 type streamGroup struct {
@@ -52,7 +49,7 @@ func (g *streamGroup) startWatcher() (err error) {
 
 // watchStream starts a reader for a connection that the poller cannot watch.
 func (g *streamGroup) watchStream(opened *stream) error {
-	if socket, isTCP := opened.connection.Conn.(*net.TCPConn); isTCP && g.disconnects != nil {
+	if socket, isTCP := opened.connection.socket.(*net.TCPConn); isTCP && g.disconnects != nil {
 		return g.disconnects.addSocket(socket, opened.id)
 	}
 	go func() {
@@ -95,6 +92,12 @@ func (g *streamGroup) updateBackoffLimits() {
 	}
 }
 
+func (g *streamGroup) listStreams() []*stream {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Values(g.streams))
+}
+
 func (g *streamGroup) findStream(id uint64) *stream {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -124,9 +127,7 @@ func (g *streamGroup) closeStreams() {
 
 // endStreams uses every processor. The kernel would close the sockets of an exiting process on one.
 func (g *streamGroup) endStreams(cause error) {
-	g.mutex.Lock()
-	remaining := slices.Collect(maps.Values(g.streams))
-	g.mutex.Unlock()
+	remaining := g.listStreams()
 	var closers sync.WaitGroup
 	for part := range slices.Chunk(remaining, len(remaining)/runtime.GOMAXPROCS(0)+1) {
 		closers.Go(func() {

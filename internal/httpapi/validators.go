@@ -10,11 +10,11 @@ const validatorsPerTask = 500
 
 // handleValidators encodes one page at a time, so a client that does not read keeps one page in memory.
 func (s *server) handleValidators(writer http.ResponseWriter, request *http.Request) error {
-	cluster, err := parseClusterQuery(request)
+	clusterIDs, err := parseClusterQuery(request)
 	if err != nil {
 		return err
 	}
-	validators, err := s.Scheduler.ListValidators(cluster)
+	validators, err := s.Scheduler.ListValidators(clusterIDs)
 	if err != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}

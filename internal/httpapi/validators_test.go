@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"iter"
+	"slices"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
@@ -9,14 +10,14 @@ import (
 )
 
 // ListValidators returns rowCount validators, of which every second is in cluster "odd".
-func (f *fakeScheduler) ListValidators(cluster string) (iter.Seq[duty.ValidatorStatus], error) {
+func (f *fakeScheduler) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
 	return func(yield func(duty.ValidatorStatus) bool) {
 		for index := range duty.ValidatorIndex(f.rowCount) {
 			status := duty.ValidatorStatus{Index: &index, PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive, ActivationEpoch: new(duty.Epoch(0))}
 			if index%2 == 1 {
 				status.Cluster, status.ExitEpoch = "odd", new(duty.Epoch(9))
 			}
-			if (cluster == "" || cluster == status.Cluster) && !yield(status) {
+			if (clusterIDs == nil || slices.Contains(clusterIDs, status.Cluster)) && !yield(status) {
 				return
 			}
 		}

@@ -46,20 +46,6 @@ func (x *ClusterIndex) FindRows(cluster ClusterKey) iter.Seq[int] {
 	}
 }
 
-// FindNextRow returns the index of the cluster's first row after rowIndex, or -1 if there is none. It takes constant
-// time if rowIndex is -1 or a row of the cluster.
-func (x *ClusterIndex) FindNextRow(cluster ClusterKey, rowIndex int) int {
-	if rowIndex >= 0 && x.clusters[rowIndex] == cluster {
-		return int(x.nextRows[rowIndex]) - 1
-	}
-	for next := range x.FindRows(cluster) {
-		if next > rowIndex {
-			return next
-		}
-	}
-	return -1
-}
-
 // HasCluster reports whether a row is in cluster.
 func (x *ClusterIndex) HasCluster(cluster ClusterKey) bool { return *x.findBucket(cluster) != 0 }
 

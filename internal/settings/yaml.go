@@ -21,7 +21,7 @@ func visitYAMLFile(path string, visit func(key, value *yaml.Node) error) error {
 	if err != nil {
 		return err
 	}
-	root, err := decodeMapping(content)
+	root, err := decodeDocument(content, yaml.MappingNode, `"key: value"`)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -39,8 +39,8 @@ func visitYAMLFile(path string, visit func(key, value *yaml.Node) error) error {
 	return nil
 }
 
-// decodeMapping returns the only non-empty document of content, or an empty node.
-func decodeMapping(content []byte) (*yaml.Node, error) {
+// decodeDocument returns the only non-empty document of content, which must be of kind, or an empty node.
+func decodeDocument(content []byte, kind yaml.Kind, entrySyntax string) (*yaml.Node, error) {
 	root := &yaml.Node{}
 	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
 		var document yaml.Node
@@ -55,8 +55,8 @@ func decodeMapping(content []byte) (*yaml.Node, error) {
 		}
 		switch node := document.Content[0]; {
 		case node.ShortTag() == "!!null":
-		case node.Kind != yaml.MappingNode || !root.IsZero():
-			return nil, fmt.Errorf(`line %d: expected one YAML document of "key: value" entries`, node.Line)
+		case node.Kind != kind || !root.IsZero():
+			return nil, fmt.Errorf("line %d: expected one YAML document of %s entries", node.Line, entrySyntax)
 		default:
 			root = node
 		}

@@ -19,9 +19,9 @@ import (
 	"github.com/tmaxmax/go-sse"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
-	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -77,8 +77,8 @@ func (f *fixture) expectDocumentedResponse(operation *openapi3.Operation, respon
 
 func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	f := newFixture(t)
-	f.Token = &httpapi.Token{}
-	f.Token.Replace("secret")
+	f.Guard = &access.Guard{}
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"secret": {Role: access.Admin}}))
 	paths := f.startServer().loadDocument().Paths.Map()
 	for path, item := range paths {
 		for method, operation := range item.Operations() {

@@ -31,27 +31,19 @@ func (singleDefinition) At(int) duty.Definition {
 	return duty.Definition{Slot: 100, ValidatorIndex: 7, CommitteeLength: 500, CommitteesAtSlot: 64}
 }
 
-func (fakeScheduler) QueryDuty(duty.Type, duty.Slot, duty.ValidatorIndex) duty.Result {
+func (fakeScheduler) QueryFilteredDuty(duty.Type, duty.Slot, duty.Validator, []string) duty.Result {
 	return duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definition: singleDefinition{}.At(0)}
 }
 
-func (f fakeScheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, _ duty.PublicKey) duty.Result {
-	return f.QueryDuty(dutyType, slot, 0)
-}
-
-func (fakeScheduler) QueryDuties(duty.Type, duty.Slot) duty.SetResult {
+func (fakeScheduler) QueryFilteredDuties(duty.Type, duty.Slot, []string) duty.SetResult {
 	return duty.SetResult{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definitions: duty.NewDefinitionList(singleDefinition{})}
-}
-
-func (f fakeScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, _ string) duty.SetResult {
-	return f.QueryDuties(dutyType, slot)
 }
 
 func (f fakeScheduler) GetStatus() duty.NodeStatus {
 	return duty.NodeStatus{Ready: true, Chain: &f.Spec, Subscribers: f.Log.GetSubscribers()}
 }
 
-func (fakeScheduler) ListValidators(string) (iter.Seq[duty.ValidatorStatus], error) {
+func (fakeScheduler) ListValidators([]string) (iter.Seq[duty.ValidatorStatus], error) {
 	status := duty.ValidatorStatus{Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive, ActivationEpoch: new(duty.Epoch(0))}
 	return slices.Values([]duty.ValidatorStatus{status}), nil
 }
