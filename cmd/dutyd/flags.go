@@ -48,3 +48,8 @@ func parseText[T any, Pointer interface {
 	err = Pointer(&value).UnmarshalText([]byte(text))
 	return value, err
 }
+
+// addClustersFlag takes one ID from each occurrence, because an ID can contain a comma.
+func addClustersFlag(flags *pflag.FlagSet, clusterIDs *[]string) {
+	flags.Var(settings.NewRepeatedValue(clusterIDs), "cluster", "only the cluster with this `ID`; repeat the flag for several")
+}

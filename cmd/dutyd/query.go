@@ -14,7 +14,7 @@ import (
 
 func newQueryCommand() *cobra.Command {
 	var session clientSession
-	var cluster string
+	var clusterIDs []string
 	command := &cobra.Command{
 		Use:   "query TYPE SLOT [VALIDATOR]",
 		Short: "Print a slot's duties of one type: assigned, not_assigned or unresolved",
@@ -30,7 +30,7 @@ VALIDATOR is an index or a public key.`,
 			return nil
 		},
 	}
-	addClusterFlag(command.Flags(), &cluster)
+	addClustersFlag(command.Flags(), &clusterIDs)
 	return session.bindCommand(command, func(command *cobra.Command, arguments []string) error {
 		dutyType, typeErr := duty.ParseType(arguments[0])
 		slot, slotErr := parseText[duty.Slot](arguments[1])
@@ -38,9 +38,9 @@ VALIDATOR is an index or a public key.`,
 		case err != nil:
 			return err
 		case len(arguments) == 2:
-			result, err := session.ReadDuties(command.Context(), dutyType, slot, cluster)
+			result, err := session.ReadFilteredDuties(command.Context(), dutyType, slot, clusterIDs)
 			return printResult(&session, display.FormatSetResult, result, err)
-		case cluster != "":
+		case len(clusterIDs) > 0:
 			return errors.New("query takes either VALIDATOR or --cluster")
 		default:
 			return session.printDuty(command.Context(), dutyType, slot, arguments[2])

@@ -61,8 +61,9 @@ func applySettings(command *cobra.Command) error {
 		return err
 	}
 	// A client that shares the daemon's configuration must reach that daemon, not one on the default port.
-	if url, address := command.Flag(urlFlag), sources.GetValue(listenFlag); url != nil && !url.Changed && address != "" {
-		return url.Value.Set(deriveURL(address))
+	if url := command.Flag(urlFlag); url != nil && !url.Changed {
+		address := cmp.Or(sources.GetValue(listenFlag), defaultListenAddress)
+		return url.Value.Set(deriveURL(address, sources.GetValue(tlsCertFlag) != ""))
 	}
 	return nil
 }
@@ -78,9 +79,13 @@ func listSettingKeys(root *cobra.Command) map[string]bool {
 }
 
 // deriveURL returns the URL at which this host reaches a daemon that listens on listenAddress.
-func deriveURL(listenAddress string) string {
-	if host, port, err := net.SplitHostPort(listenAddress); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		return "http://127.0.0.1:" + port
+func deriveURL(listenAddress string, hasTLS bool) string {
+	scheme := "http://"
+	if hasTLS {
+		scheme = "https://"
 	}
-	return "http://" + listenAddress
+	if host, port, err := net.SplitHostPort(listenAddress); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return scheme + "127.0.0.1:" + port
+	}
+	return scheme + listenAddress
 }

@@ -30,7 +30,7 @@ func newWatchCommand() *cobra.Command {
 		options.Types = append(options.Types, dutyType)
 		return err
 	}), "types", "only duties of these comma-separated `TYPES`")
-	addClusterFlag(flags, &options.Cluster)
+	addClustersFlag(flags, &options.Clusters)
 	addMaxDriftFlag(flags, &session.options.MaxDrift)
 	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)

@@ -81,6 +81,11 @@ func NewStringsValue(target *[]string) pflag.Value {
 	})
 }
 
+// NewRepeatedValue returns a flag value that appends the whole text of each occurrence to target.
+func NewRepeatedValue(target *[]string) pflag.Value {
+	return NewValue(target, "", func(text string) ([]string, error) { return append(*target, text), nil })
+}
+
 // NewDurationValue returns a flag value for a positive duration, and sets target to defaultValue.
 func NewDurationValue(target *time.Duration, defaultValue time.Duration) pflag.Value {
 	*target = defaultValue

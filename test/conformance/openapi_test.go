@@ -121,7 +121,9 @@ func TestOpenAPIDescribesNotices(t *testing.T) {
 		{Kind: duty.EpochNotice, Slot: 96, Status: duty.Unresolved, Reason: duty.ReasonReorg},
 		{Kind: duty.HeadNotice, Slot: 100, Root: duty.Root{2}},
 		{Kind: duty.UpcomingNotice, Slot: 101, Type: duty.Attester},
-	}, f.node.QueryClusterDuties)
+	}, func(dutyType duty.Type, slot duty.Slot, _ string) duty.SetResult {
+		return f.node.QueryFilteredDuties(dutyType, slot, nil)
+	})
 	var received []string
 	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100&notices=epoch,upcoming,head,batch_end").Body, nil) {
 		require.NoError(t, err)
