@@ -46,6 +46,8 @@ type ChainConfig struct {
 	// Reorgs may be listed in any order.
 	Reorgs  []Reorg  `json:"reorgs,omitempty" yaml:"-"`
 	Periods []Period `json:"periods,omitempty" yaml:"-"`
+	// LostVotes lists the votes that no block has.
+	LostVotes []LostVote `json:"lost_votes,omitempty" yaml:"-"`
 }
 
 // Reorg changes the canonical branch. A deep one reverts a justified checkpoint.

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/upstream"
 )
 
@@ -47,7 +46,7 @@ func (n *Node) buildMux() *http.ServeMux {
 	addStaticRoute("node/syncing", EndpointSyncing, buildSyncStatusBody)
 	addStaticRoute("node/version", EndpointVersion, func(nodeState) object { return object{"data": object{"version": "dutysim"}} })
 	addStaticRoute("beacon/headers/head", EndpointHeader, buildHeadHeaderBody)
-	addRoute("GET /eth/v1/beacon/headers/{root}", EndpointHeaderByRoot, parseHeaderRequest)
+	addRoute("GET /eth/v1/beacon/headers/{id}", EndpointHeaderByRoot, parseHeaderRequest)
 	addStaticRoute("beacon/headers/genesis", EndpointGenesis, buildGenesisHeaderBody)
 	addStaticRoute("beacon/states/head/finality_checkpoints", EndpointFinality, buildCheckpointsBody)
 	addRoute("GET /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)
@@ -58,6 +57,7 @@ func (n *Node) buildMux() *http.ServeMux {
 	}
 	addRoute("GET /eth/v1/validator/duties/proposer/{epoch}", EndpointProposer, n.newDutyParser(dutyRequest{endpoint: EndpointProposer}))
 	addRoute("GET /eth/v2/validator/duties/proposer/{epoch}", EndpointProposer, n.newDutyParser(dutyRequest{endpoint: EndpointProposer, isV2: true}))
+	addBlockRoutes(addRoute)
 	mux.HandleFunc("GET /eth/v1/events", func(w http.ResponseWriter, r *http.Request) { writeError(w, n.serveEvents(w, r)) })
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, newStatusError(http.StatusNotFound, "no route for %s %.200q", r.Method, r.URL.Path))
@@ -72,15 +72,13 @@ func (e *encoder) writeMembers(body object) error {
 }
 
 func parseHeaderRequest(r *http.Request) (int, encodeFunc, error) {
-	var root duty.Root
-	err := root.UnmarshalText([]byte(r.PathValue("root")))
 	return 0, func(e *encoder, s nodeState) error {
-		block, err := s.findImportedBlock(root)
+		block, err := s.findBlock(r.PathValue("id"))
 		if err != nil {
 			return err
 		}
 		return e.writeMembers(buildHeaderBody(s, block))
-	}, err
+	}, nil
 }
 
 func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request, endpoint Endpoint, parse parseFunc) error {

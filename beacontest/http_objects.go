@@ -42,7 +42,9 @@ func buildHeaderBody(s nodeState, block Block) object {
 	epoch := s.chain.GetEpoch(block.Slot)
 	duties := s.chain.GetDuties(duty.Proposer, epoch, s.chain.GetDependentRoot(duty.Proposer, epoch, block))
 	proposer, _ := duties.findProposer(block.Slot)
-	return convertHeader(s.getHeader(block), proposer)
+	body := convertHeader(s.getHeader(block), proposer)
+	body["finalized"] = s.isFinalized(block)
+	return body
 }
 
 func buildGenesisHeaderBody(s nodeState) object {

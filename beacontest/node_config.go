@@ -96,6 +96,8 @@ const (
 	// EndpointHeaderByRoot shares the route of EndpointHeader, so it also has that endpoint's faults, and is missing
 	// with it. State ignores it, because a scheduler must work without it.
 	EndpointHeaderByRoot Endpoint = "header_by_root"
+	// EndpointBlocks has the bodies of blocks, the headers of a slot and the committees of states. State ignores it.
+	EndpointBlocks Endpoint = "blocks"
 )
 
 // includes reports whether a fault or the absence of e applies to requests to other.
@@ -104,10 +106,10 @@ func (e Endpoint) includes(other Endpoint) bool {
 }
 
 func validateEndpoint(endpoint Endpoint) error {
-	return bounds.CheckChoice("endpoint", endpoint, append(endpoints[:], EndpointHeaderByRoot)...)
+	return bounds.CheckChoice("endpoint", endpoint, append(endpoints[:], EndpointHeaderByRoot, EndpointBlocks)...)
 }
 
-// endpoints omits EndpointHeaderByRoot.
+// endpoints omits EndpointHeaderByRoot and EndpointBlocks.
 var endpoints = [...]Endpoint{
 	EndpointGenesis, EndpointSpec, EndpointSyncing, EndpointVersion, EndpointHeader, EndpointFinality,
 	EndpointValidators, EndpointAttester, EndpointProposer, EndpointSync, EndpointPTC, EndpointEvents,
