@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clusterset"
+	"bifrost.internal/dutyd/internal/deliveries"
 )
 
 // clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
@@ -46,6 +47,9 @@ type Cursor struct {
 
 	// clusters becomes filter.clusters at the start of each batch. It changes under the notifier's mutex.
 	clusters atomic.Pointer[clusterset.Set]
+	// tracker is nil if the deliveries are not recorded.
+	tracker *deliveries.Tracker
+
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot       atomic.Uint64
 	usesSharedEncoding atomic.Bool
@@ -80,6 +84,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 	}
 	cursor.clusters.Store(selection.clusters)
 	cursor.reportedSlot.Store(uint64(cursor.position.slot))
+	cursor.tracker = l.deliveries.OpenTracker(&options, selection.clusters)
 	l.notifier.addCursor(cursor)
 	return cursor, nil
 }
@@ -110,6 +115,7 @@ func (c *Cursor) GetLog() *Log { return c.log }
 func (c *Cursor) Close() {
 	c.closeOnce.Do(func() {
 		close(c.closed)
+		c.tracker.Close()
 		if c.usesSharedEncoding.Load() {
 			c.log.encodedCursorCount.Add(-1)
 		}
@@ -148,6 +154,7 @@ func (c *Cursor) PeekEOF(ctx context.Context) bool {
 		return true
 	}
 	defer func() { c.position = start }()
+	defer c.tracker.DiscardStagedEvents()
 	c.position.isBatchOpen = false // Otherwise a client that reconnects after the range's end would never get past it.
 	return errors.Is(c.readAvailable(ctx, current, func(*Delivery) bool { return false }), io.EOF)
 }
@@ -175,6 +182,7 @@ func (c *Cursor) Next(ctx context.Context) (event duty.Event, err error) {
 		event = c.copyEvent(delivery)
 		return false
 	})
+	c.ConfirmDeliveries()
 	return event, err
 }
 

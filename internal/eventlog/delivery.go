@@ -16,6 +16,8 @@ type Delivery struct {
 	HasSameHeader bool
 	// sharedRows is set if Event has all of its validators and definitions.
 	sharedRows *record.Rows
+	// slotRecords is set in a slot event, and holds the records that its slot has so far.
+	slotRecords []record.Record
 }
 
 // GetSharedJSONSuffix returns the immutable output of Event.AppendJSONSuffix that all subscribers share, or nil if

@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/deliveries"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -39,6 +40,7 @@ type Log struct {
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
 	notices  atomic.Pointer[noticeList]
 
+	deliveries       deliveries.History
 	notifier         notifier
 	replays, resumes *replayQueue
 	// batches holds idle *batch values. A goroutine that allocates during a garbage collection must assist it,

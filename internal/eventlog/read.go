@@ -62,6 +62,7 @@ func (c *Cursor) readBatch(ctx context.Context, current *snapshot, groupEnd duty
 		return err
 	}
 	for hasEvent := true; hasEvent; {
+		c.tracker.StageEvent(&b.delivery.Event)
 		hasEvent = consume(&b.delivery) && b.readEvent(ctx) == nil
 	}
 	return nil
@@ -171,6 +172,7 @@ func (b *batch) generateSlotEvent() {
 		SlotStart: spec.SlotStart(slot),
 		SlotEnd:   spec.SlotStart(slot + 1),
 	}}
+	b.delivery.slotRecords = b.events.records
 	b.updateStatus()
 }
 

@@ -118,7 +118,9 @@ func (s *stream) writeEvents() error {
 		})
 		switch {
 		case err == nil:
-			err = s.writeChunk(events)
+			if err = s.writeChunk(events); err == nil {
+				s.cursor.ConfirmDeliveries()
+			}
 			s.server.chunks.releaseChunk(events)
 		case errors.Is(err, eventlog.ErrParked):
 			return nil

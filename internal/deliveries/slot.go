@@ -1,0 +1,154 @@
+package deliveries
+
+import (
+	"cmp"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// maxListedSubscribers bounds the subscribers that one duty names, because 10,000 can receive each of 2,500 duties.
+const maxListedSubscribers = 8
+
+// statusOrder ranks the deliveries of one duty, from the best.
+var statusOrder = []duty.Status{duty.InTime, duty.Released, duty.Unknown, duty.Late}
+
+// Process describes the process that a History belongs to.
+type Process struct {
+	// FirstSlot is the slot in which it started, and Incarnation is that of its event IDs.
+	FirstSlot   duty.Slot
+	Incarnation uint64
+	// HasUnorderedIDs is true in a gateway, where the IDs of a slot's duty events do not give their order.
+	HasUnorderedIDs bool
+}
+
+// Slot holds a copy of the deliveries of one slot.
+type Slot struct {
+	process   Process
+	isEvicted bool
+	gate      gateSlot
+	// unfilteredRuns holds the runs without a cluster filter, and clusterRuns the others.
+	unfilteredRuns []run
+	clusterRuns    map[record.ClusterKey][]run
+	// unfiltered caches the result of listDeliveries for unfilteredRuns.
+	unfiltered map[eventClass][]duty.SubscriberOutcome
+}
+
+// eventClass identifies events with equal deliveries. Its id is zero in a gateway, which has one event per validator.
+type eventClass struct {
+	dutyType duty.Type
+	id       duty.EventID
+}
+
+// ReadSlot returns the deliveries of slot so far.
+func (h *History) ReadSlot(slot duty.Slot, process Process) *Slot {
+	s := &Slot{process: process, clusterRuns: map[record.ClusterKey][]run{}}
+	s.unfiltered = map[eventClass][]duty.SubscriberOutcome{}
+	h.mutex.Lock()
+	runs := h.listRuns(slot)
+	s.isEvicted = slot < h.firstCompleteSlot
+	if entry := h.gate.slots[slot]; entry != nil {
+		s.gate = *entry
+		s.gate.attesters = slices.Clone(entry.attesters)
+	}
+	h.mutex.Unlock()
+	for _, r := range runs {
+		if r.subscriber.clusters == nil {
+			s.unfilteredRuns = append(s.unfilteredRuns, r)
+			continue
+		}
+		for _, cluster := range r.subscriber.clusters.GetKeys() {
+			s.clusterRuns[cluster] = append(s.clusterRuns[cluster], r)
+		}
+	}
+	return s
+}
+
+// GetOutcome returns the delivery of one row of a record of the slot.
+func (s *Slot) GetOutcome(fired *record.Record, rowIndex int) duty.DeliveryOutcome {
+	event := &fired.Header
+	class := eventClass{dutyType: event.Type, id: event.ID}
+	if s.process.HasUnorderedIDs {
+		class.id = duty.EventID{}
+	}
+	shared, isCached := s.unfiltered[class]
+	if !isCached {
+		shared = s.listDeliveries(s.unfilteredRuns, event)
+		s.unfiltered[class] = shared
+	}
+	own := s.listDeliveries(s.clusterRuns[fired.Rows.Clusters[rowIndex]], event)
+	if status := s.gate.getStatus(event.Type, fired.Rows.Validators[rowIndex]); status != "" {
+		own = append(own, duty.SubscriberOutcome{Name: GateName, Status: status})
+	}
+	sharedCount := min(len(shared), maxListedSubscribers)
+	listed := sortDeliveries(append(own, shared[:sharedCount]...))
+	outcome := duty.DeliveryOutcome{Status: duty.NotDelivered, Reason: s.getIncompleteReason(event)}
+	outcome.Subscribers = listed[:min(len(listed), maxListedSubscribers)]
+	outcome.OmittedCount = len(listed) - len(outcome.Subscribers) + len(shared) - sharedCount
+	if len(listed) > 0 {
+		outcome.Status = listed[0].Status
+	}
+	switch {
+	case outcome.Status == duty.InTime, outcome.Status == duty.Released:
+	case outcome.Reason != "":
+		outcome.Status = duty.Unknown
+	case outcome.Status == duty.Unknown:
+		outcome.Reason = duty.ReasonDisconnected
+	}
+	return outcome
+}
+
+// getIncompleteReason returns the empty reason if the history has every delivery of event.
+func (s *Slot) getIncompleteReason(event *duty.Event) duty.Reason {
+	isOwnEvent := !s.process.HasUnorderedIDs && event.ID.Incarnation == s.process.Incarnation
+	switch {
+	case event.Slot <= s.process.FirstSlot && !isOwnEvent:
+		return duty.ReasonRestart
+	case s.isEvicted:
+		return duty.ReasonPruned
+	}
+	return ""
+}
+
+func (s *Slot) listDeliveries(runs []run, event *duty.Event) (deliveries []duty.SubscriberOutcome) {
+	for index := range runs {
+		if status := s.getRunStatus(&runs[index], event); status != "" {
+			deliveries = append(deliveries, duty.SubscriberOutcome{Name: runs[index].subscriber.name, Status: status})
+		}
+	}
+	return sortDeliveries(deliveries)
+}
+
+// getRunStatus returns the empty status if r, which overlaps the slot of event, does not have event.
+func (s *Slot) getRunStatus(r *run, event *duty.Event) duty.Status {
+	isAmongEvents := func(id duty.EventID) bool { return id.Slot == event.Slot && id.Sequence > 0 }
+	id := event.ID
+	if s.process.HasUnorderedIDs { // Only the slot counts, and that a duty event follows its slot event.
+		id = duty.EventID{Slot: event.Slot, Sequence: 1}
+	}
+	switch types := r.subscriber.types; {
+	case len(types) > 0 && !slices.Contains(types, event.Type):
+		return ""
+	case s.process.HasUnorderedIDs && (isAmongEvents(r.first) || isAmongEvents(r.last)):
+		return duty.Unknown
+	case id.Compare(r.first) < 0, id.Compare(r.last) > 0:
+		return ""
+	case r.isLate:
+		return duty.Late
+	}
+	return duty.InTime
+}
+
+// sortDeliveries keeps the best delivery of each name, and sorts those by status and name.
+func sortDeliveries(deliveries []duty.SubscriberOutcome) []duty.SubscriberOutcome {
+	compareStatuses := func(a, b duty.SubscriberOutcome) int {
+		return slices.Index(statusOrder, a.Status) - slices.Index(statusOrder, b.Status)
+	}
+	slices.SortFunc(deliveries, func(a, b duty.SubscriberOutcome) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), compareStatuses(a, b))
+	})
+	deliveries = slices.CompactFunc(deliveries, func(a, b duty.SubscriberOutcome) bool { return a.Name == b.Name })
+	slices.SortStableFunc(deliveries, compareStatuses)
+	return deliveries
+}
