@@ -17,6 +17,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup",
 		Short: "Copy the store of a running or stopped node",
 		Long: `Copy the store of a running or stopped node, with every record that was saved before the command started.
+If the store is corrupt, the command keeps the copy, names each corrupt file and exits with status 1.
 
 To restore it, stop the node and replace the content of its data directory with the copy.`,
 		Example: "  dutyd backup --data-dir /var/lib/dutyd --output-dir /srv/backup/dutyd-monday",

@@ -18,7 +18,8 @@ import (
 const maxBackupAttempts = 100
 
 // Backup copies the store in dataDir, as it is at one commit, to outputDir, which must be empty or missing. It takes no
-// lock on dataDir, so it works while a node runs. The copy is durable if it returns nil, and is deleted otherwise.
+// lock on dataDir, so it works while a node runs. The copy is durable if it returns nil. After an error in the
+// verification of the copy, that is durable too, and after any other error it is deleted.
 func Backup(fileSystem vfs.FileSystem, dataDir, outputDir string) error {
 	b := backup{
 		source:      &dataDirectory{fileSystem: fileSystem, path: dataDir},
@@ -34,6 +35,8 @@ func Backup(fileSystem vfs.FileSystem, dataDir, outputDir string) error {
 	err := b.copyStore()
 	if err != nil {
 		err = errors.Join(fmt.Errorf("copy %s to %s: %w", dataDir, outputDir, err), b.removeCopiesExcept(nil))
+	} else if err = verifyStore(b.output); err != nil {
+		err = fmt.Errorf("%s has every file of %s and is kept, but fails its verification:\n%w", outputDir, dataDir, err)
 	}
 	return errors.Join(err, b.output.releaseLock())
 }

@@ -14,6 +14,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/vfs"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -111,6 +113,41 @@ func TestFailedBackupLeavesNoFiles(t *testing.T) {
 	})
 	requireErrorText(t, Backup(n.disk, testDataDir, testOutputDir), "no space left")
 	requireEqual(t, "number of files", len(n.disk.TakeSnapshot(testOutputDir)), 0)
+}
+
+// The lowest bit of every 13th byte is inverted in turn. A start repairs a manifest or a set from its other file.
+func TestBackupOfACorruptStoreIsKeptAndNamesTheFile(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	for slot := range duty.Slot(12) {
+		n.runSlot(slot + 1)
+	}
+	n.reopenStore()
+	require.NoError(t, n.SaveState(n.loadStart().State).Err) // It deletes the replaced list and set.
+	require.NoError(t, n.Close())
+	intact := n.disk.TakeSnapshot(testDataDir)
+	for name, content := range intact {
+		if strings.HasPrefix(name, "manifest.") || strings.HasSuffix(name, copyExtension) {
+			continue
+		}
+		for offset := 0; offset < len(bytes.TrimRight(content, "\x00")); offset += 13 {
+			files, disk := maps.Clone(intact), memfs.New(1)
+			files[name] = slices.Clone(content)
+			files[name][offset] ^= 1
+			disk.RestoreSnapshot(testDataDir, files)
+			err := Backup(disk, testDataDir, testOutputDir)
+			if !errors.Is(err, codec.ErrCorrupt) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("with byte %d of %s changed, Backup returns %v, expected its corruption", offset, name, err)
+			}
+			disk.LosePower()
+			requireEqual(t, "copied files", disk.TakeSnapshot(testOutputDir), files)
+		}
+	}
+}
+
+func TestBackupOfEachFormatPassesItsVerification(t *testing.T) {
+	for _, name := range []string{"format-1", "format-2", "format-3"} {
+		require.NoError(t, Backup(vfs.OS{}, "testdata/"+name, t.TempDir()))
+	}
 }
 
 // takePlainCopy lists the files of snapshots[0], and reads them in a random order and in chunks, while time advances.

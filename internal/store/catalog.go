@@ -38,8 +38,8 @@ func (c *catalog) listSegments() error {
 		c.directory.setOwned(entry.Name, true)
 		if file, isSegmentFile := parseFileName(entry.Name); isSegmentFile {
 			c.ensureSegment(file.segmentNumber).fileSizes[file.kind] = entry.Size
-		} else if key, isAssignment := parseAssignmentName(entry.Name); isAssignment {
-			c.assignments.setEntry(key, nil)
+		} else if file, isAssignment := parseAssignmentName(entry.Name); isAssignment {
+			c.assignments.addFile(file)
 		}
 	}
 	return err

@@ -171,10 +171,11 @@ func (s *Store) newCheckpoint(chain record.ChainID) *frame.Checkpoint {
 	return c
 }
 
-// PrepareRows encodes rows ahead of time, so that Commit only writes them. rows can be nil.
+// PrepareRows encodes rows ahead of time, so that Commit only writes them. rows can be nil. It does nothing until SaveState
+// has loaded the key tables, because rows with inline public keys take 20 times the space.
 func (s *Store) PrepareRows(rows *record.Rows) {
-	if rows != nil {
-		getPreparedRows(rows, s.catalog.keyTables.getCurrent())
+	if tables := s.catalog.keyTables.getCurrent(); rows != nil && len(tables) > 0 {
+		getPreparedRows(rows, tables)
 	}
 }
 

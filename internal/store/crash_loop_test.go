@@ -124,3 +124,18 @@ func TestCrashLoopAfterFiringsLeavesNoLogs(t *testing.T) {
 	requireEqual(t, "number of files after 10 more starts", fileCounts[1], fileCounts[0])
 	n.requireCompleteHistory(expected)
 }
+
+// A start prepares the rows of its first slot before its first SaveState has loaded the key tables.
+func TestFirstRowsOfAStartHaveNoInlineKeys(t *testing.T) {
+	const validatorCount = 1000
+	n := newMemoryNode(t, 1)
+	n.commitState(newState(t, validatorCount))
+	n.reopenStore()
+	state, first := n.loadStart().State, newRecord(1, duty.Attester, newRows(1, validatorCount))
+	n.PrepareRows(first.Rows)
+	require.NoError(t, n.SaveState(state).Err)
+	n.fireRecord(first)
+	if limit := int64(1024 + 3*validatorCount); n.active.length > limit {
+		t.Errorf("the log has %d bytes, expected at most %d", n.active.length, limit)
+	}
+}

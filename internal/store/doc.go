@@ -36,9 +36,10 @@
 // Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
 // they are pruned. testdata has a store of each format, which every release must open whole.
 //
-// The gaps are the holes between the complete ranges of the last commit. An assignment file is named after its first slot,
-// its end slot, the end slot of its gap and its endpoint, and encodeAssignment defines its one block. A cluster list is one
-// block with a count and the differences of the sorted keys. A reader treats either as unknown if it is damaged or missing.
+// The gaps are the holes between the complete ranges of the last commit. N.assignments holds the assignments of the gaps
+// that end in the 256 slots before slot N. Each is a block with its first slot, its end slot, the end slot of its gap, its
+// endpoint and a length as u64, and then the block of encodeAssignment. A cluster list is one block with a count and the
+// differences of the sorted keys. A reader treats an assignment or a list as unknown if it is damaged or missing.
 //
 // # The marker
 //

@@ -103,9 +103,7 @@ func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 	s.catalog.keyTables.setCurrent(tables)
 	for _, table := range tables {
 		if err == nil {
-			err = s.directory.readFile(getKeyTableName(table.ID), func(reader *fileReader) error {
-				return table.VerifyKeys(reader.newStream(table.GetKeyOffset(0)))
-			})
+			err = s.directory.verifyKeys(table)
 		}
 	}
 	if err != nil {
@@ -113,6 +111,12 @@ func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 		return nil, ignoreCorruption(err)
 	}
 	return tables, nil
+}
+
+func (d *dataDirectory) verifyKeys(table *keytable.Table) error {
+	return d.readFile(getKeyTableName(table.ID), func(reader *fileReader) error {
+		return table.VerifyKeys(reader.newStream(table.GetKeyOffset(0)))
+	})
 }
 
 // saveKeyTables makes saver.keyTables name the confirmed validators of registry.

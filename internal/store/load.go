@@ -69,19 +69,24 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	return s.loadSets(ctx, start, s.applyWithdrawal(&m))
 }
 
-func (s *Store) loadList(ctx context.Context, start *stored.Start, chain record.ChainID) error {
-	list := savedList{id: s.state.List}
-	err := s.directory.readFile(getListName(list.id), func(reader *fileReader) error {
-		d := codec.NewBlockDecoder(reader.readBytes(0, listHeaderSize))
-		d.ReadBytes(list.SourceDigest[:])
-		d.ReadBytes(list.chain.GenesisValidatorsRoot[:])
-		list.chain.GenesisUnixSeconds = int64(d.ReadUint64())
-		d.RequireCondition(d.ReadUint64() == uint64(list.id) && cmp.Or(list.chain, chain) == chain)
-		stream := &codec.Stream{Reader: cancellableReader{ctx, reader.newStream(listHeaderSize)}, Err: d.GetError()}
+func (d *dataDirectory) readList(ctx context.Context, id record.ListID) (savedList, error) {
+	list := savedList{id: id}
+	err := d.readFile(getListName(id), func(reader *fileReader) error {
+		header := codec.NewBlockDecoder(reader.readBytes(0, listHeaderSize))
+		header.ReadBytes(list.SourceDigest[:])
+		header.ReadBytes(list.chain.GenesisValidatorsRoot[:])
+		list.chain.GenesisUnixSeconds = int64(header.ReadUint64())
+		header.RequireCondition(header.ReadUint64() == uint64(id))
+		stream := &codec.Stream{Reader: cancellableReader{ctx, reader.newStream(listHeaderSize)}, Err: header.GetError()}
 		list.Registry = dutyset.ReadRegistry(stream)
 		return stream.Err
 	})
-	if err != nil {
+	return list, err
+}
+
+func (s *Store) loadList(ctx context.Context, start *stored.Start, chain record.ChainID) error {
+	list, err := s.directory.readList(ctx, s.state.List)
+	if err != nil || cmp.Or(list.chain, chain) != chain {
 		start.ListOrigin = stored.ListUnknown
 		return ignoreCorruption(err)
 	}
@@ -103,9 +108,9 @@ func (s *Store) loadSets(ctx context.Context, start *stored.Start, sets []manife
 		if err = cmp.Or(err, ctx.Err()); isLoaded || err != nil || start.List.Registry == nil {
 			return loaded
 		}
-		content, readErr := s.readSetFile(getSetName(digest), digest)
+		content, readErr := s.directory.readSetFile(getSetName(digest), digest)
 		if errors.Is(readErr, codec.ErrCorrupt) {
-			content, readErr = s.readSetFile(getSetCopyName(digest), digest)
+			content, readErr = s.directory.readSetFile(getSetCopyName(digest), digest)
 		}
 		if err = ignoreCorruption(readErr); readErr == nil {
 			duties, unlisted, decodeErr := dutyset.DecodeSet(content, start.List.Registry)

@@ -53,7 +53,7 @@ func (s *Store) copySet(digest record.SetDigest) (err error) {
 	var content []byte
 	var invalidNames []string
 	for _, name := range []string{getSetName(digest), getSetCopyName(digest)} {
-		switch verified, readErr := s.readSetFile(name, digest); {
+		switch verified, readErr := s.directory.readSetFile(name, digest); {
 		case readErr == nil:
 			content = verified
 		case errors.Is(readErr, codec.ErrCorrupt):
@@ -76,8 +76,8 @@ func (s *Store) copySet(digest record.SetDigest) (err error) {
 }
 
 // readSetFile returns codec.ErrCorrupt if the file is missing, or if its content does not have digest.
-func (s *Store) readSetFile(name string, digest record.SetDigest) (content []byte, err error) {
-	err = s.directory.readFile(name, func(reader *fileReader) error {
+func (d *dataDirectory) readSetFile(name string, digest record.SetDigest) (content []byte, err error) {
+	err = d.readFile(name, func(reader *fileReader) error {
 		if content = reader.readBytes(0, reader.size); sha256.Sum256(content) != digest {
 			return codec.ErrCorrupt
 		}

@@ -105,7 +105,7 @@ func (a *Archive) readEarlierAttestations(slot duty.Slot) (attestations []record
 func (a *Archive) NeedsDisk(slot duty.Slot) bool {
 	gap, isInGap := a.FindGap(slot)
 	for endpoint := dutyset.Endpoint(0); isInGap && endpoint < dutyset.EndpointCount; endpoint++ {
-		if _, _, isFound := a.catalog.assignments.findEntry(endpoint, slot, gap); isFound {
+		if _, mayExist := a.catalog.assignments.findInMemory(assignmentQuery{endpoint, slot, gap.EndSlot}); mayExist {
 			return true
 		}
 	}

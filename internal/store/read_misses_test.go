@@ -56,8 +56,54 @@ func TestAssignmentIsReadableAtOnceAndSavedWhenTheDiskWorks(t *testing.T) {
 	}
 	n.disk.SetHook(nil)
 	requireEqual(t, "after a restart", n.readGapProposals(), "downtime 1")
-	require.NoError(t, n.Maintain(4))
-	requireEqual(t, "files after the retention", n.countFiles(".assignment"), 0)
+	require.NoError(t, n.Maintain(assignmentFileSlots))
+	requireEqual(t, "files after the retention", n.countFiles(".assignments"), 0)
+}
+
+// Each process saves the assignments of a gap of one slot.
+func TestCrashLoopAddsNoAssignmentFiles(t *testing.T) {
+	const startCount = 50
+	n := newMemoryNode(t, 1)
+	var expected []*miss.Assignment
+	for slot := range duty.Slot(startCount) {
+		for endpoint := range dutyset.EndpointCount {
+			key := miss.Key{Endpoint: endpoint, FirstSlot: slot, EndSlot: slot + 1, GapEndSlot: slot + 1}
+			expected = append(expected, &miss.Assignment{Key: key, Rows: []*record.Rows{newRows(slot, 3).StripDefinitions()}})
+			n.AddAssignment(expected[len(expected)-1])
+		}
+		require.NoError(t, n.SaveAssignments())
+		n.disk.LosePower()
+		n.openStore()
+	}
+	requireEqual(t, "number of files", n.countFiles(".assignments"), 1)
+	for _, assignment := range expected {
+		actual, err := n.catalog.loadAssignment(assignment.Endpoint, assignment.FirstSlot, miss.Gap{EndSlot: assignment.EndSlot})
+		require.NoError(t, err)
+		requireEqual(t, "rows", actual.Rows, assignment.Rows)
+	}
+}
+
+func TestAssignmentFollowsATornEntryOrAFailedSync(t *testing.T) {
+	entrySize := assignmentHeaderSize + len(encodeAssignment(newProposerAssignment(5)))
+	for tornLength := range entrySize {
+		n := newMemoryNode(t, 1)
+		n.fireSlots(1, 1)
+		n.AddAssignment(newProposerAssignment(5))
+		require.NoError(t, n.SaveAssignments())
+		n.disk.KillProcess()
+		files, name := n.disk.TakeSnapshot(testDataDir), getAssignmentFile(5).getName()
+		files[name] = files[name][:tornLength]
+		n.disk.RestoreSnapshot(testDataDir, files)
+		n.openStore()
+		n.AddAssignment(newProposerAssignment(4))
+		n.failOperation(memfs.Sync, syscall.EIO)
+		requireErrorText(t, n.SaveAssignments(), "input/output error")
+		n.disk.SetHook(nil)
+		require.NoError(t, n.SaveAssignments())
+		n.reopenStore()
+		requireEqual(t, "proposals", n.readGapProposals(), "downtime 1")
+		requireEqual(t, "file size", len(n.disk.TakeSnapshot(testDataDir)[name]), entrySize)
+	}
 }
 
 func (n *testNode) countFiles(extension string) (count int) {
