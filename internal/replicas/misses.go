@@ -128,7 +128,8 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 		rows.Validators = append(rows.Validators, key.validator)
 		rows.Clusters = append(rows.Clusters, key.cluster)
 	}
-	if unnamed.named.hasQuorum() || (known.complete == 0 && len(t.agreed) == 0) {
+	// One complete replica can be on a fork, so the type can have duties that no report names.
+	if unnamed.named.hasQuorum() || (!known.complete.hasQuorum() && len(t.agreed) == 0) {
 		records = append(records, newMiss(header, unnamed.getOutcome(known, duty.Root{}), nil))
 	}
 	return records

@@ -211,7 +211,7 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 		{"a forked replica", histories{complete(0, vote), complete(1), complete(2)}, []string{known}},
 		{
 			"one vote and a wiped replica", histories{complete(0, vote), newHistory(1, duty.ReasonNoRecord)},
-			[]string{unknown, "attester unconfirmed no_quorum [1]"},
+			listEventsOfOneHistory(),
 		},
 		{
 			"one replica twice", histories{complete(0, vote), duplicate},
@@ -230,10 +230,18 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 	}
 }
 
+// listEventsOfOneHistory returns the events of a slot that only one replica has, with its vote for validator 1.
+func listEventsOfOneHistory() []string {
+	return []string{
+		"101 missed no_record", "attester unconfirmed no_quorum [1]",
+		"proposer unconfirmed no_quorum []", "attester unconfirmed no_quorum []", "aggregator unconfirmed no_quorum []",
+	}
+}
+
 func TestPastSlotIsRebuiltAgainWhenAReplicaReturns(t *testing.T) {
 	f, options := startFixture(t, slot+1), duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)}
 	f.histories = []replicas.SlotHistory{newHistory(0, duty.ReasonDeadline, newVote(1))}
-	expectEvents(t, f.subscribe(options), "101 missed no_record", "attester unconfirmed no_quorum [1]")
+	expectEvents(t, f.subscribe(options), listEventsOfOneHistory()...)
 	f.histories = append(f.histories, newHistory(1, duty.ReasonDeadline, newVote(1)))
 	f.step(replicas.Connected{Index: 1, ID: "id1"})
 	expectEvents(t, f.subscribe(options), "101 missed deadline", "attester expired [1]")

@@ -23,6 +23,10 @@ func TestVotes(t *testing.T) {
 	const fired, noQuorum = "attester fired [1]", "attester missed no_quorum [1]"
 	type inputs = []replicas.Input
 
+	// One replica can be on a fork, so each type can have further duties.
+	soleVote := []string{
+		"proposer missed no_quorum []", noQuorum, "attester missed no_quorum []", "aggregator missed no_quorum []",
+	}
 	for _, c := range []struct {
 		name   string
 		inputs inputs
@@ -36,15 +40,15 @@ func TestVotes(t *testing.T) {
 			"unequal batches", inputs{from(0, newVote(1, 2, 3)), from(1, newVote(2)), from(2, newVote(1, 2, 3))},
 			[]string{"attester fired [2]", fired, "attester fired [3]"}, nil,
 		},
-		{"one vote beside two failures", inputs{down(1), down(2), from(0, vote)}, nil, []string{noQuorum}},
+		{"one vote beside two failures", inputs{down(1), down(2), from(0, vote)}, nil, soleVote},
 		{"one vote that two replicas lack", inputs{from(0, vote)}, nil, nil},
 		{
 			"a vote that is repeated after a reconnection",
-			inputs{down(2), from(0, vote), replicas.Connected{Index: 0, ID: "id0"}, from(0, vote)}, nil, []string{noQuorum},
+			inputs{down(2), from(0, vote), replicas.Connected{Index: 0, ID: "id0"}, from(0, vote)}, nil, soleVote,
 		},
 		{
 			"a replica that is wiped between its votes",
-			inputs{down(2), from(0, vote), replicas.Connected{Index: 0, ID: "new"}, from(0, vote)}, nil, []string{noQuorum},
+			inputs{down(2), from(0, vote), replicas.Connected{Index: 0, ID: "new"}, from(0, vote)}, nil, soleVote,
 		},
 		{
 			"one replica behind two URLs",
