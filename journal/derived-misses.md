@@ -17,6 +17,10 @@ the node did not know the duties, because the report had no way to say so.
 An assignment file has its own indices and clusters, so it needs more than 5 bits per validator. With 120,000 validators in clusters of four, a whole epoch has 569 kB, and two slots 73 kB. Referring to a key table would
 need that table to outlive the list, and a file is written only after a restart.
 
+A crash loop of 50 kills in 103 slots then grew the directory by 1,324 KiB, and a node without kills by 188 KiB. The guess was one assignment file per gap. That was under half:
+147 files of 128 bytes occupied 588 KiB. Most starts also stored their first slot with inline public keys, 13 KiB instead of 0.8, because its rows were encoded before the
+key tables were loaded. With one file per 256 slots and no such encoding, one run grew by 160 KiB beside 156. The two changes were not measured apart.
+
 ## Design
 
 - `miss.Derive` subtracts the records from the assigned duties, and computes the IDs. `firing` calls it at each deadline, and the store for each slot of a gap.

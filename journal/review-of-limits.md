@@ -83,3 +83,17 @@ No rule was changed by this review. A rejected rule can hide a violation; no see
 | `d93a6619`, `df8ca524`, `3df4653e` | The class `no_window`; no report for a disabled type; a slot's own duration | Accepted. The first changes only the class of a duty that was not required. |
 
 Not reviewed: the first version of the gateway's rules (`b7dbbeec`) as a whole, the checker's own tests, and the changed tests of the gateway, the Beacon API and the restart rules after `035807db`.
+
+### The corrections
+
+A third model made these changes, and nobody has reviewed them.
+
+| Commit | Rule now |
+|-|-|
+| `c808a340` | A delayed subscriber must catch up whenever two replicas are reachable. |
+| `e9612770` | Reverted |
+| `60a8fa7e` | A loss needs no report only if two replicas that the gateway can hear may have other duties. Their records then decide the slot. |
+| `b47da2e5` | A miss of a downtime needs no report only if an outcome can elect the other root. That is the input of a reorg, which the review accepts. |
+
+Two of 400 replica seeds then failed, with one cause: a gateway trusted its only complete replica, which was on a fork. It now reports the type as unknown
+(`sole-replica-follows-a-fork`).

@@ -92,6 +92,19 @@ func TestMissOfADowntimeNeedsNoReportOnceAnotherRootIsInUse(t *testing.T) {
 	}
 }
 
+func TestMissOfAPauseNeedsAReportBesideAnOutvotedFork(t *testing.T) {
+	for forkedUpstreams, isRequired := range map[string]bool{"[2]": true, "[1, 2]": false} {
+		r := generateRun(t, "chain.slot_duration=12s", "upstreams={count: 3, per_operator: 3, same_order: true}",
+			"warmup=10m", "faults=[{kind: pause, targets: [0], slot: 125, duration: 24s}, "+
+				"{kind: upstream, mode: minority_fork, depth: 70, slot: 126, offset: 1s, targets: "+forkedUpstreams+"}]")
+		r.removeFirings(duty.Attester, 125, 0)
+		if actual := r.hasViolation("miss_not_reported"); actual != isRequired {
+			t.Errorf("with a fork of the upstreams %s, miss_not_reported is reported: %t, expected %t",
+				forkedUpstreams, actual, isRequired)
+		}
+	}
+}
+
 func TestLateReorgEventExplainsAnUnresolvedAnswerForThreeRequests(t *testing.T) {
 	for age, expected := range map[time.Duration][]rule{time.Second: nil, 2 * time.Second: {"P3 unresolved_without_cause"}} {
 		r := generateRun(t, "request_bound=500ms")

@@ -79,8 +79,8 @@ func (c *checker) checkGateways(observed *history.History) (err error) {
 	return nil
 }
 
-// limitReplays ends the range of each subscriber that is behind, if the replay in the last slot can have waited for a
-// replica: one that has only just failed, or one of two that have.
+// limitReplays ends the range of each subscriber that is behind, if under two replicas are reachable for the replay
+// in the last slot. The records of two decide a slot.
 func (g *gatewayCheck) limitReplays() {
 	catchUp := g.getSlotInterval(g.scenario.GetLastSlot())
 	catchUp.start -= responseTimeout
@@ -90,7 +90,7 @@ func (g *gatewayCheck) limitReplays() {
 			reachableCount++
 		}
 	}
-	if reachableCount >= voteQuorum && reachableCount+g.countUnreachable(catchUp) == plan.ReplicaCount {
+	if reachableCount >= voteQuorum {
 		return
 	}
 	for index, subscriber := range g.plan.Subscribers {

@@ -199,9 +199,7 @@ func (g *gatewayCheck) checkReplays(q *quorumCheck, votes voteTimes, validator d
 		if isDelivered || !hasPassed || !g.isSubscribed(index, validator) {
 			continue
 		}
-		// A gateway cannot see a replica return while it is paused itself.
-		pausedAt := g.timelines[subscriber.Operator].paused.findStart(period.start)
-		unread, count := interval{min(period.start, pausedAt) - responseTimeout, passedAt}, 0
+		unread, count := interval{period.start - responseTimeout, passedAt}, 0
 		for replica, votedAt := range votes.times {
 			isKept := unread.getLength() < g.scenario.Daemon.Retention && !g.replicas.timelines[replica].losesRecords(unread)
 			isInTime := votedAt != 0 && votedAt+minActionTime < period.end
@@ -232,8 +230,8 @@ func (g *gatewayCheck) findReport(subscriber int, slot duty.Slot, validator duty
 	return ""
 }
 
-// checkLossReport requires the first signer stream to get an event for a duty that was not performed, unless a replica
-// that the gateway can hear may have other duties. The event can also say that the duties are unknown.
+// checkLossReport requires the first signer stream to get an event for a duty that was not performed, unless two
+// replicas that the gateway can hear may have other duties. The event can also say that the duties are unknown.
 func (g *gatewayCheck) checkLossReport(q *quorumCheck, validator duty.ValidatorIndex) {
 	period := g.getSlotInterval(q.slot)
 	isReported := g.findReport(0, q.slot, validator) != ""
@@ -243,13 +241,16 @@ func (g *gatewayCheck) checkLossReport(q *quorumCheck, validator duty.ValidatorI
 	if isReported || isDisabled || !hasPassed {
 		return
 	}
+	unsettledCount := 0
 	for replica := range plan.ReplicaCount {
 		t := q.getTimeline(replica, validator)
 		isSettled := q.getSettledPeriods(t, q.key, q.slot, period).covers(period) && !t.unlisted.overlaps(period)
 		if !isSettled && !g.unreachable[replica].covers(interval{period.start, max(passedAt, period.end)}) {
-			return
+			unsettledCount++
 		}
 	}
-	g.addViolation("P1 miss_not_reported", 0, q.slot, "no event reports that the %s duty of validator %d was lost",
-		q.key.dutyType, validator)
+	if unsettledCount < voteQuorum {
+		g.addViolation("P1 miss_not_reported", 0, q.slot, "no event reports that the %s duty of validator %d was lost",
+			q.key.dutyType, validator)
+	}
 }

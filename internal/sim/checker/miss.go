@@ -43,11 +43,17 @@ func (q *quorumCheck) checkReport(counts *tally) {
 	if isSettled && q.key.hasRoot() && !counts.responsive.covers(period) {
 		resumed, _ := counts.responsive.findFirstFit(period.end, 0)
 		derivation := interval{resumed.start, q.findRecoveryEnd(counts.timeline, counts.responsive, period.end)}
-		isSettled = q.root.end >= derivation.end &&
-			!counts.upstreams.hasOtherRoot(q.truth.getBoundary(q.key), q.root.root, derivation)
+		isSettled = q.root.end >= derivation.end && !q.mayElectOtherRoot(counts.timeline, derivation)
 	}
 	if isSettled && !isUnknown && !counts.unlisted.overlaps(period) {
 		q.addViolation("P1 miss_not_reported", counts.operator, q.slot, "no event reports %d %s duties of class %q",
 			counts.missCount, q.key.dutyType, counts.exemption)
 	}
+}
+
+// mayElectOtherRoot reports whether the upstreams show another root in period, and the outcomes do not exclude it by the
+// end of period. That gives the input of a reorg.
+func (q *quorumCheck) mayElectOtherRoot(t *timeline, period interval) bool {
+	return t.upstreams.hasOtherRoot(q.truth.getBoundary(q.key), q.root.root, period) &&
+		!q.getPromptSettlement(t, q.key.dutyType, q.scenario.GetSlotAt(period.end)).exclusive.contains(period.end)
 }
