@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -102,6 +103,29 @@ func TestMissOfAPauseNeedsAReportBesideAnOutvotedFork(t *testing.T) {
 			t.Errorf("with a fork of the upstreams %s, miss_not_reported is reported: %t, expected %t",
 				forkedUpstreams, actual, isRequired)
 		}
+	}
+}
+
+// Each operator asks for the payload attestation of its first validator in slot 150, before and inside that epoch.
+func TestOnlyAnEmptyPayloadCommitteeMayWaitForItsEpoch(t *testing.T) {
+	const operatorCount = 40
+	countViolations := func(committeeSize int, querySlot duty.Slot) int {
+		r := generateRun(t, "slot_count=32", "first_slot=120", "chain.gloas_epoch=0", "request_bound=100ms", "clocks={}",
+			fmt.Sprint("chain.payload_committee_size=", committeeSize),
+			fmt.Sprintf("topology={validator_count: 640, cluster_count: 24, operator_count: %d}", operatorCount))
+		for index, operator := range r.plan.Operators {
+			validator, sentAt := r.plan.Clusters[operator.Clusters[0]].FirstValidator, r.getTime(querySlot, 0)
+			query := r.newQuery(index, duty.PayloadAttester, validator, sentAt, sentAt)
+			query.Slot = 150
+			query.Status = duty.Unresolved
+			r.records = append(r.records, query)
+		}
+		return r.checkInMemory().ViolationCounts["P3"]["unresolved_without_cause"]
+	}
+	fewSeats, allSeats, inEpoch := countViolations(1, 126), countViolations(20, 126), countViolations(1, 140)
+	if fewSeats == 0 || fewSeats == operatorCount || min(allSeats, inEpoch) != operatorCount {
+		t.Errorf("%d answers fail with few seats, %d with a seat for all and %d inside the epoch, expected some and twice %d",
+			fewSeats, allSeats, inEpoch, operatorCount)
 	}
 }
 

@@ -112,6 +112,9 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 	if query.Type == duty.PayloadAttester && c.truth.getBoundary(use.key) == use.key.epoch && recent.start < c.getEpochStart(use.key.epoch) {
 		return true
 	}
+	if query.Type == duty.PayloadAttester && c.mayAwaitEmptyCommittee(use, recent) {
+		return true
+	}
 	head := getSpan(use.upstreams.members[0].states, period.start-eventLatency).ImportedHead
 	// A head that is two epochs old neither accepts a new clock nor shows which validators have duties now.
 	if c.truth.GetEpoch(getSpan(c.truth.heads, recent.start).head.Slot)+2 <= c.getEpochAt(period.end) {
@@ -128,6 +131,27 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 		!slices.ContainsFunc(use.upstreams.members, func(u *upstreamTimeline) bool {
 			return !u.faulty.overlaps(recent) && c.truth.GetSlotStart(getSpan(u.states, period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
 		})
+}
+
+// mayAwaitEmptyCommittee reports whether the operator has no payload committee seat in the epoch, and no available
+// upstream has had a head of that epoch throughout recent. A server that lacks the committee until then gives the same
+// response.
+func (c *checker) mayAwaitEmptyCommittee(use rootUse, recent interval) bool {
+	firstSlot := c.truth.GetFirstSlot(use.key.epoch)
+	if slices.ContainsFunc(use.upstreams.members, func(u *upstreamTimeline) bool {
+		return u.available.covers(recent) && getSpan(u.states, recent.start).lowestSlot >= firstSlot
+	}) {
+		return false
+	}
+	duties := c.truth.GetDuties(duty.PayloadAttester, use.key.epoch, c.truth.getRootPeriod(use.key, recent.end).root)
+	for validator := range c.listQueriedValidators(&history.Query{Operator: use.operator, IsSlotQuery: true}) {
+		for slot := firstSlot; slot < c.truth.GetFirstSlot(use.key.epoch+1); slot++ {
+			if duties.IsAssigned(slot, validator) && !c.getTimeline(use.operator, validator).unlisted.overlaps(recent) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // virtualReloadDuration is the longest time from a reload's request to its return in virtual time: the scheduling delays
