@@ -59,6 +59,22 @@ func TestIdentityIsReservedOnceAndPublishedOnlyIfDurableBeforeTheDeadline(t *tes
 	}
 }
 
+// The narrowest window is the aggregation's 3.5 s. The duties become known 50 ms before the deadline.
+func TestLateDutiesShowASlowStoreOnlyIfSyncsTakeHalfAWindow(t *testing.T) {
+	for syncDuration, expected := range map[time.Duration]bool{200 * millisecond: false, 1750 * millisecond: true} {
+		f := newFixture(t, 0, 1)
+		f.syncDuration = syncDuration
+		f.startProcess(f.newStart(f.now), 0)
+		f.runUntil(11450 * millisecond)
+		f.assignSlot(0)
+		f.runUntil(slotDuration)
+		f.assertEvents([]string{"attester 0 deadline", "aggregator 0 deadline"})
+		if actual := f.firer.GetStatus().HasMissedDeadline; actual != expected {
+			t.Errorf("with syncs of %s, HasMissedDeadline is %t, expected %t", syncDuration, actual, expected)
+		}
+	}
+}
+
 func TestCancellationAbortsARecordInFlight(t *testing.T) {
 	f := newFixture(t, 0, 0)
 	f.syncDuration = 300 * millisecond

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
@@ -74,12 +75,27 @@ func (f *Firer) isDurable(commit commitNumber) bool { return commit <= f.storage
 // awaitsSlowSync reports whether duties of the cursor's slot wait for a sync that is slow, or that has followed a slow one.
 func (f *Firer) awaitsSlowSync() bool {
 	s := &f.storage
-	if s.inFlight == nil || s.submittedAt < s.pauseEndedAt || max(f.now.Elapsed.Sub(s.submittedAt), s.lastDuration) <= duty.LateThreshold {
+	if s.inFlight == nil || s.submittedAt < s.pauseEndedAt {
+		return false
+	}
+	// A duty waits for at most two commits, so with faster ones it is lost only if it became known late.
+	if 2*max(f.now.Elapsed.Sub(s.submittedAt), s.lastDuration) < f.getNarrowestWindow() {
 		return false
 	}
 	isUnsaved := func(p pendingRecord) bool { return p.Header.Slot == f.cursor.slot && !f.isDurable(p.commit) }
 	// With a lead, the blocked write can be of the next slot.
 	return slices.ContainsFunc(f.pending, isUnsaved) || s.hasBlockedWrite && f.hasUnreservedDuties()
+}
+
+// getNarrowestWindow returns the shortest time from a due time in the cursor's slot to its deadline.
+func (f *Firer) getNarrowestWindow() time.Duration {
+	slot, window := f.cursor.slot, f.spec.SlotDuration
+	for dutyType := range duty.TypeCount {
+		if dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift) {
+			window = min(window, f.getDeadlineDelay(slot)-f.getDueDelay(dutyType, slot))
+		}
+	}
+	return window
 }
 
 // hasUnreservedDuties reports whether the cursor's slot has duties that can fire and have no record.
