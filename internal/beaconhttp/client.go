@@ -18,13 +18,14 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
-// Client talks to one beacon node. It is immutable and safe for concurrent use.
+// Client talks to one beacon node. It is safe for concurrent use.
 type Client struct {
 	name       string
 	baseURL    *url.URL
 	headers    http.Header
 	httpClient http.Client
 	secrets    secretList
+	link       linkMeter
 }
 
 var _ upstream.Client = (*Client)(nil)

@@ -3,6 +3,8 @@ package beaconhttp
 import (
 	"bufio"
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/go-faster/jx"
@@ -11,45 +13,93 @@ import (
 // Servers write every row of a response in one layout, without white space. Matching that layout takes a third of the
 // decoder's time, and queries compete with a refetch for processors. See journal/duty-decoding.md.
 
-// compactMember is a member whose value is a string without escape sequences.
-type compactMember struct {
-	// prefix is the JSON from the end of the previous value to the start of this one.
+// compactValue is a string without escape sequences.
+type compactValue struct {
+	// prefix is the JSON from the end of the previous string value to the start of this one.
 	prefix []byte
-	parse  func(text []byte) error
+	// parse must reject any text that needs escaping.
+	parse func(text []byte) error
 }
 
-// compactRow is the layout of a row, in the order of its members.
-type compactRow []compactMember
+// compactRow is the layout of a row: its string values, and the constant JSON around them.
+type compactRow struct {
+	values []compactValue
+	// suffix follows the last value.
+	suffix []byte
+}
 
-// recordLayout returns members that also append themselves to r when they are read for the first time.
-func (r *compactRow) recordLayout(members []member) []member {
-	recording := slices.Clone(members)
-	for index, m := range members {
-		recording[index].read = func(d *jx.Decoder) error {
-			if len(*r) == 0 {
-				*r = append(*r, compactMember{[]byte(`,{"` + m.name + `":"`), m.parse})
-			} else if len(*r) < len(members) {
-				*r = append(*r, compactMember{[]byte(`","` + m.name + `":"`), m.parse})
-			}
-			return m.read(d)
+var errNotCompact = errors.New("the row has no compact layout")
+
+// newCompactRow returns the layout of row, or nil unless each of members is a string or an object of strings. The
+// layout is valid only if readObject accepts row.
+func newCompactRow(row []byte, members []member) *compactRow {
+	layout := &compactRow{suffix: []byte(",")}
+	if bytes.ContainsRune(row, '\\') || layout.addObject(jx.DecodeBytes(row), members) != nil {
+		return nil
+	}
+	return layout
+}
+
+func (r *compactRow) addObject(d *jx.Decoder, members []member) error {
+	r.suffix = append(r.suffix, '{')
+	separator := ""
+	err := d.ObjBytes(func(d *jx.Decoder, name []byte) error {
+		r.suffix = fmt.Appendf(r.suffix, `%s"%s":`, separator, name)
+		separator = ","
+		index := slices.IndexFunc(members, func(m member) bool { return m.name == string(name) })
+		if index < 0 {
+			return r.addUnusedValue(d)
+		}
+		return r.addMember(d, &members[index])
+	})
+	r.suffix = append(r.suffix, '}')
+	return err
+}
+
+func (r *compactRow) addMember(d *jx.Decoder, m *member) error {
+	switch {
+	case d.Next() == jx.Object:
+		return r.addObject(d, m.members)
+	case d.Next() != jx.String || m.parse == nil:
+		return errNotCompact
+	}
+	r.values = append(r.values, compactValue{append(r.suffix, '"'), m.parse})
+	r.suffix = []byte(`"`)
+	return d.Skip()
+}
+
+// addUnusedValue treats any value but a string as constant, so the decoder reads the rows in which it differs.
+func (r *compactRow) addUnusedValue(d *jx.Decoder) error {
+	if d.Next() == jx.String {
+		return r.addMember(d, &member{parse: checkUnescaped})
+	}
+	value, err := d.Raw()
+	r.suffix = append(r.suffix, value...)
+	return err
+}
+
+func checkUnescaped(text []byte) error {
+	for _, character := range text {
+		if character < ' ' || character == '\\' {
+			return errNotCompact
 		}
 	}
-	return recording
+	return nil
 }
 
 // parseRow decodes a comma and one row from the start of input, and returns their length. It returns 0 if input has
-// another layout, an invalid value or only a part of the row. Each parse must reject any text that needs escaping.
-func (r compactRow) parseRow(input []byte) int {
+// another layout, an invalid value or only a part of the row.
+func (r *compactRow) parseRow(input []byte) int {
 	rest := input
-	for _, member := range r {
-		value, hasPrefix := bytes.CutPrefix(rest, member.prefix)
+	for _, expected := range r.values {
+		value, hasPrefix := bytes.CutPrefix(rest, expected.prefix)
 		length := bytes.IndexByte(value, '"')
-		if !hasPrefix || length < 0 || member.parse(value[:length]) != nil {
+		if !hasPrefix || length < 0 || expected.parse(value[:length]) != nil {
 			return 0
 		}
 		rest = value[length:]
 	}
-	rest, isComplete := bytes.CutPrefix(rest, []byte(`"}`))
+	rest, isComplete := bytes.CutPrefix(rest, r.suffix)
 	if !isComplete {
 		return 0
 	}
@@ -72,7 +122,7 @@ func (r rowAlignedReader) Read(buffer []byte) (int, error) {
 
 // readCompactRows follows the decoder's read of a row. It calls addRow for each buffered row that has layout, and hides
 // those rows from the decoder, which reads all other input and reports all errors.
-func (r rowAlignedReader) readCompactRows(layout compactRow, addRow func() error) error {
+func (r rowAlignedReader) readCompactRows(layout *compactRow, addRow func() error) error {
 	for {
 		buffered, _ := r.source.Peek(r.source.Buffered())
 		length := layout.parseRow(buffered)

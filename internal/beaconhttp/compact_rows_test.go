@@ -31,3 +31,28 @@ func FuzzCompactRows(f *testing.F) {
 		}
 	})
 }
+
+// FuzzCompactLookupRows is FuzzCompactRows for rows with a nested object and unused members. The layout is that of the first row.
+func FuzzCompactLookupRows(f *testing.F) {
+	for _, edit := range [][2]string{
+		{"", ""}, {`false`, `true`}, {`"status":"`, `"status":"\"`}, {`"status":"`, "\"status\":\"\n"}, {`"status":"`, `"status":"}}`},
+		{`"status":"`, `"status":"\`}, {`"index":"1"`, `"index":1`}, {`"index":"1"`, `"index":{}`}, {`}}`, `,"exit_epoch":"7"}}`},
+		{`"validator":{`, `"validator":"","other":{`}, {`}}`, `},"other":[{"index":"3"}]}`}, {`}}`, `}`},
+	} {
+		f.Add(strings.Replace(formatValidator(1), edit[0], edit[1], 1), false)
+		f.Add(strings.Replace(formatValidator(1), edit[0], edit[1], 1), true)
+	}
+	request := newLookupRequest(f, 4)
+	f.Fuzz(func(t *testing.T, row string, isFirst bool) {
+		rows := []string{formatValidator(0), row, formatValidator(2), formatValidator(3)}
+		if isFirst {
+			rows[0], rows[1] = rows[1], rows[0]
+		}
+		body := formatResponse(strings.Join(rows, ","))
+		slowClient := newReaderClient(t, func() io.Reader { return iotest.OneByteReader(strings.NewReader(body)) })
+		expected, actual := slowClient.Execute(t.Context(), request, nil), newBodyClient(t, body).Execute(t.Context(), request, nil)
+		if !reflect.DeepEqual(actual.Registry, expected.Registry) {
+			t.Errorf("registry %+v and error %v, expected %+v and %v", actual.Registry, actual.Err, expected.Registry, expected.Err)
+		}
+	})
+}

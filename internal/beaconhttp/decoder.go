@@ -19,6 +19,8 @@ type member struct {
 	read       func(*jx.Decoder) error
 	// parse is set for a scalar. read passes the value to it.
 	parse func(text []byte) error
+	// members is set for an object.
+	members []member
 }
 
 // readObject reads members in the order of the input. Each must occur once. Other members are skipped.
@@ -74,7 +76,7 @@ func readScalar(d *jx.Decoder) ([]byte, error) {
 }
 
 func newObjectMember(name string, members ...member) member {
-	return member{name: name, read: func(d *jx.Decoder) error { return readObject(d, members) }}
+	return member{name: name, members: members, read: func(d *jx.Decoder) error { return readObject(d, members) }}
 }
 
 func newScalarMember(name string, parse func(text []byte) error) member {

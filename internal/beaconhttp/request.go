@@ -37,6 +37,7 @@ func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request 
 	if call.body != nil {
 		request.Method, request.ContentLength = http.MethodPost, call.body.getLength()
 		request.Header.Set("Content-Type", "application/json")
+		c.link.offerCompression(request.Header)
 		// This header is not sent. It lets the transport resend a POST that met a closed idle connection.
 		request.Header["Idempotency-Key"] = nil
 		request.GetBody = func() (io.ReadCloser, error) {
@@ -57,12 +58,19 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 		// Do wraps every cause in a url.Error, which quotes the URL.
 		return fmt.Errorf("%s: %w", call.path, c.redactError(ctx, errors.Unwrap(err)))
 	}
+	if call.body != nil { // Only the responses to a list of validators are large.
+		response.Body = &meteredBody{ReadCloser: response.Body, meter: &c.link}
+	}
 	defer response.Body.Close()
 	if shared := monitor.Load(); shared != nil {
 		response.Body = monitoredBody{response.Body, shared}
 	}
 	if call.body != nil {
 		call.body.release()
+		// The status of a rejection is its result, even if the body is invalid.
+		if err := decodeContent(response, getMaxBodySize(call.body.count)); err != nil && response.StatusCode == http.StatusOK {
+			return fmt.Errorf("%s: %w: %w", call.path, upstream.ErrInvalidResponse, c.redactError(ctx, err))
+		}
 	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s: %w", call.path, c.readStatusError(response))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/go-faster/jx"
 )
@@ -22,11 +21,13 @@ const (
 	maxReadBufferBytes = 64 << 10
 )
 
+func getMaxBodySize(maxRowCount int) int64 { return baseResponseBytes + int64(maxRowCount)*maxRowBytes }
+
 // responseBody decodes a body as it arrives, and enforces the size limits.
 type responseBody struct {
 	reader      io.Reader
 	maxRowCount int
-	// rowReader is between Read and the decoder if the rows can be compact. Otherwise its source is nil.
+	// rowReader is between Read and the decoder if the body has rows. Otherwise its source is nil.
 	rowReader rowAlignedReader
 	// byteCount counts the bytes read. lastRowByteCount is its value at the last row.
 	byteCount, lastRowByteCount int64
@@ -41,7 +42,7 @@ func (b *responseBody) Read(buffer []byte) (count int, err error) {
 	}
 	count, err = io.ReadAtLeast(b.reader, buffer, 1)
 	b.byteCount += int64(count)
-	switch maxByteCount := baseResponseBytes + int64(b.maxRowCount)*maxRowBytes; {
+	switch maxByteCount := getMaxBodySize(b.maxRowCount); {
 	case b.byteCount > maxByteCount:
 		b.err = fmt.Errorf("response body exceeds the limit of %d bytes", maxByteCount)
 	case b.byteCount-b.lastRowByteCount > maxUnparsedBytes:
@@ -79,12 +80,23 @@ func (b *responseBody) newRowsMember(rowMembers []member, addRow func() error) m
 		b.lastRowByteCount = b.byteCount
 		return addRow()
 	}
-	var layout compactRow
-	if !slices.ContainsFunc(rowMembers, func(m member) bool { return m.parse == nil }) {
-		b.rowReader.source, rowMembers = bufio.NewReaderSize(b, b.getBufferSize()), layout.recordLayout(rowMembers)
+	b.rowReader.source = bufio.NewReaderSize(b, b.getBufferSize())
+	var layout *compactRow
+	isFirstRow := true
+	readRow := func(d *jx.Decoder) error {
+		if !isFirstRow {
+			return readObject(d, rowMembers)
+		}
+		isFirstRow = false
+		row, err := d.Raw()
+		if err != nil {
+			return err
+		}
+		layout = newCompactRow(row, rowMembers)
+		return readObject(jx.DecodeBytes(row), rowMembers)
 	}
 	readRows := func(d *jx.Decoder) error {
-		if err := readObject(d, rowMembers); err != nil {
+		if err := readRow(d); err != nil {
 			return err
 		}
 		if err := completeRow(); err != nil || layout == nil {
