@@ -48,7 +48,7 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 		requestCtx = monitor.TraceRequests(timedCtx)
 		d.workers.Go(func() { monitor.ReportParts(timedCtx, reportUpload, reportPart) })
 	}
-	response := adapter.Execute(requestCtx, pool.clients[request.Upstream], request, func() {
+	response := adapter.ExecuteConcurrently(requestCtx, pool.clients[request.Upstream], request, func() {
 		monitor.SkipRequest() // Its rows show its progress from here on.
 		reportPart()
 	})

@@ -1,6 +1,6 @@
 // Package adapter executes the state machine's requests on an upstream.Client. It validates the responses of every
-// implementation and builds duty sets and registries from them. It has no goroutine, clock or state of its own, so
-// the seeded simulation runs it too.
+// implementation and builds duty sets and registries from them. Execute has no goroutine, clock or state of its own,
+// so the seeded simulation runs it too.
 package adapter
 
 import (
@@ -20,6 +20,8 @@ type attempt struct {
 	request   exchange.Request
 	onStarted func()
 	response  exchange.Response
+	// canPrefetch lets a lookup have several requests in flight.
+	canPrefetch bool
 	// hasRows is true once the current batch has delivered a row. rowErr is the first error of its callback.
 	hasRows bool
 	rowErr  error
@@ -32,7 +34,20 @@ type attempt struct {
 // first row or success without rows, as further rows arrive, and at each step of a search for a
 // rejected validator. The caller applies exchange.RequestTimeout through ctx.
 func Execute(ctx context.Context, client upstream.Client, request exchange.Request, onStarted func()) exchange.Response {
-	a := &attempt{client: client, request: request, onStarted: onStarted, response: exchange.Response{RequestID: request.ID}}
+	return (&attempt{client: client, request: request, onStarted: onStarted}).executeRequest(ctx)
+}
+
+// ExecuteConcurrently is Execute, but sends the batches of a long lookup concurrently. onStarted must not be nil. It is
+// called on the caller's goroutine, or from the client's callbacks.
+func ExecuteConcurrently(
+	ctx context.Context, client upstream.Client, request exchange.Request, onStarted func(),
+) exchange.Response {
+	return (&attempt{client: client, request: request, onStarted: onStarted, canPrefetch: true}).executeRequest(ctx)
+}
+
+func (a *attempt) executeRequest(ctx context.Context) exchange.Response {
+	request := &a.request
+	a.response.RequestID = request.ID
 	err := [...]func(*attempt, context.Context) error{
 		exchange.FetchGenesis:      (*attempt).fetchGenesis,
 		exchange.FetchSpec:         (*attempt).fetchSpec,

@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// Limits of one batch. Further batches are sent one after the other.
+// Limits of one batch. Further batches are applied one after the other.
 const (
 	// maxLookupIDCount public keys take 4 MiB. A larger batch costs memory in each concurrent attempt.
 	maxLookupIDCount = 41_000

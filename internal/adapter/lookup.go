@@ -32,6 +32,13 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	if a.request.Kind == exchange.LookUpInState {
 		fetchRows = a.postStateValidators
 	}
+	batches, fetchBatchRows := a.listLookupBatches(progress.IDCount, maxIDCount), fetchRows
+	// An upstream that has refused a batch, for its size or for a rate limit, gets one at a time.
+	if a.canPrefetch && a.request.MaxIDCount == 0 && a.request.Progress == nil {
+		prefetcher, stop := newPrefetcher(ctx, fetchRows, batches, a.onStarted)
+		defer stop()
+		batches, fetchBatchRows = prefetcher.listBatches, prefetcher.fetchRows
+	}
 	var rowCount int
 	addRow := func(row *upstream.Validator) error {
 		rowCount++
@@ -43,7 +50,7 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 		progress: &progress,
 		send: func(ids []upstream.ValidatorID) error {
 			rowCount = 0
-			err := a.sendBatch(ctx, len(ids), func() error { return fetchRows(ctx, ids, addRow) })
+			err := a.sendBatch(ctx, len(ids), func() error { return fetchBatchRows(ctx, ids, addRow) })
 			if err == nil && !isQueryTested && rowCount <= 1 && len(ids) > 1 {
 				isQueryTested, err = true, a.checkRepeatedIDs(ctx)
 			}
@@ -74,7 +81,7 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 			return true
 		},
 	}
-	for ids := range a.listLookupBatches(progress.IDCount, maxIDCount) {
+	for ids := range batches {
 		if err := sender.sendBatch(ids); err != nil {
 			return err
 		}
