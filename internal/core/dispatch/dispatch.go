@@ -89,17 +89,18 @@ type Attempt struct {
 	job *job
 	// timeoutAt is when the attempt stops counting against the concurrency limit, and another is due without budget.
 	timeoutAt clock.Instant
-	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row postpones that.
+	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row
+	// postpones that, or another upstream's response that is no faster.
 	yieldsAt clock.Instant
 	// partCount is the number of parts of the response that have arrived.
 	partCount               int
 	firstPartAt, lastPartAt clock.Instant
 	// longestPartWait is the longest time from SentAt or from one part to the next.
 	longestPartWait time.Duration
-	// leaderPartCount is the highest partCount of the need's attempts at that upstream at firstPartAt.
+	// leaderPartCount is the highest partCount of the need's attempts at firstPartAt.
 	leaderPartCount int
 	upload          uploadSpeed
-	// isSuperseded is true if another attempt at the need, to the same upstream, is sending a large request or
+	// isSuperseded is true if another attempt at the need is ahead in sending a large request or in
 	// delivering a large response, or has answered while isUnmeasured.
 	isSuperseded bool
 	// isUnmeasured is true if the upstream had never answered at SentAt, so that only a default latency has timed the attempt.

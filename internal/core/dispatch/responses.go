@@ -49,7 +49,8 @@ func (d *Dispatcher) MarkUploading(now clock.Instant, requestID uint64) {
 
 // MarkStarted records that the first or further rows of a response are arriving. Further rows show a large response,
 // which the need's other attempts at that upstream would only slow down, so the next Dispatch cancels those that are behind it.
-// One that is ahead can be waiting for a single slow batch. Those at other upstreams go on, because they can be faster.
+// One that is ahead can be waiting for a single slow batch. Those at other upstreams go on until their own rows
+// show that they are no faster, as on a shared link.
 func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	a := d.FindAttempt(requestID)
 	if a == nil {
@@ -63,10 +64,17 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	}
 	for _, other := range d.attempts {
 		switch {
-		case other.job != a.job || other.Upstream != a.Upstream:
+		case other.job != a.job:
 		case a.partCount == 1:
 			a.leaderPartCount = max(a.leaderPartCount, other.partCount)
-		case !a.isSuperseded && other.partCount < a.partCount:
+		case a.isSuperseded || other.partCount >= a.partCount:
+		case other.Upstream != a.Upstream:
+			// An upstream whose last response did not satisfy the need must not cancel the others again.
+			if a.hasKeptLead(other) && a.job.backoffs[a.Upstream].failureCount == 0 {
+				other.isSuperseded = true
+				a.yieldsAt = a.timeoutAt
+			}
+		default:
 			// An attempt that followed the first part was sent because this one had stalled, and its connection can be faster.
 			other.isSuperseded = other.isSuperseded || other.SentAt < a.firstPartAt || a.hasKeptLead(other)
 		}

@@ -118,3 +118,41 @@ func TestUploadIsRepeatedOnlyUntilASecondConnectionIsSlowToo(t *testing.T) {
 		t.Error("an upload without progress for 3 s was not repeated")
 	}
 }
+
+// The first upstream's response has a lead of ten parts when that of the second starts.
+func TestTrailingResponseOfAnotherUpstreamIsCancelledUnlessItIsFaster(t *testing.T) {
+	for name, test := range map[string]struct {
+		hedgePartCount  int
+		hasLeaderFailed bool
+		expected        []int
+	}{"shared link": {1, false, []int{0}}, "faster link": {3, false, []int{0, 1}}, "leader has failed": {1, true, []int{0, 1}}} {
+		f := newFixture(2)
+		if test.hasLeaderFailed {
+			f.setNeeds(newNeed(1, 0))
+			f.completeRequest(0, exchange.StatusInternalError)
+			f.advanceBy(dispatch.MinBackoff)
+		}
+		f.setNeeds(newNeed(1, 0, 1))
+		f.advanceBy(300 * time.Millisecond)
+		leader, hedge := f.inFlight[0], f.inFlight[1]
+		receiveParts := func(request exchange.Request, partCount int) {
+			for range partCount {
+				f.dispatcher.MarkStarted(f.now, request.ID)
+				f.dispatchNeeds()
+			}
+		}
+		receiveParts(leader, 10)
+		for range 3 {
+			f.advanceBy(10 * time.Millisecond)
+			receiveParts(hedge, test.hedgePartCount)
+			receiveParts(leader, 1)
+		}
+		var upstreams []int
+		for _, request := range f.inFlight {
+			upstreams = append(upstreams, request.Upstream)
+		}
+		if !slices.Equal(upstreams, test.expected) {
+			t.Errorf("%s: the requests in flight are to upstreams %v, expected %v", name, upstreams, test.expected)
+		}
+	}
+}
