@@ -64,7 +64,8 @@ type epochDuties struct {
 	syncVotes *syncVotes
 	// usableSince is when a set last came into use after none was. It is zero if none has been.
 	usableSince clock.Instant
-	// missingSince is when the entry was first seen without a set in use. It is zero while one is.
+	// missingSince is when the entry was first seen without a set in use, and with a confirmed validator to request
+	// it for. It is zero while a set is in use.
 	missingSince clock.Instant
 	// lastLeaseEnd is that of activeSet in the last vote on its boundary, and lastNextRoot the next boundary's root then.
 	lastLeaseEnd clock.Instant
@@ -174,7 +175,7 @@ func (s *Schedule) ApplyRootsInUse(now clock.Instant) {
 		selected := s.selectSet(duties)
 		if selected != nil && duties.activeSet == nil {
 			duties.usableSince, duties.missingSince = now, 0
-		} else if selected == nil && duties.missingSince == 0 {
+		} else if selected == nil && duties.missingSince == 0 && len(s.validators.registry.GetIndices()) > 0 {
 			duties.missingSince = now
 		}
 		duties.activeSet = selected
