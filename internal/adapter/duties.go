@@ -19,6 +19,9 @@ var (
 )
 
 func (a *attempt) fetchDuties(ctx context.Context) (err error) {
+	if a.canConfirmCommittee() {
+		return a.confirmCommittee(ctx)
+	}
 	request, progress := &a.request, a.getProgress()
 	registry := request.Registry
 	if request.Indices != nil {

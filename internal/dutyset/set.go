@@ -85,6 +85,20 @@ func (s *Set) HasSameSyncCommittee(other *Set) bool {
 	})
 }
 
+// ListCommitteeMembers returns the validators of a sync set that have a duty, in increasing index.
+func (s *Set) ListCommitteeMembers() []duty.ValidatorIndex {
+	indices := make([]duty.ValidatorIndex, s.slots[0].Len())
+	for rowIndex := range indices {
+		indices[rowIndex] = s.slots[0].GetIndex(rowIndex)
+	}
+	return indices
+}
+
+// HasRequestedAll reports whether the set's request has certainly named exactly the confirmed validators of registry.
+func (s *Set) HasRequestedAll(registry *Registry) bool {
+	return s.members == registry.members && len(s.omitted) == 0
+}
+
 // ListDoubted returns, in increasing index, the validators that a lookup must check: those that are active without an
 // attestation or inactive with one, and those that the attester request has excluded. The caller must not modify them.
 func (s *Set) ListDoubted() []duty.ValidatorIndex { return s.doubted }

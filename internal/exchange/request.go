@@ -63,6 +63,9 @@ type Request struct {
 	Indices []duty.ValidatorIndex
 	// Base holds the duties of the validators outside Indices. A response with the same root is merged with it.
 	Base *dutyset.Set
+	// Committee is nil, or the sync committee that the response is expected to repeat. It has a member, and has covered all
+	// validators of Registry. The upstream is then asked only for those members, unless it contradicts them.
+	Committee *dutyset.Set
 	// BlockRoot is the argument of FetchHeaderByRoot.
 	BlockRoot duty.Root
 	// StateRoot is the state of LookUpInState.

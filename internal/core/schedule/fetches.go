@@ -133,6 +133,7 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	default:
 		fetch.DueAt = max(getInstant(now, s.getEpochTime(0.5)), dueInNextEpoch)
 	}
+	fetch.Request.Committee = s.findExpectedCommittee(duties)
 	// A vote must not inherit the rows of a committee that it is to check.
 	if duties.IsRootless && (!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
 		return fetch
@@ -143,6 +144,19 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 		fetch.Request.Indices, fetch.Request.Base = duties.activeSet.ListUncovered(registry), duties.activeSet.Set
 	}
 	return fetch
+}
+
+// findExpectedCommittee returns the previous epoch's sync committee if its members' rows are enough to renew it, or nil.
+// A committee without a managed member has no row that another committee would contradict.
+func (s *Schedule) findExpectedCommittee(duties *epochDuties) *dutyset.Set {
+	previous := s.findReusableDuties(duties)
+	if previous == nil || previous.activeSet == nil || previous.syncVotes.isOpen() {
+		return nil
+	}
+	if set := previous.activeSet.Set; set.GetDutyCount() > 0 && set.HasRequestedAll(s.validators.registry) {
+		return set
+	}
+	return nil
 }
 
 // getPrefetchTime returns when this process fetches the next epoch.
