@@ -126,6 +126,12 @@ func (r rowAlignedReader) readCompactRows(layout *compactRow, addRow func() erro
 	for {
 		buffered, _ := r.source.Peek(r.source.Buffered())
 		length := layout.parseRow(buffered)
+		if length == 0 && len(buffered) < maxRowBytes {
+			// The row can be incomplete. The decoder gets an error again from its own read.
+			if _, err := r.source.Peek(len(buffered) + 1); err == nil {
+				continue
+			}
+		}
 		if length == 0 {
 			return nil
 		}

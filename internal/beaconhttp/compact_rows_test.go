@@ -8,10 +8,10 @@ import (
 	"testing/iotest"
 
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// FuzzCompactRows requires the same result as from the decoder alone, which reads every row of a body that arrives
-// one byte at a time.
+// FuzzCompactRows requires the same result as from the decoder alone, which reads every row that follows a space.
 func FuzzCompactRows(f *testing.F) {
 	row := formatAttester(1)
 	for _, edit := range [][2]string{
@@ -23,13 +23,20 @@ func FuzzCompactRows(f *testing.F) {
 	}
 	request := newDutyRequest(f, dutyset.AttesterEndpoint, 4)
 	f.Fuzz(func(t *testing.T, row string) {
-		body := formatResponse(strings.Join([]string{formatAttester(0), row, formatAttester(2), formatAttester(3)}, ","))
-		expected := newReaderClient(t, func() io.Reader { return iotest.OneByteReader(strings.NewReader(body)) }).Execute(t.Context(), request, nil)
-		actual := newBodyClient(t, body).Execute(t.Context(), request, nil)
+		expected, actual := executeBothDecoders(t, request, formatAttester(0), row, formatAttester(2), formatAttester(3))
 		if !reflect.DeepEqual(actual.Set, expected.Set) {
 			t.Errorf("set %+v and error %v, expected %+v and %v", actual.Set, actual.Err, expected.Set, expected.Err)
 		}
 	})
+}
+
+// executeBothDecoders returns the results of rows with and without a space before each comma. The latter arrive a byte at a time.
+func executeBothDecoders(t *testing.T, request exchange.Request, rows ...string) (general, compact exchange.Response) {
+	openCompactBody := func() io.Reader {
+		return iotest.OneByteReader(strings.NewReader(formatResponse(strings.Join(rows, ","))))
+	}
+	general = newBodyClient(t, formatResponse(strings.Join(rows, " ,"))).Execute(t.Context(), request, nil)
+	return general, newReaderClient(t, openCompactBody).Execute(t.Context(), request, nil)
 }
 
 // FuzzCompactLookupRows is FuzzCompactRows for rows with a nested object and unused members. The layout is that of the first row.
@@ -48,9 +55,7 @@ func FuzzCompactLookupRows(f *testing.F) {
 		if isFirst {
 			rows[0], rows[1] = rows[1], rows[0]
 		}
-		body := formatResponse(strings.Join(rows, ","))
-		slowClient := newReaderClient(t, func() io.Reader { return iotest.OneByteReader(strings.NewReader(body)) })
-		expected, actual := slowClient.Execute(t.Context(), request, nil), newBodyClient(t, body).Execute(t.Context(), request, nil)
+		expected, actual := executeBothDecoders(t, request, rows...)
 		if !reflect.DeepEqual(actual.Registry, expected.Registry) {
 			t.Errorf("registry %+v and error %v, expected %+v and %v", actual.Registry, actual.Err, expected.Registry, expected.Err)
 		}
