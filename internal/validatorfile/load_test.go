@@ -276,3 +276,26 @@ func TestFileWithoutValidatorsIsLogged(t *testing.T) {
 		}
 	}
 }
+
+// The text is read in windows of 2 MiB.
+func TestLargeListKeepsItsRecordsAndLineNumbers(t *testing.T) {
+	const rowCount = 100_000
+	var text strings.Builder
+	text.WriteString("index,cluster,note\n")
+	for index := range rowCount {
+		fmt.Fprintf(&text, "%d,c%d,\"first line\n%d,of a note\"\n", index, index, index+rowCount)
+	}
+	directory := t.TempDir()
+	validators, err := Load(writeFile(t, directory, "valid.csv", text.String()), slog.New(slog.DiscardHandler))
+	if err != nil || len(validators) != rowCount {
+		t.Fatalf("%d validators and error %v, expected %d", len(validators), err, rowCount)
+	}
+	for index, validator := range validators {
+		if expected := (duty.Validator{Index: duty.ValidatorIndex(index), Cluster: fmt.Sprint("c", index)}); validator != expected {
+			t.Fatalf("row %d is %+v, expected %+v", index, validator, expected)
+		}
+	}
+	for _, lastLine := range []string{"x,c\n", "\x00\n"} {
+		assertError(t, writeFile(t, directory, "invalid.csv", text.String()+lastLine), fmt.Sprintf(":%d:", 2*rowCount+2))
+	}
+}

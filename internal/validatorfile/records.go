@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/csv"
 	"errors"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -18,6 +19,7 @@ type recordReader struct {
 	source strings.Reader
 	buffer bufio.Reader
 	csv    *csv.Reader
+	fields []string
 }
 
 func newRecordReader() *recordReader {
@@ -49,6 +51,11 @@ func (r *recordReader) readRecord(text string, delimiter byte) (fields []string,
 }
 
 func (r *recordReader) readFields(text string, isLazy bool) (fields []string, length int, err error) {
+	// The csv reader would allocate a copy of each line.
+	if line, _, _ := strings.Cut(text, "\n"); line != "" && !strings.Contains(line, `"`) {
+		r.fields = slices.AppendSeq(r.fields[:0], strings.SplitSeq(line, string(r.csv.Comma)))
+		return r.fields, min(len(line)+1, len(text)), nil
+	}
 	r.source.Reset(text)
 	r.buffer.Reset(&r.source)
 	start := r.csv.InputOffset()

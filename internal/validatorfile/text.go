@@ -1,8 +1,6 @@
 package validatorfile
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -48,16 +46,14 @@ type textParser struct {
 }
 
 func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Logger) error {
-	text, err := readLines(reader, size)
-	if err != nil {
-		return list.locateError(strings.Count(text, "\n")+1, err)
-	} else if strings.TrimSpace(text) == "" {
-		// A failed export or a shell redirection in progress leaves this, and a reload must not remove its validators.
-		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
-	}
-	list.reserveCapacity(strings.Count(text, "\n"))
+	window := newLineWindow(reader)
+	text, err := window.extendText("")
+	list.reserveCapacity(window.estimateLineCount(size))
 	parser := textParser{list: list, records: newRecordReader(), layout: getDefaultLayout(), line: 1, rowLikeTitles: map[string]error{}}
-	for text != "" {
+	for ; text != "" || err != nil; text, err = window.extendText(text) {
+		if err != nil {
+			return list.locateError(parser.line+strings.Count(text, "\n"), err)
+		}
 		length, err := parser.parseRecord(text)
 		if err != nil {
 			return list.locateError(parser.line, err)
@@ -68,6 +64,9 @@ func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Log
 		parser.line, text = parser.line+strings.Count(text[:length], "\n"), text[length:]
 	}
 	switch {
+	case !window.hasText:
+		// A failed export or a shell redirection in progress leaves this, and a reload must not remove its validators.
+		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
 	case !parser.hasRow() && parser.titleErr != nil:
 		return parser.titleErr
 	case !parser.hasValidator:
@@ -76,39 +75,6 @@ func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Log
 		logger.Info("skipped title lines", "file", list.getCurrentPath(), "count", parser.titleCount)
 	}
 	return nil
-}
-
-// readLines returns the lines up to any error, each without trailing padding and with a final LF.
-func readLines(reader io.Reader, size int) (string, error) {
-	var text strings.Builder
-	scanner := bufio.NewScanner(reader)
-	scanner.Buffer(nil, maxLineLength)
-	scanner.Split(splitLines)
-	for scanner.Scan() {
-		if bytes.IndexByte(scanner.Bytes(), 0) >= 0 {
-			return text.String(), errors.New("binary data, expected text; save a spreadsheet as UTF-8 CSV")
-		}
-		text.Grow(max(size+1-text.Len(), 0))
-		text.Write(bytes.TrimRightFunc(scanner.Bytes(), isPadding))
-		text.WriteByte('\n')
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return text.String(), fmt.Errorf("line exceeds the limit of %d bytes; expected one validator per line", maxLineLength)
-	}
-	return text.String(), scanner.Err()
-}
-
-// splitLines is bufio.ScanLines that also ends a line at a lone CR, as spreadsheets on macOS write it.
-func splitLines(data []byte, atEOF bool) (int, []byte, error) {
-	advance, line, err := bufio.ScanLines(data, atEOF)
-	searched := line
-	if advance == 0 {
-		searched = bytes.TrimSuffix(data, []byte("\r"))
-	}
-	if index := bytes.IndexByte(searched, '\r'); index >= 0 {
-		return index + 1, data[:index], nil
-	}
-	return advance, line, err
 }
 
 // checkTitles fails if a skipped title is a damaged row of a list without a header.
