@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     The HTTP API of the dutyd duty scheduler. http-api.md explains its behaviour and limits. A node sends the header
-    Dutyd-Replica-ID with every response. A gateway serves every route but /v1/reload, as replicas.md describes.
+    Dutyd-Replica-ID with every response. A gateway serves the same routes, as replicas.md describes.
 servers:
   - url: http://127.0.0.1:3700
 security:
@@ -27,6 +27,7 @@ paths:
             oneOf:
               - $ref: "#/components/schemas/Decimal"
               - $ref: "#/components/schemas/PublicKey"
+        - $ref: "#/components/parameters/cluster"
       responses:
         "200":
           description: The result. A query never causes a fetch.
@@ -138,7 +139,7 @@ paths:
   /v1/reload:
     post:
       operationId: reloadValidators
-      summary: Read the token, the beacon nodes and the validator list again. An invalid list yields 422, and the previous list stays in use.
+      summary: Read the tokens, the certificate, the beacon nodes and the validator list again. An invalid list yields 422, and the previous list stays in use.
       responses:
         "200":
           description: The difference from the previous list.
@@ -186,16 +187,18 @@ components:
     bearerToken:
       type: http
       scheme: bearer
-      description: Required if the daemon runs with `--auth-token-file`.
+      description: Required if the daemon runs with `--auth-token-file` or `--access-file`. See access.md.
   parameters:
     type: {name: type, in: path, required: true, example: attester, schema: {$ref: "#/components/schemas/DutyType"}}
     slot: {name: slot, in: path, required: true, example: "100", schema: {$ref: "#/components/schemas/Decimal"}}
     cluster:
       name: cluster
       in: query
-      description: Selects the validators of one cluster.
-      example: cluster-1
-      schema: {type: string, minLength: 1, maxLength: 256}
+      description: >-
+        Selects the validators of these clusters, with one parameter for each. The default is the token's clusters.
+        A route with this parameter also answers a POST, whose body holds the parameters as a form.
+      example: [cluster-1]
+      schema: {type: array, items: {type: string, minLength: 1, maxLength: 256}}
   responses:
     Error:
       description: An error.
@@ -392,8 +395,12 @@ components:
           message: {type: string}
     NodeStatus:
       type: object
-      required: [ready, slot, epoch, clock, validators, upstreams, epochs, subscribers, store]
+      required: [ready, slot, epoch, clock, upstreams, epochs, subscribers, store]
       properties:
+        clusters:
+          type: array
+          description: The clusters of a token that is limited to them. Its status lacks `validators` and all other counts, as access.md describes.
+          items: {type: string}
         ready: {type: boolean}
         warnings: {$ref: "#/components/schemas/Warnings"}
         not_ready_reasons: {type: array, items: {type: string}}
@@ -423,7 +430,7 @@ components:
         replicas: {type: array, description: Only a gateway has it., items: {$ref: "#/components/schemas/ReplicaStatus"}}
     ReplicaStatus:
       type: object
-      required: [url, state, lag_slots, vote_lag_seconds, vote_count, disagreement_count, absence_count]
+      required: [url, state, lag_slots]
       properties:
         url: {type: string}
         id: {type: string}

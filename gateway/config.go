@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
@@ -28,6 +31,8 @@ type Config struct {
 	Replicas []string
 	// ReplicaTokens holds no bearer token, one for all replicas, or one for each.
 	ReplicaTokens []string
+	// RootCAs verifies the certificates of https replicas, unless HTTPClient is set. The default is the system's.
+	RootCAs *x509.CertPool
 	// MaxDrift bounds the error of this host's wall clock. The default is 500 ms.
 	MaxDrift time.Duration
 	// FaultFile names a JSON file of clock faults to inject in tests. ReloadFaults reads it again.
@@ -74,10 +79,18 @@ func normalizeURL(text string) string {
 
 // newHTTPClient uses no proxy, which would be one machine that all votes depend on. A maxConnectionCount of 0 is
 // no limit.
-func newHTTPClient(maxConnectionCount int) *http.Client {
+func (g *Gateway) newHTTPClient(maxConnectionCount int) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, DialTLSContext: g.dialTLS,
 		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount, IdleConnTimeout: time.Minute,
-		TLSHandshakeTimeout: replicas.ResponseTimeout, DisableCompression: true,
+		DisableCompression: true,
 	}}
 }
+
+func (g *Gateway) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: &tls.Config{RootCAs: g.rootCAs.Load()}}
+	return dialer.DialContext(ctx, network, address)
+}
+
+// SetRootCAs replaces Config.RootCAs for later connections.
+func (g *Gateway) SetRootCAs(rootCAs *x509.CertPool) { g.rootCAs.Store(rootCAs) }

@@ -8,6 +8,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -39,6 +40,7 @@ type Gateway struct {
 	replicas  [replicas.Count]*replica
 	// voteHTTPClient serves the event streams and the status requests, so that those never wait behind queries.
 	voteHTTPClient, queryHTTPClient *http.Client
+	rootCAs                         atomic.Pointer[x509.CertPool]
 
 	// machine belongs to the goroutine of Run, which stores the results of its steps in the fields after it.
 	machine       *replicas.Machine
@@ -68,8 +70,9 @@ func New(config Config) (*Gateway, error) {
 	}
 	config.MaxDrift = cmp.Or(config.MaxDrift, client.DefaultMaxDrift)
 	g := &Gateway{config: config, inputs: make(chan replicas.Input), chainKnown: make(chan struct{})}
-	g.voteHTTPClient = cmp.Or(config.HTTPClient, newHTTPClient(0))
-	g.queryHTTPClient = cmp.Or(config.HTTPClient, newHTTPClient(maxQueryConnectionCount))
+	g.voteHTTPClient = cmp.Or(config.HTTPClient, g.newHTTPClient(0))
+	g.queryHTTPClient = cmp.Or(config.HTTPClient, g.newHTTPClient(maxQueryConnectionCount))
+	g.rootCAs.Store(config.RootCAs)
 	g.replicaRegained.Store(new(make(chan struct{})))
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)

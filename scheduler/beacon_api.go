@@ -20,7 +20,8 @@ type BeaconAPIOptions struct {
 	// operator's signer in a cluster. See journal/beacon-api.md.
 	Gate bool
 	// CheckAccess refuses a request by returning a status code and an error. Without it, every request is served.
-	CheckAccess func(*http.Request) (statusCode int, err error)
+	// clusterIDs, which must be sorted, limits a request to those clusters, as docs/access.md describes.
+	CheckAccess func(*http.Request) (clusterIDs []string, statusCode int, err error)
 	// Registerer receives the handler's metrics. The default registers none.
 	Registerer prometheus.Registerer
 }

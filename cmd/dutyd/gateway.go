@@ -15,7 +15,8 @@ func newGatewayCommand() *cobra.Command {
 		Long: `Serve one node's HTTP API from three replicas, of which any one can fail.
 
 A duty fires when the second replica has fired it. The gateway stores nothing, and belongs beside the signer.
-SIGHUP rereads the token files, SIGUSR1 rereads --fault-file, and SIGTERM or SIGINT stop the gateway.`,
+"dutyd reload" or SIGHUP reread the tokens and certificates, SIGUSR1 rereads --fault-file,
+and SIGTERM or SIGINT stop the gateway.`,
 		Example: "  dutyd gateway --replicas http://a:3700,http://b:3700,http://c:3700 --replica-token-files token",
 		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -30,6 +31,7 @@ SIGHUP rereads the token files, SIGUSR1 rereads --fault-file, and SIGTERM or SIG
 		"comma-separated `URLS` of three nodes (required)")
 	flags.Var(settings.NewStringsValue(&options.ReplicaTokenFiles), "replica-token-files",
 		"comma-separated `FILES` of the replicas' bearer tokens: one for all, or one per URL")
+	addCAFlag(flags, &options.CAFile)
 	addAPIFlags(flags, &options.Options)
 	addMaxDriftFlag(flags, &options.Gateway.MaxDrift)
 	addFaultFileFlag(flags, &options.Gateway.FaultFile)

@@ -10,7 +10,7 @@ func newReloadCommand() *cobra.Command {
 	var session clientSession
 	command := &cobra.Command{
 		Use: "reload", Args: rejectArguments,
-		Short: "Reread the token, the beacon nodes and the validator list, and print the changes",
+		Short: "Reread the tokens, the certificate, the beacon nodes and the validator list, and print the changes",
 	}
 	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
 		changes, err := session.Reload(command.Context())

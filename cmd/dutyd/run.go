@@ -64,6 +64,8 @@ func addAccessFlags(flags *pflag.FlagSet, options *daemon.AccessOptions) {
 	flags.StringVar(&options.AccessFile, "access-file", "", "YAML `FILE` that lists tokens with their roles and clusters")
 	flags.StringVar(&options.TLSCertFile, tlsCertFlag, "", "PEM `FILE` of the certificate chain; turns on TLS on every listener")
 	flags.StringVar(&options.TLSKeyFile, "tls-key-file", "", "PEM `FILE` of that certificate's private key")
+	flags.Var(settings.NewIntervalValue(&options.AccessPollInterval), "access-poll-interval",
+		"`DURATION` after which the tokens and certificates are reread; if unset, only a reload does that")
 }
 
 func addLogFlags(flags *pflag.FlagSet, options *daemon.Options) {

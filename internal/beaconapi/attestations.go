@@ -54,7 +54,7 @@ func (h *handler) serveAttestations(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return newError(http.StatusBadRequest, "expected a list of SingleAttestation: %.200v", err)
 	}
-	accepted, failures := h.partitionAttestations(attestations)
+	accepted, failures := h.partitionAttestations(c, attestations)
 	if len(failures) == 0 {
 		h.proxyRequest(writer, request, func() (*reply, error) { return h.forwardCall(request.Context(), c) })
 		return nil
@@ -80,13 +80,15 @@ func (h *handler) serveAttestations(writer http.ResponseWriter, request *http.Re
 	return nil
 }
 
-func (h *handler) partitionAttestations(attestations []signedAttestation) (accepted [][]byte, failures []indexedError) {
+func (h *handler) partitionAttestations(
+	c *call, attestations []signedAttestation,
+) (accepted [][]byte, failures []indexedError) {
 	view, firedBySlot := h.Node.GetView(), map[duty.Slot][]duty.ValidatorIndex{}
 	for index, a := range attestations {
 		if _, isRead := firedBySlot[a.slot]; !isRead && view.canIncludeAttestation(a.slot) {
 			firedBySlot[a.slot] = h.Node.ListFiredValidators(duty.Attester, a.slot)
 		}
-		if _, hasFired := slices.BinarySearch(firedBySlot[a.slot], a.attester); hasFired {
+		if _, hasFired := slices.BinarySearch(firedBySlot[a.slot], a.attester); hasFired && c.hasValidator(&view, a.attester) {
 			accepted = append(accepted, a.encoded)
 		} else {
 			message := fmt.Sprintf("no attester duty of validator %d has fired in slot %d", a.attester, a.slot)

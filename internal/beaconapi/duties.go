@@ -56,6 +56,9 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
+	if err := h.checkIndices(ctx, c, query.indices); err != nil {
+		return err
+	}
 	forwardContext, cancelForward := context.WithCancel(ctx)
 	defer cancelForward()
 	var forwarded chan attempt

@@ -1,6 +1,7 @@
 package beaconapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"regexp"
@@ -46,9 +47,9 @@ func parseTopics(target route) ([]string, error) {
 }
 
 // serveEvents answers 200 while the upstreams are down, because an error status ends a stock EventSource for good.
-func (h *handler) serveEvents(writer http.ResponseWriter, request *http.Request, target route) error {
+func (h *handler) serveEvents(writer http.ResponseWriter, request *http.Request, target route, clusterIDs []string) error {
 	topics, err := parseTopics(target)
-	if err != nil {
+	if err := cmp.Or(err, checkTopics(clusterIDs, topics)); err != nil {
 		return err
 	}
 	events := make(subscriber, subscriberQueueLength)
@@ -69,14 +70,14 @@ func (h *handler) serveEvents(writer http.ResponseWriter, request *http.Request,
 	h.metrics.countRequest(outcomeStream)
 	setResponseHeaders(writer.Header(), eventStreamType)
 	writer.Header().Set("X-Accel-Buffering", "no")
-	h.writeEvents(writer, request, events)
+	h.writeEvents(writer, request, events, clusterIDs)
 	return nil
 }
 
-func (h *handler) writeEvents(writer http.ResponseWriter, request *http.Request, events subscriber) {
+func (h *handler) writeEvents(writer http.ResponseWriter, request *http.Request, events subscriber, clusterIDs []string) {
 	controller, keepAlive := http.NewResponseController(writer), time.Tick(keepAliveInterval)
 	for event, isOpen := []byte(nil), true; isOpen; h.work.YieldProcessor() {
-		if _, err := h.CheckAccess(request); err != nil {
+		if current, _, err := h.CheckAccess(request); err != nil || isNarrowed(clusterIDs, current) {
 			return
 		}
 		_ = controller.SetWriteDeadline(time.Now().Add(eventWriteTimeout)) // A host's writer need not support it.

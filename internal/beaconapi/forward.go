@@ -36,6 +36,8 @@ type call struct {
 	method string
 	header http.Header
 	body   []byte
+	// clusterIDs is sorted, and is empty unless the client is limited to those clusters.
+	clusterIDs []string
 	// duties is set for a duty request.
 	duties *dutyQuery
 	// isInterim is true if the scheduler is fetching the same duties.

@@ -54,24 +54,25 @@ func (h *handler) waitForFiring(ctx context.Context, c *call, dutyType duty.Type
 		return newRefusal(dutyType, slot, "it is later than the next slot")
 	case slot < view.Spec.SlotAt(view.Clock.Latest):
 		return newRefusal(dutyType, slot, "its deadline has passed")
-	case view.QueryDuties(view.Clock.Elapsed, dutyType, slot, "").Status == duty.NotAssigned:
+	case c.queryDuties(&view, dutyType, slot).Status == duty.NotAssigned:
 		return newRefusal(dutyType, slot, "no validator of --validators has that duty")
 	}
 	ctx, cancel := context.WithTimeout(ctx, view.Spec.SlotStart(slot+1).Sub(view.Clock.Earliest))
 	defer cancel()
 	subscription, err := h.Node.OpenSubscription(ctx, duty.SubscribeOptions{
 		Name: "beacon-api-gate", FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
+		Clusters: c.clusterIDs,
 	})
 	if err != nil {
 		return newRefusal(dutyType, slot, "the scheduler has stopped")
 	}
 	defer subscription.Close()
-	return h.readOutcome(ctx, subscription, dutyType, slot)
+	return h.readOutcome(ctx, c, subscription, dutyType, slot)
 }
 
 // readOutcome returns nil at the first firing. After a miss it goes on while another validator's duty can still fire.
 func (h *handler) readOutcome(
-	ctx context.Context, subscription duty.Subscription, dutyType duty.Type, slot duty.Slot,
+	ctx context.Context, c *call, subscription duty.Subscription, dutyType duty.Type, slot duty.Slot,
 ) error {
 	missed := map[duty.ValidatorIndex]bool{}
 	for {
@@ -89,16 +90,16 @@ func (h *handler) readOutcome(
 		for _, index := range event.Validators {
 			missed[index] = true
 		}
-		if h.areAllMissed(dutyType, slot, missed) {
+		if h.areAllMissed(c, dutyType, slot, missed) {
 			return newRefusal(dutyType, slot, fmt.Sprintf("it is %s, with reason %q", event.Status, event.Reason))
 		}
 	}
 }
 
 // areAllMissed reports whether the slot's duties are resolved, and missed holds all of their validators.
-func (h *handler) areAllMissed(dutyType duty.Type, slot duty.Slot, missed map[duty.ValidatorIndex]bool) bool {
+func (h *handler) areAllMissed(c *call, dutyType duty.Type, slot duty.Slot, missed map[duty.ValidatorIndex]bool) bool {
 	view := h.Node.GetView()
-	result := view.QueryDuties(view.Clock.Elapsed, dutyType, slot, "")
+	result := c.queryDuties(&view, dutyType, slot)
 	for definition := range result.Definitions.Values() {
 		if !missed[definition.ValidatorIndex] {
 			return false

@@ -32,7 +32,8 @@ type Options struct {
 	// HasGate holds each production request until its duty has fired.
 	HasGate bool
 	// CheckAccess returns an error, and the status code of the refusal, for a request that must not be served.
-	CheckAccess func(*http.Request) (statusCode int, err error)
+	// Otherwise it returns the sorted IDs of the clusters to which the request is limited, or none.
+	CheckAccess func(*http.Request) (clusterIDs []string, statusCode int, err error)
 	// Transport replaces the handler's own connections to the upstreams.
 	Transport  http.RoundTripper
 	Logger     *slog.Logger
@@ -61,7 +62,7 @@ type handler struct {
 // NewHandler returns the handler of all routes. It runs goroutines only for requests.
 func NewHandler(options Options) (http.Handler, error) {
 	if options.CheckAccess == nil {
-		options.CheckAccess = func(*http.Request) (int, error) { return http.StatusOK, nil }
+		options.CheckAccess = func(*http.Request) ([]string, int, error) { return nil, http.StatusOK, nil }
 	}
 	h := &handler{
 		Options:          options,
@@ -88,7 +89,8 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // serveRequest returns an error only if it has written nothing.
 func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request) error {
-	if statusCode, err := h.CheckAccess(request); err != nil {
+	clusterIDs, statusCode, err := h.CheckAccess(request)
+	if err != nil {
 		return newError(statusCode, "%v", err)
 	}
 	target, err := parseRoute(request)
@@ -96,13 +98,17 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	if target.getResource() == "events" {
-		return h.serveEvents(writer, request, target)
+		return h.serveEvents(writer, request, target, clusterIDs)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	request = request.WithContext(ctx)
 	c, err := h.readCall(request, target)
 	if err != nil {
+		return err
+	}
+	c.clusterIDs = clusterIDs
+	if err := h.checkScope(ctx, c); err != nil {
 		return err
 	}
 	if endpoint, isDutyRoute := findDutyEndpoint(c); isDutyRoute {

@@ -37,17 +37,14 @@ func (d *daemon) serveBeaconAPI(ctx context.Context) error {
 }
 
 // checkBeaconAPIAccess also takes the token as a password, because many validator clients accept only a URL.
-func (d *daemon) checkBeaconAPIAccess(request *http.Request) (statusCode int, err error) {
+func (d *daemon) checkBeaconAPIAccess(request *http.Request) (clusterIDs []string, statusCode int, err error) {
 	if _, password, isBasic := request.BasicAuth(); isBasic {
 		request = request.Clone(request.Context())
 		request.Header.Set("Authorization", "Bearer "+password)
 	}
 	grant, err := d.reloader.credentials.GetPolicy().CheckRequest(request)
-	if err == nil {
-		err = grant.CheckRoute(access.Read, false)
-	}
 	if refusal, isRefused := errors.AsType[*access.Refusal](err); isRefused {
-		return refusal.StatusCode, refusal
+		return nil, refusal.StatusCode, refusal
 	}
-	return http.StatusOK, nil
+	return grant.Clusters, http.StatusOK, nil
 }

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 
 	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/settings"
@@ -21,6 +22,8 @@ type AccessOptions struct {
 	AuthTokenFile           string
 	AccessFile              string
 	TLSCertFile, TLSKeyFile string
+	// AccessPollInterval is zero unless the files are reread without a reload.
+	AccessPollInterval time.Duration
 	// tokenFlag is the flag of AuthTokenFile, if that is not --auth-token-file.
 	tokenFlag string
 }
@@ -87,14 +90,17 @@ type credentials struct {
 	logger *slog.Logger
 	// publicAddress is that of a listener that needs tokens, or nil.
 	publicAddress net.Addr
-	// reloadMutex keeps a reload that has read older files from finishing last.
+	// reloadMutex guards files, and keeps a reload that has read older files from finishing last.
 	reloadMutex sync.Mutex
+	// files is what the start or the last reload has named.
+	files *AccessOptions
 }
 
 // loadFiles precedes openListener.
 func (c *credentials) loadFiles(options *AccessOptions) error {
 	policy, policyErr := options.readPolicy()
 	certificate, certificateErr := options.readCertificate()
+	c.files = options
 	c.SetPolicy(policy)
 	c.SetCertificate(certificate)
 	return cmp.Or(policyErr, certificateErr)
@@ -123,15 +129,23 @@ func (c *credentials) formatURL(listener net.Listener) string {
 	return "http://" + listener.Addr().String()
 }
 
+// switchFiles is reloadFiles for the paths of changed settings.
+func (c *credentials) switchFiles(options *AccessOptions) error {
+	c.reloadMutex.Lock()
+	c.files = options
+	c.reloadMutex.Unlock()
+	return c.reloadFiles()
+}
+
 // reloadFiles replaces the tokens and the certificate independently, so that an error of one does not delay the other.
-func (c *credentials) reloadFiles(options *AccessOptions) error {
+func (c *credentials) reloadFiles() error {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
 	var errs []error
-	if err := c.reloadPolicy(options); err != nil {
+	if err := c.reloadPolicy(c.files); err != nil {
 		errs = append(errs, fmt.Errorf("%w; the previous tokens stay in use", err))
 	}
-	if err := c.reloadCertificate(options); err != nil {
+	if err := c.reloadCertificate(c.files); err != nil {
 		errs = append(errs, fmt.Errorf("%w; the previous certificate stays in use", err))
 	}
 	return errors.Join(errs...)
@@ -165,4 +179,11 @@ func (c *credentials) reloadCertificate(options *AccessOptions) error {
 		c.logger.Info("certificate replaced", "expires_at", next.Leaf.NotAfter)
 	}
 	return nil
+}
+
+func (c *credentials) getExpirySeconds() float64 {
+	if certificate := c.GetCertificate(); certificate != nil {
+		return float64(certificate.Leaf.NotAfter.Unix())
+	}
+	return 0
 }

@@ -63,6 +63,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, d.api)) })
 	group.Go(func() error { return d.runScheduler(groupContext, signals) })
+	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval, d.reloader.credentials.reloadFiles)
 	if d.beaconListener != nil {
 		group.Go(func() error { return d.serveBeaconAPI(groupContext) })
 	}

@@ -46,10 +46,12 @@ func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options Ex
 	}
 	ctx, signals := installSignalHandlers(ctx)
 	go handleSignals(ctx, signals.validators, func() {
-		if err := held.reloadFiles(&options.AccessOptions); err != nil {
+		if err := held.reloadFiles(); err != nil {
 			options.Logger.Error("reload failed", "error", err)
 		}
 	})
+	accessPoller := &poller{subject: "tokens and certificates", logger: options.Logger}
+	go accessPoller.pollUntilCancelled(ctx, options.AccessPollInterval, held.reloadFiles)
 	collector, registry, mux := newQuorumCollector(), prometheus.NewRegistry(), http.NewServeMux()
 	registry.MustRegister(collector)
 	mux.Handle("GET /metrics", httpapi.ProtectHandler(&held.Guard, func(grant *access.Grant) http.Handler {

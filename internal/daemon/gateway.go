@@ -1,8 +1,8 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net"
@@ -26,6 +26,8 @@ type GatewayOptions struct {
 	// Gateway is completed with tokens, a logger and a registerer.
 	Gateway           gateway.Config
 	ReplicaTokenFiles []string
+	// CAFile holds the certificates that verify the replicas.
+	CAFile string
 }
 
 type gatewayDaemon struct {
@@ -52,15 +54,18 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	reloads := newReloadQueue(d.reloadFiles)
 	api := httpapi.Options{
 		Scheduler: gatewayAPI{d.gateway, groupContext}, Guard: &d.reloader.credentials.Guard,
 		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true,
+		Reload: reloads.requestReload, ReadNextPolicy: options.readPolicy,
 	}
 	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),
 		"url", d.reloader.credentials.formatURL(d.listener))
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, api)) })
 	group.Go(func() error { return markTransient(d.gateway.Run(groupContext)) })
-	go handleSignals(groupContext, signals.validators, d.reloadTokens)
+	go handleSignals(groupContext, signals.validators, func() { _, _ = reloads.requestReload(ctx) }) // The result is logged.
+	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval, d.reloadCredentials)
 	go handleSignals(groupContext, signals.faults, func() { d.reloader.logFaultReload(d.gateway.ReloadFaults()) })
 	if err := notifyReady(); err != nil {
 		logger.Error("notify the service manager", "error", err)
@@ -76,14 +81,19 @@ func (d *gatewayDaemon) openGateway() (err error) {
 	if d.gateway, err = gateway.New(d.options.Gateway); err != nil {
 		return err
 	}
-	if err := d.loadReplicaTokens(); err != nil {
+	if err := d.loadReplicaCredentials(); err != nil {
 		return err
 	}
 	d.listener, err = d.reloader.openListener()
 	return err
 }
 
-func (d *gatewayDaemon) loadReplicaTokens() (err error) {
+func (d *gatewayDaemon) loadReplicaCredentials() error {
+	rootCAs, err := settings.ReadRootCAs(d.options.CAFile)
+	if err != nil {
+		return fmt.Errorf("--tls-ca-file: %w", err)
+	}
+	d.gateway.SetRootCAs(rootCAs)
 	tokens := make([]string, len(d.options.ReplicaTokenFiles))
 	for index, path := range d.options.ReplicaTokenFiles {
 		if tokens[index], err = settings.ReadListedToken(path); err != nil {
@@ -96,14 +106,19 @@ func (d *gatewayDaemon) loadReplicaTokens() (err error) {
 	return nil
 }
 
-func (d *gatewayDaemon) reloadTokens() {
-	err := cmp.Or(d.reloader.credentials.reloadFiles(&d.options.AccessOptions), d.loadReplicaTokens())
+func (d *gatewayDaemon) reloadCredentials() error {
+	return errors.Join(d.reloader.credentials.reloadFiles(), d.loadReplicaCredentials())
+}
+
+func (d *gatewayDaemon) reloadFiles() (duty.ValidatorChanges, error) {
+	err := d.reloadCredentials()
 	d.reloader.hasFailed.Store(err != nil)
 	if err != nil {
 		d.reloader.logger.Error("reload failed", "error", err)
-		return
+	} else {
+		d.reloader.logger.Info("tokens reloaded")
 	}
-	d.reloader.logger.Info("tokens reloaded")
+	return duty.ValidatorChanges{}, err
 }
 
 // gatewayAPI adapts a gateway to httpapi.Scheduler.

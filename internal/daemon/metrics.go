@@ -21,8 +21,13 @@ func newMetricsRegistry(version string, logs *logWriter, reloader *reloader) *pr
 			Name: "dutyd_log_lines_dropped_total", Help: "Log lines dropped because the daemon's stderr was blocked or closed.",
 		}, func() float64 { return float64(logs.droppedCount.Load()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "dutyd_reload_failed", Help: "1 from a failed reload until a successful one.",
-		}, func() float64 { return convertBoolToGauge(reloader.hasFailed.Load()) }),
+			Name: "dutyd_reload_failed", Help: "1 from a failed reload, or poll of the tokens and certificates, until a successful one.",
+		}, func() float64 {
+			return convertBoolToGauge(reloader.hasFailed.Load() || reloader.accessPoller.hasFailed.Load())
+		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "dutyd_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the listeners' certificate expires, or 0 without TLS.",
+		}, reloader.credentials.getExpirySeconds),
 	)
 	return registry
 }

@@ -22,13 +22,17 @@ type reloader struct {
 	logger      *slog.Logger
 	credentials credentials
 	// hasFailed is true from a failed reload until a successful one.
-	hasFailed atomic.Bool
+	hasFailed    atomic.Bool
+	accessPoller poller
 	// reloaded holds the last valid settings that a reload has read, or nil.
 	reloaded atomic.Pointer[Options]
 }
 
 func newReloader(options *Options, logger *slog.Logger) *reloader {
-	return &reloader{options: options, logger: logger, credentials: credentials{logger: logger}}
+	return &reloader{
+		options: options, logger: logger, credentials: credentials{logger: logger},
+		accessPoller: poller{subject: "tokens and certificates", logger: logger},
+	}
 }
 
 // openListener installs the first tokens and certificate, and listens on --listen.
@@ -56,7 +60,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	if err != nil {
 		err = errors.New(settings.RedactURLs(err.Error()))
 		r.logger.Error("reload failed, the previous validator list stays in use", "error", err)
-		return changes, err
+		return changes, fmt.Errorf("%w; the previous validator list stays in use", err)
 	}
 	r.logger.Info("validators reloaded", "total", current.GetStatus().Validators.Total, "added", len(changes.Added), "removed", len(changes.Removed), "pending", len(changes.Pending))
 	changes.RestartRequired = r.reloaded.Load().listRestartSettings(r.options)
@@ -72,7 +76,7 @@ func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 		return err
 	}
 	// The tokens come first, so that no other error delays a revocation.
-	if err := r.credentials.reloadFiles(&next.AccessOptions); err != nil {
+	if err := r.credentials.switchFiles(&next.AccessOptions); err != nil {
 		return err
 	}
 	var chain *duty.ChainSpec

@@ -48,8 +48,8 @@ func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
 func TestReloadKeepsTheTokenOfANonLoopbackListener(t *testing.T) {
 	running, _ := newRunningOptions(t)
 	c := &credentials{logger: slog.New(slog.DiscardHandler), publicAddress: &net.TCPAddr{IP: net.IPv4zero}}
-	require.NoError(t, c.reloadFiles(&running.AccessOptions))
-	if c.reloadFiles(&AccessOptions{}) == nil || len(c.GetPolicy()) != 1 {
+	require.NoError(t, c.switchFiles(&running.AccessOptions))
+	if c.switchFiles(&AccessOptions{}) == nil || len(c.GetPolicy()) != 1 {
 		t.Error("the token was removed")
 	}
 }

@@ -63,7 +63,7 @@ func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write
 func (s *server) handleReload(writer http.ResponseWriter, request *http.Request) error {
 	changes, err := s.Reload(request.Context())
 	if err != nil {
-		return newError(http.StatusUnprocessableEntity, "%v; the previous validator list stays in use", err)
+		return newError(http.StatusUnprocessableEntity, "%v", err)
 	}
 	return writeJSON(writer, changes)
 }

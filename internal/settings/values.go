@@ -99,6 +99,18 @@ func NewDurationValue(target *time.Duration, defaultValue time.Duration) pflag.V
 	})
 }
 
+// NewIntervalValue returns a flag value for the interval of a poll, which is zero unless the flag is set.
+func NewIntervalValue(target *time.Duration) pflag.Value {
+	const minInterval = 100 * time.Millisecond
+	return NewValue(target, "", func(text string) (time.Duration, error) {
+		interval, err := time.ParseDuration(text)
+		if err != nil || interval < minInterval {
+			return 0, fmt.Errorf("%.40q is not a duration of at least %s, such as 30s or 5m", text, minInterval)
+		}
+		return interval, nil
+	})
+}
+
 // NewOffsetsValue returns a list value for TYPE=DURATION elements, which it adds to offsets.
 func NewOffsetsValue(offsets map[duty.Type]time.Duration) pflag.Value {
 	return NewListValue(func(element string) error {

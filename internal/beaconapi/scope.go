@@ -1,0 +1,192 @@
+package beaconapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/go-faster/jx"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
+)
+
+// scopeRule says what a client that is limited to some clusters can do on a resource.
+type scopeRule int
+
+const (
+	// ruleRefused is the rule of each resource that scopeRules lacks.
+	ruleRefused scopeRule = iota
+	// ruleOpen is for data that every beacon node has, and for messages that carry a validator's signature.
+	ruleOpen
+	// ruleOwnDuties is for the routes of dutyEndpoints, where serveDuties checks the indices.
+	ruleOwnDuties
+	// ruleOwnValidators is for unsigned settings, such as a fee recipient, in a list of objects with a validator_index.
+	ruleOwnValidators
+	// ruleOwnProposal is for what is built with the settings of the proposer of the slot in the path.
+	ruleOwnProposal
+)
+
+var scopeRules = map[string]scopeRule{
+	"config/spec": ruleOpen, "config/fork_schedule": ruleOpen, "config/deposit_contract": ruleOpen,
+	"node/syncing": ruleOpen, "node/version": ruleOpen, "node/health": ruleOpen, "node/peer_count": ruleOpen,
+	"beacon/genesis": ruleOpen, "beacon/states": ruleOpen, "beacon/headers": ruleOpen, "beacon/pool": ruleOpen,
+	"beacon/blocks": ruleOpen, "beacon/blinded_blocks": ruleOpen, "beacon/execution_payload_envelopes": ruleOpen,
+
+	"validator/attestation_data": ruleOpen, "validator/payload_attestation_data": ruleOpen,
+	"validator/aggregate_attestation": ruleOpen, "validator/aggregate_and_proofs": ruleOpen,
+	"validator/sync_committee_contribution": ruleOpen, "validator/contribution_and_proofs": ruleOpen,
+	"validator/register_validator": ruleOpen, "validator/proposer_preferences": ruleOpen, "validator/liveness": ruleOpen,
+
+	"validator/duties": ruleOwnDuties,
+
+	"validator/prepare_beacon_proposer":        ruleOwnValidators,
+	"validator/beacon_committee_subscriptions": ruleOwnValidators,
+	"validator/sync_committee_subscriptions":   ruleOwnValidators,
+
+	"validator/blocks":                      ruleOwnProposal,
+	"validator/blinded_blocks":              ruleOwnProposal,
+	"validator/execution_payload_envelopes": ruleOwnProposal,
+}
+
+// openTopics holds the topics that describe only the chain. Others, such as payload_attributes or single_attestation,
+// show which validators use the beacon node.
+var openTopics = []string{
+	"head", "head_v2", "block", "block_gossip", "chain_reorg", "finalized_checkpoint",
+	"execution_payload", "execution_payload_available",
+}
+
+// checkScope returns an error for a call that concerns other clusters than c.clusterIDs.
+func (h *handler) checkScope(ctx context.Context, c *call) error {
+	if len(c.clusterIDs) == 0 {
+		return nil
+	}
+	_, isDutyRoute := findDutyEndpoint(c)
+	switch rule := scopeRules[c.getResource()]; {
+	case rule == ruleOpen, rule == ruleOwnDuties && isDutyRoute:
+		return nil
+	case rule == ruleOwnValidators:
+		indices, err := h.parseSettingIndices(c)
+		if err != nil {
+			return err
+		}
+		return h.checkIndices(ctx, c, indices)
+	case rule == ruleOwnProposal && len(c.segments) > 3:
+		return h.checkProposal(ctx, c)
+	}
+	return newError(http.StatusForbidden, "path %.200q needs a token without clusters", c.path)
+}
+
+// checkIndices refuses a validator of another cluster and one that is not listed in the same way.
+func (h *handler) checkIndices(ctx context.Context, c *call, indices []duty.ValidatorIndex) error {
+	if len(c.clusterIDs) == 0 {
+		return nil
+	}
+	var foreign duty.ValidatorIndex
+	var isOwn bool
+	h.waitForView(ctx, voteTimeout, func(view *View) bool {
+		for position, index := range indices {
+			foreign = index
+			if !c.hasValidator(view, index) {
+				return view.Spec != nil && !view.Registry.IsLookupPending() // Otherwise it can be listed by its key.
+			}
+			if (position+1)%elementsPerYield == 0 {
+				h.work.YieldProcessor()
+			}
+		}
+		isOwn = true
+		return true
+	})
+	if !isOwn {
+		return newError(http.StatusForbidden, "validator %d is not in the token's clusters", foreign)
+	}
+	return nil
+}
+
+func (c *call) hasValidator(view *View, index duty.ValidatorIndex) bool {
+	if len(c.clusterIDs) == 0 {
+		return true
+	}
+	id := view.Registry.FindClusterID(duty.Validator{Index: index})
+	_, found := slices.BinarySearch(c.clusterIDs, id)
+	return found && id != ""
+}
+
+// parseSettingIndices returns every index that an upstream could read from the body, whatever the spelling of its key.
+func (h *handler) parseSettingIndices(c *call) (indices []duty.ValidatorIndex, err error) {
+	if strings.HasPrefix(c.header.Get("Content-Type"), sszType) || c.header.Get("Content-Encoding") != "" {
+		return nil, newError(http.StatusUnsupportedMediaType, "a token with clusters must send uncompressed %s", jsonType)
+	}
+	c.header.Set("Content-Type", jsonType)
+	decodeIndex := func(decoder *jx.Decoder, key []byte) error {
+		if !strings.EqualFold(strings.ReplaceAll(string(key), "_", ""), "validatorindex") {
+			return decoder.Skip()
+		}
+		indices = append(indices, 0)
+		if len(indices)%elementsPerYield == 0 {
+			h.work.YieldProcessor()
+		}
+		return decodeInteger(decoder, &indices[len(indices)-1])
+	}
+	decoder := jx.DecodeBytes(c.body)
+	err = decoder.Arr(func(decoder *jx.Decoder) error {
+		count := len(indices)
+		if err := decoder.ObjBytes(decodeIndex); err != nil || len(indices) > count {
+			return err
+		}
+		return errors.New("an element has no validator_index")
+	})
+	if err != nil || !errors.Is(decoder.Skip(), io.EOF) {
+		return nil, newError(http.StatusBadRequest, "expected one JSON array of objects with a validator_index: %.200v",
+			cmp.Or(err, errors.New("data follows the array")))
+	}
+	return indices, nil
+}
+
+func (h *handler) checkProposal(ctx context.Context, c *call) error {
+	var slot duty.Slot
+	if err := slot.UnmarshalText([]byte(c.segments[3])); err != nil {
+		return newError(http.StatusBadRequest, "%v", err)
+	}
+	var status duty.Status
+	h.waitForView(ctx, voteTimeout, func(view *View) bool {
+		status = c.queryDuties(view, duty.Proposer, slot).Status
+		return status != duty.Unresolved
+	})
+	switch status {
+	case duty.Assigned:
+		return nil
+	case duty.Unresolved:
+		return newError(http.StatusServiceUnavailable, "the proposer of slot %d is unresolved", slot)
+	}
+	return newError(http.StatusForbidden, "no validator of the token's clusters proposes in slot %d", slot)
+}
+
+// queryDuties returns the duties of the call's clusters.
+func (c *call) queryDuties(view *View, dutyType duty.Type, slot duty.Slot) duty.SetResult {
+	return clusterset.QueryDuties(c.clusterIDs, func(clusterID string) duty.SetResult {
+		return view.QueryDuties(view.Clock.Elapsed, dutyType, slot, clusterID)
+	})
+}
+
+func checkTopics(clusterIDs, topics []string) error {
+	for _, topic := range topics {
+		if len(clusterIDs) > 0 && !slices.Contains(openTopics, topic) {
+			return newError(http.StatusForbidden, "topic %s needs a token without clusters", topic)
+		}
+	}
+	return nil
+}
+
+// isNarrowed reports whether current lacks a cluster of previous. Both are sorted, and an empty list has all clusters.
+func isNarrowed(previous, current []string) bool {
+	isLost := func(id string) bool {
+		_, found := slices.BinarySearch(current, id)
+		return !found
+	}
+	return len(current) > 0 && (len(previous) == 0 || slices.ContainsFunc(previous, isLost))
+}
