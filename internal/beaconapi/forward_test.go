@@ -260,11 +260,11 @@ func TestLargeResponseIsStreamed(t *testing.T) {
 func TestRevokedTokenEndsAnEventStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, revokedAt := newFixture(t, 1, nil), time.Now().Add(3*slotDuration)
-		f.options.CheckAccess = func(*http.Request) (int, error) {
+		f.options.CheckAccess = func(*http.Request) ([]string, int, error) {
 			if time.Now().Before(revokedAt) {
-				return http.StatusOK, nil
+				return nil, http.StatusOK, nil
 			}
-			return http.StatusUnauthorized, errors.New("revoked")
+			return nil, http.StatusUnauthorized, errors.New("revoked")
 		}
 		f.startAndSettle()
 		actual := f.sendRequest("/eth/v1/events?topics=head", "")

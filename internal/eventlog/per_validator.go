@@ -126,7 +126,7 @@ func (b *batch) generateValidatorEvent() (found bool, err error) {
 	if !isInMemory && p.fromMemory.hasEvent(p.lastID) {
 		p.lastRow = rowPosition{rowIndex: -1}
 	} else if p.lastRow.getID(records) != p.lastID {
-		p.lastRow, _ = locateEvent(records, p.lastID)
+		p.lastRow = b.locateVisibleEvent(p.lastID)
 	}
 	for next := p.lastRow; next.recordIndex < len(records); {
 		stored := &records[next.recordIndex]
@@ -149,6 +149,19 @@ func (b *batch) generateValidatorEvent() (found bool, err error) {
 		return true, nil
 	}
 	return false, nil
+}
+
+// locateVisibleEvent takes a firing outside the cluster filter for one that the slot lacks. Its ID can be computed, so
+// the position at which a stream resumes would otherwise show whether any validator has fired.
+func (b *batch) locateVisibleEvent(id duty.EventID) rowPosition {
+	located, found := locateEvent(b.events.records, id)
+	if found && b.filter.clusters != nil {
+		stored := &b.events.records[located.recordIndex]
+		if isSplit(stored) && !b.filter.clusters.HasKey(stored.Rows.Clusters[located.rowIndex]) {
+			return rowPosition{rowIndex: -1}
+		}
+	}
+	return located
 }
 
 // generateRowEvent reads the clock once for the consecutive rows of a batch, which takes microseconds.

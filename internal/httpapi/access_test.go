@@ -1,12 +1,19 @@
 package httpapi
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // Adding a route to either list needs a reader's decision. cmd/dutyd checks what scopedPatterns return.
@@ -59,5 +66,89 @@ func TestRouteWithoutARoleNeedsAnUnscopedAdmin(t *testing.T) {
 		if grant.CheckRoute(added.role, added.appliesScope) == nil {
 			t.Errorf("grant %+v is admitted", grant)
 		}
+	}
+}
+
+func (f *fixture) connectStream(token string, clusterIDs ...string) *client.Connection {
+	f.token = token
+	connection, err := f.newClient().Connect(f.t.Context(), duty.SubscribeOptions{Clusters: clusterIDs, Name: token})
+	require.NoError(f.t, err)
+	f.t.Cleanup(connection.Close)
+	_, err = connection.ReadEvent()
+	require.NoError(f.t, err)
+	return connection
+}
+
+func TestReloadEndsOnlyTheStreamsThatLoseACluster(t *testing.T) {
+	f := newFixture(t).startServer()
+	newGrant := func(clusterIDs ...string) *access.Grant {
+		return &access.Grant{Role: access.Read, Clusters: clusterIDs}
+	}
+	const first, second, third = "cluster-0", "cluster-1", "cluster-2"
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{
+		"kept": newGrant(first, third), "revoked": newGrant(first), "narrowed": newGrant(first, second),
+		"widened": newGrant(second), "unscoped": newGrant(second), "scoped": newGrant(),
+	}))
+	// Validator i is in cluster i % 3. A stream without expected validators must end.
+	streams := map[*client.Connection][]duty.ValidatorIndex{
+		f.connectStream("kept"):            {0, 2, 3, 5},
+		f.connectStream("narrowed", first): {0, 3},
+		f.connectStream("widened"):         {1, 2, 4, 5},
+		f.connectStream("widened", second): {1, 4},
+		f.connectStream("unscoped"):        {0, 1, 2, 3, 4, 5},
+		f.connectStream("revoked"):         nil,
+		f.connectStream("narrowed"):        nil,
+		f.connectStream("scoped"):          nil,
+	}
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{
+		"kept": newGrant(first, third), "narrowed": newGrant(first), "widened": newGrant(second, third),
+		"unscoped": newGrant(), "scoped": newGrant(first, second, third),
+	}))
+	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 6, 3))
+	for connection, expected := range streams {
+		if event, err := connection.ReadEvent(); !slices.Equal(event.Validators, expected) || (err != nil) != (expected == nil) {
+			t.Errorf("the stream has validators %v and error %v, expected %v", event.Validators, err, expected)
+		}
+	}
+}
+
+func TestLongClusterFilterIsSentInABody(t *testing.T) {
+	f := newFixture(t).startServer()
+	clusterIDs := []string{"odd", "cluster-1"}
+	for index := range 5000 {
+		clusterIDs = append(clusterIDs, fmt.Sprintf("0x%064x", index))
+	}
+	connection := f.connectStream("", clusterIDs...)
+	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 4, 2))
+	if event, err := connection.ReadEvent(); !slices.Equal(event.Validators, []duty.ValidatorIndex{1, 3}) {
+		t.Errorf("the event has validators %v and error %v, expected 1 and 3", event.Validators, err)
+	}
+	if validators, err := f.newClient().ListFilteredValidators(t.Context(), clusterIDs); len(validators) != 1 {
+		t.Errorf("the list is %v, %v; expected one validator", validators, err)
+	}
+	_, err := f.newClient().ListFilteredValidators(t.Context(), slices.Repeat(clusterIDs, 3))
+	harness.AssertContains(t, fmt.Sprint(err), "HTTP 413")
+}
+
+func TestScopedStatusNamesNoOtherCluster(t *testing.T) {
+	status := duty.NodeStatus{
+		Validators: duty.ValidatorCounts{Total: 777}, Epochs: []duty.EpochStatus{{DutyCount: 777}},
+		Store: duty.StoreStatus{SizeBytes: 777}, Replicas: []duty.ReplicaStatus{{VoteCount: 777}},
+		Upstreams: []duty.UpstreamStatus{{LastError: "validator 777 has another key"}},
+		Subscribers: []duty.SubscriberStatus{
+			{Name: "own", Filter: &duty.SubscriberFilter{Clusters: []string{"alpha"}}},
+			{Name: "beta", Filter: &duty.SubscriberFilter{Clusters: []string{"beta"}}, Slot: 777},
+			{Name: "alpha and beta", Filter: &duty.SubscriberFilter{Clusters: []string{"alpha", "beta"}}},
+			{Name: duty.ObserverPrefix + "for beta and all others"},
+		},
+	}
+	body, err := json.Marshal(restrictStatus(&status, &access.Grant{Role: access.Read, Clusters: []string{"alpha"}}))
+	require.NoError(t, err)
+	if strings.Contains(string(body), "beta") || strings.Contains(string(body), "777") {
+		t.Errorf("the status is %s", body)
+	}
+	harness.AssertContains(t, string(body), `"own"`, `"(shared)"`, `"dutyd (shared)"`)
+	if len(status.Subscribers[2].Filter.Clusters) != 2 {
+		t.Error("the shared filter was modified")
 	}
 }

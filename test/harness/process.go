@@ -87,7 +87,7 @@ func (p *Process) WaitForOutput(pattern string) string {
 // WaitForURL returns the URL that a dutyd process logs at start, in either log format.
 func (p *Process) WaitForURL() string {
 	p.t.Helper()
-	return p.WaitForOutput(`dutyd started.*(http://[0-9.:]+)`)
+	return p.WaitForOutput(`dutyd started.*(https?://[0-9.:]+)`)
 }
 
 // SendSignal sends signal to the process.

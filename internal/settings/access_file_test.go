@@ -1,0 +1,59 @@
+package settings
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/test/harness"
+)
+
+func readAccessFile(t *testing.T, content string) (map[string]*access.Grant, error) {
+	directory := t.TempDir()
+	harness.WriteFile(t, directory, "first", "secret-1\r\n")
+	harness.WriteFile(t, directory, "second", "secret-2")
+	return ReadAccessFile(harness.WriteFile(t, directory, "access.yaml", content))
+}
+
+func TestAccessFileGivesEachTokenItsGrant(t *testing.T) {
+	for content, expected := range map[string]map[string]*access.Grant{
+		"[]": {}, "# nobody\n": {},
+		"\ufeff- token-file: first\r\n  role: Admin\r\n- {token-file: second, role: read, clusters: [b, 007, 0x1F, 'a,b', b]}\r\n": {
+			"secret-1": {Role: access.Admin},
+			"secret-2": {Role: access.Read, Clusters: []string{"007", "0x1F", "a,b", "b"}},
+		},
+	} {
+		if actual, err := readAccessFile(t, content); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q gives %v, %v; expected %v", content, actual, err, expected)
+		}
+	}
+}
+
+func TestInvalidAccessFileGrantsNothing(t *testing.T) {
+	const entry = "- token-file: first\n  role: read\n"
+	for content, messagePart := range map[string]string{
+		"":                                   "the file is empty",
+		"token-file: first\n":                "line 1: expected one YAML document",
+		"- first\n":                          "expected an entry",
+		"- token-file: first\n":              "access.yaml:1: the entry lacks the key role",
+		"- role: read\n":                     "lacks the key token-file",
+		"- {token-file: '', role: read}":     "expected the path of one file",
+		"- {token-file: absent, role: read}": "no such file",
+		"- {token-file: first, role: write}": `"write", expected read or admin`,
+		"- {token: secret-1, role: read}":    `unknown key "token"`,
+		entry + "  cluster: [alpha]\n":       `unknown key "cluster"`,
+		entry + "  clusters: []\n":           "at least one ID",
+		entry + "  clusters:\n":              "at least one ID",
+		entry + "  clusters: alpha, beta\n":  "such as [alpha]",
+		entry + "  clusters: [alpha, '']\n":  "element 2",
+		entry + "  token-file: second\n":     "start each entry with a dash",
+		entry + entry:                        "access.yaml:3: the token is the same as on line 1",
+		entry + "---\n  clusters: [alpha]\n": "expected one YAML document",
+	} {
+		grants, err := readAccessFile(t, content)
+		if grants != nil || err == nil || !strings.Contains(err.Error(), messagePart) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%q gives %v, %v; expected an error with %q and without a token", content, grants, err, messagePart)
+		}
+	}
+}
