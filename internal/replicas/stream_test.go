@@ -246,3 +246,17 @@ func TestPastSlotIsRebuiltAgainWhenAReplicaReturns(t *testing.T) {
 	f.step(replicas.Connected{Index: 1, ID: "id1"})
 	expectEvents(t, f.subscribe(options), "101 missed deadline", "attester expired [1]")
 }
+
+func TestCursorOutsideTheFilterDoesNotShowWhetherItsValidatorFired(t *testing.T) {
+	f := newFixture(t)
+	f.receive(0, newVote(1, 2, 3))
+	f.receive(1, newVote(1, 2, 3))
+	f.advanceTo(slot+1, slotEventOffset)
+	options := duty.SubscribeOptions{Clusters: []string{"odd", "absent"}, ToSlot: new(slot)}
+	for _, validator := range []duty.ValidatorIndex{2, 4} {
+		options.Cursor = eventlog.NewDutyID(slot, duty.Attester, validator)
+		expectEvents(t, f.subscribe(options), "attester expired [1]", "attester expired [3]")
+	}
+	options.Cursor = eventlog.NewDutyID(slot, duty.Attester, 1)
+	expectEvents(t, f.subscribe(options), "attester expired [3]")
+}
