@@ -19,8 +19,8 @@ import (
 type scopeRule int
 
 const (
-	// ruleRefused is the rule of each resource that scopeRules lacks.
-	ruleRefused scopeRule = iota
+	// A resource that scopeRules lacks has the zero rule, and is refused.
+	_ scopeRule = iota
 	// ruleOpen is for data that every beacon node has, and for messages that carry a validator's signature.
 	ruleOpen
 	// ruleOwnDuties is for the routes of dutyEndpoints, where serveDuties checks the indices.
