@@ -127,7 +127,8 @@ func TestReloadAppliesOrReportsEachFlag(t *testing.T) {
 	var options daemon.Options
 	var flags pflag.FlagSet
 	addRunFlags(&flags, &options)
-	applied := []string{beaconNodesFlag, authTokenFlag, "access-file", "validators", "beacon-headers-file"}
+	applied := []string{beaconNodesFlag, authTokenFlag, "access-file", "validators", "beacon-headers-file",
+		"validators-token-file", "validators-ca-file", "validators-cert-file", "validators-key-file"}
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if _, isReported := options.FormatRestartSettings()[flag.Name]; isReported == slices.Contains(applied, flag.Name) {
 			t.Errorf("--%s: expected a reload to either apply or report it", flag.Name)

@@ -42,7 +42,7 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 	flags.SortFlags = false
 	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), beaconNodesFlag, "comma-separated `URLS` of the upstreams, in order of preference (required)")
-	flags.StringVar(&options.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit data file, or of a directory of them (required)")
+	addValidatorFlags(flags, &options.ValidatorSource)
 	flags.StringVar(&options.BeaconHeadersFile, "beacon-headers-file", "", "YAML `FILE` of request headers per upstream")
 	addAPIFlags(flags, options)
 	flags.StringVar(&options.BeaconAPIAddress, "beacon-api-listen", "",
@@ -51,6 +51,18 @@ func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 		"hold that client's requests for blocks, attestation data, aggregates and contributions until their duty has fired")
 	addSchedulerFlags(flags, &options.Scheduler)
 	addLogFlags(flags, options)
+}
+
+func addValidatorFlags(flags *pflag.FlagSet, source *daemon.ValidatorSource) {
+	flags.StringVar(&source.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit "+
+		"data file, or of a directory of them; or the URL of a signer's keys (required)")
+	flags.Var(settings.NewIntervalValue(&source.ValidatorsPollInterval), "validators-poll-interval",
+		"`DURATION` after which --validators is reread; if unset, 1m for a URL, and files only by a reload")
+	flags.StringVar(&source.ValidatorsTokenFile, "validators-token-file", "", "`FILE` that holds the bearer token for that URL")
+	flags.StringVar(&source.ValidatorsCAFile, "validators-ca-file", "",
+		"PEM `FILE` of the CA certificates to trust for that URL; if unset, the system's")
+	flags.StringVar(&source.ValidatorsCertFile, "validators-cert-file", "", "PEM `FILE` of a client certificate for that URL")
+	flags.StringVar(&source.ValidatorsKeyFile, "validators-key-file", "", "PEM `FILE` of the client certificate's private key")
 }
 
 func addAPIFlags(flags *pflag.FlagSet, options *daemon.Options) {

@@ -164,6 +164,15 @@ groups:
         expr: dutyd_reload_failed == 1
         labels: {severity: warning}
         annotations: {summary: "The last reload failed, so the files are not in use.", runbook_url: "docs/operations.md#dutydreloadfailed"}
+      - alert: DutydValidatorPollFailed
+        expr: dutyd_validator_poll_failed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The validator list is unreadable, empty or partial, so the previous one is in use.", runbook_url: "docs/operations.md#dutydvalidatorpollfailed"}
+      - alert: DutydCertificateExpiring
+        expr: (dutyd_tls_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 24 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "The TLS certificate expires within a week.", runbook_url: "docs/operations.md#dutydcertificateexpiring"}
       - alert: DutydSubscriberLagging
         expr: dutyd_subscriber_max_lag_slots > 1
         for: 1m

@@ -240,6 +240,25 @@ tests:
             exp_annotations: &DutydReloadFailed {summary: "The last reload failed, so the files are not in use.", runbook_url: "docs/operations.md#dutydreloadfailed"}
   - interval: 1m
     input_series:
+      - {series: 'dutyd_validator_poll_failed{job="dutyd",instance="bad"}', values: "0x6 1x3"}
+      - {series: 'dutyd_validator_poll_failed{job="dutyd",instance="one-poll"}', values: "0x9 1"}
+      - {series: 'dutyd_validator_poll_failed{job="dutyd",instance="corrected"}', values: "1x9 0"}
+      - {series: 'dutyd_tls_certificate_expiry_timestamp_seconds{job="dutyd",instance="bad"}', values: "600000x10"}
+      - {series: 'dutyd_tls_certificate_expiry_timestamp_seconds{job="dutyd",instance="renewed"}', values: "600000x9 700000"}
+      - {series: 'dutyd_tls_certificate_expiry_timestamp_seconds{job="dutyd",instance="plain"}', values: "0x10"}
+    alert_rule_test:
+      - alertname: DutydValidatorPollFailed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: {summary: "The validator list is unreadable, empty or partial, so the previous one is in use.", runbook_url: "docs/operations.md#dutydvalidatorpollfailed"}
+      - alertname: DutydCertificateExpiring
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: {summary: "The TLS certificate expires within a week.", runbook_url: "docs/operations.md#dutydcertificateexpiring"}
+  - interval: 1m
+    input_series:
       - {series: 'dutyd_store_free_bytes{job="dutyd",instance="bad"}', values: "1000000000x10"}
       - {series: 'dutyd_store_free_bytes{job="dutyd",instance="starting"}', values: "2000000000x9 0"}
     alert_rule_test:

@@ -29,7 +29,7 @@ type Options struct {
 	// ReadSettings returns the present settings, for a reload.
 	ReadSettings func() (*Options, error)
 
-	ValidatorsPath    string
+	ValidatorSource
 	BeaconHeadersFile string
 	AccessOptions
 	ListenAddress string
@@ -82,6 +82,7 @@ type daemon struct {
 	scheduler *startingScheduler
 	reloader  *reloader
 	reloads   *reloadQueue
+	loader    *validatorLoader
 	listener  net.Listener
 	api       httpapi.Options
 	// beaconListener is nil without Options.BeaconAPIAddress.
@@ -119,7 +120,8 @@ func (d *daemon) createScheduler() (err error) {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
 	logKernelSourceHint(d.logger, &config, "/proc/self/status", host.ReadKernelState)
-	config.LoadValidators = newValidatorLoader(d.reloader.getValidatorsPath, d.options.Version, d.logger).loadValidators
+	d.loader = newValidatorLoader(d.reloader.getValidatorSource, d.options.Version, &d.reloader.listPoller)
+	config.LoadValidators = d.loader.loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {
@@ -137,6 +139,7 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloads.requestReload(ctx) }) // The result is logged.
 	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)
 	go d.reportStart()
+	go d.pollValidators(ctx)
 	current := d.scheduler.current.Load()
 	err := runUnlessStartIsCancelled(ctx, current)
 	if errors.Is(err, dutytable.ErrNoWindow) {
@@ -151,6 +154,13 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 		}
 	}
 	return markTransient(err)
+}
+
+func (d *daemon) pollValidators(ctx context.Context) {
+	if current, err := d.scheduler.waitForStart(); err == nil {
+		poll := func() error { return d.loader.pollList(ctx, current) }
+		d.reloader.listPoller.pollUntilCancelled(ctx, d.options.getPollInterval(), poll)
+	}
 }
 
 // reportStart does not wait for an upstream, whose outage must not fail the service's start.

@@ -26,6 +26,9 @@ func newMetricsRegistry(version string, logs *logWriter, reloader *reloader) *pr
 			return convertBoolToGauge(reloader.hasFailed.Load() || reloader.accessPoller.hasFailed.Load())
 		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "dutyd_validator_poll_failed", Help: "1 while the polled validator list is unreadable, empty or partial, so that the previous one is in use.",
+		}, func() float64 { return convertBoolToGauge(reloader.listPoller.hasFailed.Load()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "dutyd_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the listeners' certificate expires, or 0 without TLS.",
 		}, reloader.credentials.getExpirySeconds),
 	)

@@ -14,29 +14,37 @@ type poller struct {
 	subject string
 	logger  *slog.Logger
 	// hasFailed is true from a failed poll until a successful one.
-	hasFailed atomic.Bool
+	hasFailed   atomic.Bool
+	lastMessage string
 }
 
-// pollUntilCancelled returns at once if interval is zero. It logs an error only if it differs from the previous one.
+// pollUntilCancelled returns at once if interval is zero.
 func (p *poller) pollUntilCancelled(ctx context.Context, interval time.Duration, poll func() error) {
-	for lastMessage := ""; interval > 0; {
+	for interval > 0 {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(interval):
 		}
-		message := ""
-		if err := poll(); err != nil {
-			message = settings.RedactURLs(err.Error())
+		if err := poll(); ctx.Err() == nil {
+			p.reportOutcome(err)
 		}
-		p.hasFailed.Store(message != "")
-		switch {
-		case message == lastMessage, ctx.Err() != nil:
-		case message == "":
-			p.logger.Info("poll succeeded", "subject", p.subject)
-		default:
-			p.logger.Error("poll failed, the previous values stay in use", "subject", p.subject, "error", message)
-		}
-		lastMessage = message
 	}
+}
+
+// reportOutcome logs an error only if it differs from the previous one. It must not be called concurrently.
+func (p *poller) reportOutcome(err error) {
+	message := ""
+	if err != nil {
+		message = settings.RedactURLs(err.Error())
+	}
+	p.hasFailed.Store(err != nil)
+	switch message {
+	case p.lastMessage:
+	case "":
+		p.logger.Info("poll succeeded", "subject", p.subject)
+	default:
+		p.logger.Error("poll failed, the previous values stay in use", "subject", p.subject, "error", message)
+	}
+	p.lastMessage = message
 }

@@ -22,8 +22,8 @@ type reloader struct {
 	logger      *slog.Logger
 	credentials credentials
 	// hasFailed is true from a failed reload until a successful one.
-	hasFailed    atomic.Bool
-	accessPoller poller
+	hasFailed                atomic.Bool
+	accessPoller, listPoller poller
 	// reloaded holds the last valid settings that a reload has read, or nil.
 	reloaded atomic.Pointer[Options]
 }
@@ -32,6 +32,7 @@ func newReloader(options *Options, logger *slog.Logger) *reloader {
 	return &reloader{
 		options: options, logger: logger, credentials: credentials{logger: logger},
 		accessPoller: poller{subject: "tokens and certificates", logger: logger},
+		listPoller:   poller{subject: "validator list", logger: logger},
 	}
 }
 
@@ -43,8 +44,8 @@ func (r *reloader) openListener() (net.Listener, error) {
 	return r.credentials.openListener(&r.options.AccessOptions, "--listen", r.options.ListenAddress)
 }
 
-func (r *reloader) getValidatorsPath() string {
-	return cmp.Or(r.reloaded.Load(), r.options).ValidatorsPath
+func (r *reloader) getValidatorSource() *ValidatorSource {
+	return &cmp.Or(r.reloaded.Load(), r.options).ValidatorSource
 }
 
 // reloadFiles also logs its error, because a SIGHUP has no caller to return it to and several requests can share it.

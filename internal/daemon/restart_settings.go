@@ -27,7 +27,8 @@ func (o *Options) FormatRestartSettings() map[string]string {
 		"tls-cert-file": fmt.Sprint(o.TLSCertFile != ""),
 		"tls-key-file":  fmt.Sprint(o.TLSKeyFile != ""),
 
-		"access-poll-interval": o.AccessPollInterval.String(),
+		"validators-poll-interval": o.getPollInterval().String(),
+		"access-poll-interval":     o.AccessPollInterval.String(),
 
 		"beacon-api-listen": o.BeaconAPIAddress,
 		"beacon-api-gate":   fmt.Sprint(o.HasBeaconAPIGate),

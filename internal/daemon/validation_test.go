@@ -33,7 +33,7 @@ func TestErrorOmitsThePathOfAURLInListen(t *testing.T) {
 // newRunningOptions returns valid options and their chain, which has 2 s slots.
 func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
 	directory := t.TempDir()
-	options := Options{ValidatorsPath: "validators.txt", ListenAddress: "127.0.0.1:3700", Scheduler: scheduler.Config{
+	options := Options{ValidatorSource: ValidatorSource{ValidatorsPath: "validators.txt"}, ListenAddress: "127.0.0.1:3700", Scheduler: scheduler.Config{
 		BeaconNodes: []string{"http://127.0.0.1:5052"}, DataDir: filepath.Join(directory, "data"), RuntimeDir: filepath.Join(directory, "runtime"),
 		MaxDrift: 700 * time.Millisecond, DutyOffsets: map[duty.Type]time.Duration{duty.Aggregator: time.Second},
 	}}

@@ -35,6 +35,9 @@ func expandPathFlags(flags *pflag.FlagSet) error {
 // ExpandPath replaces a leading ~, which no shell does in a YAML file, a unit file or --flag=~/path.
 // It refuses a $VARIABLE, unless a file has that literal name.
 func ExpandPath(path string) (string, error) {
+	if strings.Contains(path, "://") { // --validators can be a URL, whose password can contain a $.
+		return path, nil
+	}
 	path, err := expandHomeDirectory(path)
 	if err != nil {
 		return "", err

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
+)
+
+func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T) {
+	t.Parallel()
+	n := newNodeWithUpstream(t)
+	directory := filepath.Join(n.directory, "lists")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	harness.SwapVolume(t, directory, map[string]string{"alpha.csv": "0,alpha\n1,alpha\n"})
+	const flags = "--validators lists --validators-poll-interval 100ms"
+	process, url := n.startDaemon(flags)
+	waitForState := func(metric string, expectedClusters ...string) {
+		t.Helper()
+		harness.WaitUntil(t, metric+" with "+strings.Join(expectedClusters, ", "), func() bool {
+			_, metrics := harness.FetchURL(url + "/metrics")
+			_, list := harness.FetchURL(url + "/v1/validators")
+			isExpected := strings.Contains(metrics, metric) && strings.Count(list, `"cluster"`) == len(expectedClusters)
+			for _, cluster := range expectedClusters {
+				isExpected = isExpected && strings.Contains(list, cluster)
+			}
+			return isExpected
+		})
+	}
+	waitForState("dutyd_validator_poll_failed 0", "alpha", "alpha")
+	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "1,beta\n", "gamma.csv": "2,gamma\n3,gamma\n"})
+	waitForState("dutyd_validator_poll_failed 0", "beta", "gamma", "gamma")
+	process.WaitForOutput(`validators polled" total=3 added=2 removed=1`)
+	harness.SwapVolume(t, directory, nil)
+	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
+
+	process.Stop(syscall.SIGTERM)
+	_, url = n.startDaemon(flags)
+	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
+	n.runCommand("reload")
+	waitForState("dutyd_validator_poll_failed 0")
+}

@@ -1,0 +1,74 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/validatorfile"
+)
+
+// maxSettleTime separates the two reads that must agree on a changed list. One read can see a file that is being
+// written, a directory in mid-swap, or a signer that is loading its keys.
+const maxSettleTime = time.Second
+
+// polledScheduler is the part of scheduler.Scheduler that a poll needs.
+type polledScheduler interface {
+	GetStatus() duty.NodeStatus
+	PollValidators(func() ([]duty.Validator, [32]byte, error)) (duty.ValidatorChanges, error)
+}
+
+// pollList applies the list if it has changed, and is complete as far as that can be told.
+func (l *validatorLoader) pollList(ctx context.Context, target polledScheduler) error {
+	source := l.getSource()
+	firstDigest := source.readDigest(ctx, l.release)
+	if inUse := l.digestInUse.Load(); inUse != nil && *inUse == firstDigest {
+		return nil
+	}
+	select {
+	case <-time.After(min(source.getPollInterval(), maxSettleTime)):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	isAccepted := false
+	changes, err := target.PollValidators(func() ([]duty.Validator, [32]byte, error) {
+		// A reload can have changed the source meanwhile. The failure of a poll is logged once, and not each warning.
+		source := l.getSource()
+		validators, digest, err := source.readList(ctx, l.release, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return nil, digest, err
+		}
+		if err := checkCompleteness(source, len(validators), target.GetStatus().Validators.Total); err != nil {
+			return nil, digest, err
+		}
+		if digest != firstDigest {
+			return nil, digest, errors.New("the list has changed between two reads")
+		}
+		isAccepted = true
+		l.digestInUse.Store(new(validatorfile.Digest(digest)))
+		return validators, digest, nil
+	})
+	if err != nil && isAccepted {
+		l.digestInUse.Store(nil)
+	} else if isAccepted {
+		l.logger.Info("validators polled", "total", target.GetStatus().Validators.Total,
+			"added", len(changes.Added), "removed", len(changes.Removed))
+	}
+	return err
+}
+
+// checkCompleteness refuses an empty list, and a signer's list that has lost over half of its keys. A file that shrinks
+// is applied: its validators can have moved to another node, where they would fire too.
+func checkCompleteness(source *ValidatorSource, count, countInUse int) error {
+	switch {
+	case count == 0 && countInUse > 0:
+		return errEmptyList
+	case source.isURL() && 2*count < countInUse:
+		return fmt.Errorf(`the list has %d validators, under half of the %d in use; "dutyd reload" applies it`,
+			count, countInUse)
+	}
+	return nil
+}
