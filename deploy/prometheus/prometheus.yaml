@@ -5,7 +5,7 @@ global:
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: dutyd
-    # With --auth-token-file, add: authorization: {credentials_file: /path/to/token}
+    # With a token that has no clusters, add: authorization: {credentials_file: /path/to/token}
     # For operators with different tokens, copy this job under other names and keep the label below.
     static_configs:
       - targets: ["127.0.0.1:3700"]
