@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/validatorfile"
 )
 
 // maxSettleTime separates the two reads that must agree on a changed list. One read can see a file that is being
@@ -48,7 +47,7 @@ func (l *validatorLoader) pollList(ctx context.Context, target polledScheduler) 
 			return nil, digest, errors.New("the list has changed between two reads")
 		}
 		isAccepted = true
-		l.digestInUse.Store(new(validatorfile.Digest(digest)))
+		l.digestInUse.Store(&digest)
 		return validators, digest, nil
 	})
 	if err != nil && isAccepted {
