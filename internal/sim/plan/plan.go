@@ -52,6 +52,8 @@ type Operator struct {
 	Clock          Clock
 	// Upstreams is in order of preference.
 	Upstreams []int
+	// Replicas is set for a gateway, and holds indices of the run's Operators.
+	Replicas []int
 
 	clockFaults []Fault
 }

@@ -121,7 +121,7 @@ func (p *Plan) expandGateways(random *rand.Rand) *Plan {
 	gateways := &Plan{Scenario: &scenario, RequestBound: p.RequestBound, Upstreams: p.Upstreams}
 	addGateway := func() []int {
 		index, gateway := len(gateways.Operators), p.Operators[0]
-		gateway.Name, gateway.clockFaults = fmt.Sprintf("gateway-%d", index), nil
+		gateway.Name, gateway.Replicas, gateway.clockFaults = fmt.Sprintf("gateway-%d", index), []int{0, 1, 2}, nil
 		gateway.Clock = p.drawClock(random, p.Scenario.Replicas.GatewayErrors, index)
 		gateways.Operators = append(gateways.Operators, gateway)
 		gateways.Subscribers = append(gateways.Subscribers, Subscriber{

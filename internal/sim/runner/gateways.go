@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"bifrost.internal/dutyd/internal/sim/plan"
@@ -11,9 +12,9 @@ import (
 	"bifrost.internal/dutyd/internal/sim/runner/workload"
 )
 
-// prepareGateways sets r.gateways and adds their supervisors, if this shard observes the replicas.
+// prepareGateways sets r.gateways and adds their supervisors, if this shard runs any.
 func (r *runner) prepareGateways() {
-	if r.Plan.Gateways == nil || r.Placement.Gateways.Observers[0] != r.Address {
+	if r.Plan.Gateways == nil || !slices.Contains(r.Placement.Gateways.Observers, r.Address) {
 		return
 	}
 	r.gateways = new(*r.Shard)
@@ -22,22 +23,29 @@ func (r *runner) prepareGateways() {
 	for _, service := range r.Placement.Links {
 		r.gateways.ReplicaURLs = append(r.gateways.ReplicaURLs, service.Address.GetURL())
 	}
-	for index := range r.Plan.Gateways.Operators {
-		r.supervisors = append(r.supervisors, operator.NewSupervisor(r.gateways, index))
+	for index, observer := range r.Placement.Gateways.Observers {
+		if observer == r.Address {
+			r.supervisors = append(r.supervisors, operator.NewSupervisor(r.gateways, index))
+		}
 	}
 }
 
 // startGatewayServices starts the gateways' clients, and a proxy for each link that has a fault.
 func (r *runner) startGatewayServices(ctx context.Context, services *sync.WaitGroup) {
 	services.Go(func() { workload.RunQueries(ctx, r.gateways) })
-	for index := range r.gateways.Plan.Subscribers {
-		services.Go(func() { workload.RunSubscriber(ctx, r.gateways, index) })
+	observers := r.gateways.Placement.Observers
+	for index, subscriber := range r.gateways.Plan.Subscribers {
+		if observers[subscriber.Operator] == r.Address {
+			services.Go(func() { workload.RunSubscriber(ctx, r.gateways, index) })
+		}
 	}
-	for index := range r.gateways.Plan.Operators {
-		services.Go(func() { workload.PollReadiness(ctx, r.gateways, index) })
+	for index, observer := range observers {
+		if observer == r.Address {
+			services.Go(func() { workload.PollReadiness(ctx, r.gateways, index) })
+		}
 	}
 	for replica, service := range r.Placement.Links {
-		if service != r.Placement.Operators[replica] {
+		if service != r.Placement.Operators[replica] && service.Shard == r.Address {
 			services.Go(func() { r.runLink(ctx, replica) })
 		}
 	}

@@ -40,8 +40,12 @@ func (s *Supervisor) buildRunArguments() []string {
 }
 
 func (s *Supervisor) buildGatewayArguments() []string {
+	var replicaURLs []string
+	for _, replica := range s.operator.Replicas {
+		replicaURLs = append(replicaURLs, s.shard.ReplicaURLs[replica])
+	}
 	return formatArguments("gateway", map[string]any{
-		"replicas": strings.Join(s.shard.ReplicaURLs, ","), "replica-token-files": s.shard.AuthTokenPath,
+		"replicas": strings.Join(replicaURLs, ","), "replica-token-files": s.shard.AuthTokenPath,
 		"listen": s.shard.Placement.Operators[s.index].Address.GetListenAddress(), "auth-token-file": s.shard.AuthTokenPath,
 		"fault-file": s.faultFile.path, "max-drift": s.shard.Plan.Scenario.Daemon.MaxDrift,
 	})

@@ -43,8 +43,8 @@ type Placement struct {
 	// ClockSources maps every other shard to the shard whose clock it measures: the first observer of its
 	// site, which in turn measures Reference. An operator and its observer so differ by one local measurement.
 	ClockSources map[Address]Address
-	// Gateways locates the plan's Gateways and their clients, all on the observer of replica 0. Links[i] is where they
-	// reach replica i: at a proxy if that link has a fault, and otherwise at Operators[i].
+	// Gateways locates the plan's Gateways and their clients, each on the observer of its first replica. Links[i] is where they
+	// reach node i: at a proxy if that link has a fault, and otherwise at Operators[i].
 	Gateways *Placement
 	Links    []Service
 
@@ -85,10 +85,11 @@ func New(runPlan *plan.Plan, shards Shards) (*Placement, error) {
 }
 
 func (p *Placement) placeGateways(runPlan *plan.Plan) {
-	p.Gateways, p.Links = &Placement{}, slices.Clone(p.Operators[:plan.ReplicaCount])
-	for range runPlan.Gateways.Operators {
-		p.Gateways.Operators = append(p.Gateways.Operators, p.allocatePort(p.Observers[0]))
-		p.Gateways.Observers = append(p.Gateways.Observers, p.Observers[0])
+	p.Gateways, p.Links = &Placement{}, slices.Clone(p.Operators)
+	for _, gateway := range runPlan.Gateways.Operators {
+		observer := p.Observers[gateway.Replicas[0]]
+		p.Gateways.Operators = append(p.Gateways.Operators, p.allocatePort(observer))
+		p.Gateways.Observers = append(p.Gateways.Observers, observer)
 	}
 	for replica := range p.Links {
 		if len(runPlan.ListFaults(plan.TargetLink, replica)) > 0 {

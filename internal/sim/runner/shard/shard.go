@@ -41,7 +41,7 @@ type Shard struct {
 	RuntimeDirectory string
 	// AuthToken is the content of the file at AuthTokenPath.
 	AuthToken string
-	// ReplicaURLs is set if Plan is the Gateways of the run's plan.
+	// ReplicaURLs is set if Plan is the Gateways of the run's plan. It has the indices of that plan's Operators.
 	ReplicaURLs []string
 }
 
