@@ -57,16 +57,18 @@ func (s *shardSamples) sampleMachine(ctx context.Context, options *runner.Option
 		if err = errors.Join(statErr, cpuErr, diskErr, networkErr); err != nil {
 			break
 		}
-		device := devices["lo"]
-		if !options.Sharding.Local.IsLoopback() {
-			delete(devices, "lo")
-			device = devices.Total()
+		// A tunnel's bytes also count on the device below it, so only the busiest device is used.
+		var byteCount uint64
+		for name, device := range devices {
+			if isLoopback := name == "lo"; isLoopback == options.Sharding.Local.IsLoopback() {
+				byteCount = max(byteCount, device.RxBytes+device.TxBytes)
+			}
 		}
 		total := stat.CPUTotal
 		s.Machine = append(s.Machine, machineSample{
 			At: time.Now(), User: total.User + total.Nice, Kernel: total.System + total.IRQ + total.SoftIRQ,
 			Idle: total.Idle, IOWait: total.Iowait, Steal: total.Steal, CPUStall: float64(cpu.Some.Total) / 1e6,
-			IOStall: float64(disk.Some.Total) / 1e6, NetworkByteCount: float64(device.RxBytes + device.TxBytes),
+			IOStall: float64(disk.Some.Total) / 1e6, NetworkByteCount: float64(byteCount),
 		})
 	}
 	return err
