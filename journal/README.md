@@ -103,3 +103,4 @@ the fix, its cost and its test.
 | | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |
 | | [Peak load](peak-load.md) | Where one node's time goes under 10,000 streams, queries and a reorg, and what each change gained |
 | | [Scale runs](scale-runs.md) | The collective, ten times it and one process per seat, as a ratio to a bare sleep and sync |
+| | [Where the collective's time goes](collective-time.md) | Each phase beside its limit; three replicas per operator through real faults; ten times the size |
