@@ -60,6 +60,7 @@ func listExclusiveCases() []benchmarkCase {
 		{"fleet-direct", fleetSize * meanClusterSize, 1, func(w *worker) { measureFleet(w, directFleet, noLatency) }},
 		{"fleet-shared", fleetSize * meanClusterSize, 1, func(w *worker) { measureFleet(w, sharedFleet, noLatency) }},
 		{"fleet-shared-slow", fleetSize * meanClusterSize, 1, func(w *worker) { measureFleet(w, sharedFleet, tailLatency) }},
+		{"client-queries", 40_000, 1, measureClientQueries},
 		{"burst", 40_000, 1, measureBursts},
 		{"reload-400k", 400_000, 1, measureReloads},
 		{"gateway-client", 120_000, 1, func(w *worker) { measureGateway(w, readWithClient) }},

@@ -91,12 +91,12 @@ func (s *recordedStream) openConnection(config *peakConfig) net.Conn {
 }
 
 func (s *recordedStream) recordResponse(connection net.Conn) {
-	defer connection.Close()
 	for !bytes.HasSuffix(s.data, []byte(endComment)) {
 		if err := s.recordRead(connection); err != nil {
 			log.Fatalf("read the stream of %s after %.200q: %v", s.cluster, s.data[max(0, len(s.data)-200):], err)
 		}
 	}
+	connection.Close()
 }
 
 func (s *recordedStream) recordRead(connection net.Conn) error {

@@ -28,7 +28,8 @@ type Options struct {
 	// MaxDrift bounds the error of this host's wall clock. An event that is received later than MaxDrift before
 	// its slot's end has passed its deadline, unless its Deadline and the daemon's clock both show otherwise.
 	MaxDrift time.Duration
-	// HTTPClient sends the requests. Subscriptions ignore its Timeout. The default is http.DefaultClient.
+	// HTTPClient sends the requests. Subscriptions ignore its Timeout. By default, they use http.DefaultClient, and
+	// queries share up to 64 connections of a copy of http.DefaultTransport.
 	HTTPClient *http.Client
 	// Logger receives one line when a subscription loses its connection, and one when it resumes.
 	Logger *slog.Logger
@@ -38,9 +39,10 @@ type Options struct {
 type Client struct {
 	baseURL string
 	options Options
-	// clockSemaphore admits one request for clock at a time.
-	clockSemaphore chan struct{}
-	clock          atomic.Pointer[clockReading]
+	// requestClient is Options.HTTPClient if that was set. It sends everything but the requests of subscriptions.
+	requestClient *http.Client
+	clockRequests clockRequests
+	clock         atomic.Pointer[clockReading]
 }
 
 // New returns a client of the daemon at baseURL, such as "http://127.0.0.1:3700". It opens no connection.
@@ -55,9 +57,10 @@ func New(baseURL string, options Options) (*Client, error) {
 		return nil, fmt.Errorf("MaxDrift %s is negative", options.MaxDrift)
 	}
 	options.MaxDrift = cmp.Or(options.MaxDrift, DefaultMaxDrift)
+	requestClient := cmp.Or(options.HTTPClient, newRequestClient())
 	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options, clockSemaphore: make(chan struct{}, 1)}, nil
+	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options, requestClient: requestClient}, nil
 }
 
 // QueryDuty returns one validator's duty.

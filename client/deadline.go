@@ -72,55 +72,10 @@ func (c *Client) needsDaemonClock(event *duty.Event, now time.Time) bool {
 
 // fetchDeadline converts the end of the event's slot by a new reading of the daemon's clock.
 func (c *Client) fetchDeadline(ctx context.Context, event *duty.Event, timeout time.Duration) (deadline time.Time, isOpen bool) {
-	ctx, cancel := context.WithTimeout(ctx, min(timeout, event.SlotEnd.Sub(event.SlotStart)))
-	defer cancel()
-	reading, err := c.readClock(ctx)
+	reading, err := c.readClock(ctx, min(timeout, event.SlotEnd.Sub(event.SlotStart)))
 	if err != nil {
 		return time.Time{}, false
 	}
 	deadline = reading.sentAt.Add(event.SlotEnd.Sub(reading.Latest))
 	return deadline, reading.Confirmed && time.Now().Before(deadline)
-}
-
-// clockReading is the daemon's clock at some instant after sentAt.
-type clockReading struct {
-	duty.ClockStatus
-	sentAt time.Time
-}
-
-// maxRateErrorDivisor bounds the rate error of this host's clock by 1/2,000, the largest that NTP corrects.
-const maxRateErrorDivisor = 2000
-
-// extrapolateDeadline reports whether this earlier reading, which can be nil, shows the event's slot to be open at now.
-// A reading whose age has used up half of the remaining time shows nothing, so that it is renewed.
-func (r *clockReading) extrapolateDeadline(event *duty.Event, now time.Time) (deadline time.Time, isOpen bool) {
-	if r == nil || !r.Confirmed {
-		return time.Time{}, false
-	}
-	// The monotonic clock stops during a suspend, and the wall clock can step backward.
-	age := max(now.Sub(r.sentAt), now.Round(0).Sub(r.sentAt))
-	// Deadline reflects what the daemon has learned since the reading, such as a pause of both clocks.
-	remaining := min(event.SlotEnd.Sub(r.Latest), event.Deadline.Sub(r.Wall)) - age
-	rateError := age / maxRateErrorDivisor
-	return now.Add(remaining - rateError), remaining > 2*rateError
-}
-
-// readClock shares one request among the calls that overlap it, because each response lists every subscriber.
-func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
-	previous := c.clock.Load()
-	select {
-	case c.clockSemaphore <- struct{}{}:
-		defer func() { <-c.clockSemaphore }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if c.clock.Load() == previous {
-		sentAt := time.Now()
-		status, err := c.GetStatus(ctx)
-		if err != nil {
-			return nil, err
-		}
-		c.clock.Store(&clockReading{status.Clock, sentAt})
-	}
-	return c.clock.Load(), nil
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -186,8 +185,7 @@ func TestSubscriptionsShareAClockRequest(t *testing.T) {
 	})
 }
 
-func TestLostClockRequestExpiresOnlyOneEvent(t *testing.T) {
-	knownbug.ExpectFailure(t, "client-clock-requests", "expired")
+func TestLostClockRequestDoesNotExpireAnotherEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := &scriptedTransport{responses: []scriptedResponse{{staysOpen: true}, newStatusResponse(t, 0)}}
 		client, err := New("http://dutyd.test", Options{HTTPClient: &http.Client{Transport: transport}})
@@ -200,5 +198,13 @@ func TestLostClockRequestExpiresOnlyOneEvent(t *testing.T) {
 		if err := client.recheckStatus(t.Context(), &second, time.Now()); err != nil || second.Status != duty.Fired {
 			t.Errorf("status is %s with error %v, expected fired", second.Status, err)
 		}
+	})
+}
+
+func TestLostClockRequestIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		events := scriptedResponse{chunks: []string{formatFiring(2*time.Second, 0)}, staysOpen: true}
+		transport := &scriptedTransport{responses: []scriptedResponse{events, {staysOpen: true}, newStatusResponse(t, 0)}}
+		expectEvent(t, transport.openSubscription(t), "1-1-1", duty.Fired)
 	})
 }

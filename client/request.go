@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,8 @@ const (
 	// maxMessageBytes bounds a response or an event. An attester event of 1,000,000 validators has about 8 MiB.
 	maxMessageBytes = 256 << 20
 	maxErrorBytes   = 64 << 10
+	// maxConnectionCount keeps two of the daemon's processors busy on a local network. See journal/peak-load.md.
+	maxConnectionCount = 64
 	// maxTargetBytes is the daemon's limit on a path and its query. A longer query goes into the body of a POST.
 	maxTargetBytes = 2 << 10
 )
@@ -41,6 +44,18 @@ func (e *Error) Unwrap() error {
 	return duty.ErrRejected
 }
 
+// newRequestClient returns http.DefaultClient with a pool of its own. The default pool keeps two idle connections and
+// opens any number, so each query of a burst would connect. A program's own type of transport is kept as it is.
+func newRequestClient() *http.Client {
+	pooled := *http.DefaultClient
+	if transport, isStandard := cmp.Or(pooled.Transport, http.DefaultTransport).(*http.Transport); isStandard {
+		transport = transport.Clone()
+		transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnectionCount, maxConnectionCount
+		pooled.Transport = transport
+	}
+	return &pooled
+}
+
 func (c *Client) newRequest(ctx context.Context, method, target string) (*http.Request, error) {
 	var body io.Reader
 	if path, query, hasQuery := strings.Cut(target, "?"); hasQuery && len(target) > maxTargetBytes {
@@ -62,7 +77,12 @@ func (c *Client) fetchBody(ctx context.Context, method, target string) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.options.HTTPClient.Do(request)
+	return sendRequest(c.requestClient, request)
+}
+
+func sendRequest(httpClient *http.Client, request *http.Request) ([]byte, error) {
+	method, target := request.Method, request.URL.RequestURI()
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}

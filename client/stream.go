@@ -66,6 +66,7 @@ func (c *Client) openStream(ctx context.Context, options *duty.SubscribeOptions)
 		// What silenced this connection, such as lost NAT state, can have silenced the pooled ones. With HTTP/2, cancel
 		// only resets the stream, and the next attempt would use the same connection.
 		c.options.HTTPClient.CloseIdleConnections()
+		c.requestClient.CloseIdleConnections()
 		cancel(fmt.Errorf("no data from the daemon for %s", idleTimeout))
 		if silent := connection.Load(); silent != nil {
 			(*silent).Close()

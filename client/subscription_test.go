@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/iotest"
@@ -35,11 +36,14 @@ const chunkInterval = 3 * time.Second
 
 type scriptedTransport struct {
 	responses []scriptedResponse
+	mutex     sync.Mutex
 	cursors   []string
 	queries   []string
 }
 
 func (s *scriptedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	script := s.responses[len(s.cursors)]
 	s.cursors = append(s.cursors, request.Header.Get("Last-Event-ID"))
 	s.queries = append(s.queries, request.URL.RawQuery)
