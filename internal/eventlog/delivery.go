@@ -51,3 +51,11 @@ func setDeliveryStatus(event *duty.Event, reading *clock.Reading, isHeadSlot boo
 		event.Status = duty.Expired
 	}
 }
+
+// ReadClock returns the reading by which a delivery would get its status now. It is unknown before the first Publish.
+func (l *Log) ReadClock() (reading clock.Reading, isKnown bool) {
+	if l.snapshot.Load() == nil {
+		return reading, false
+	}
+	return l.readClock(), true
+}

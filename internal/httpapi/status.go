@@ -10,6 +10,9 @@ import (
 )
 
 func (s *server) handleStatus(writer http.ResponseWriter, request *http.Request) error {
+	if status, isFound := s.findMinimalStatus(request); isFound {
+		return writeJSON(writer, status)
+	}
 	var body []byte
 	var err error
 	s.statusWork.RunTask(func() {
