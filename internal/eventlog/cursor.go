@@ -16,6 +16,9 @@ import (
 	"bifrost.internal/dutyd/internal/deliveries"
 )
 
+// ErrWouldBlock is returned by TryNextBatch if the next event needs NextBatch.
+var ErrWouldBlock = errors.New("the next event cannot be read without waiting")
+
 // clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
 const clockRetryInterval = 5 * time.Millisecond
 
@@ -37,9 +40,10 @@ type Cursor struct {
 	replay  replayState
 	// pendingRead is nil unless a read of the archive has outlasted its timeout or a context.
 	pendingRead *slotRead
-	// The notifier and the replay queue end a wait by starting resume, or by a send on wakeup if resume is nil.
-	wakeup chan struct{}
-	resume func()
+	// The dispatcher and the replay queue end a wait by a send on wakeup, unless SetResumeFuncs has set the functions.
+	wakeup    chan struct{}
+	tryResume func() bool
+	resume    func()
 	// noticeSequence is that of the last notice that was delivered or filtered out.
 	noticeSequence uint64
 	// proposals holds the last proposer_preferences notice of each future slot.
@@ -53,8 +57,10 @@ type Cursor struct {
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot       atomic.Uint64
 	usesSharedEncoding atomic.Bool
-	closed             chan struct{}
-	closeOnce          sync.Once
+	// isClosed repeats closed in a cache line that a delivery reads anyway.
+	isClosed  atomic.Bool
+	closed    chan struct{}
+	closeOnce sync.Once
 }
 
 // Subscribe opens a cursor, also before Start. The caller must close it.
@@ -96,9 +102,13 @@ func (c *Cursor) EnableEncoding() {
 	}
 }
 
-// SetResumeFunc lets the cursor wait without a goroutine: NextBatch returns ErrParked instead of waiting for an event or
-// for another replay. resume then runs in a new goroutine, unless the cursor is closed, and must call NextBatch at once.
-func (c *Cursor) SetResumeFunc(resume func()) { c.resume = resume }
+// SetResumeFuncs lets the cursor wait without a goroutine: a read returns ErrParked instead of waiting for an event or
+// for another replay. For a new event the dispatcher calls tryResume, which must not block, and returns true once
+// TryNextBatch has returned ErrParked or the cursor is closed. Otherwise, and for a replay, resume runs in a new
+// goroutine. It must call NextBatch until that returns ErrParked, and for a replay at once.
+func (c *Cursor) SetResumeFuncs(tryResume func() bool, resume func()) {
+	c.tryResume, c.resume = tryResume, resume
+}
 
 // GetClusterIDs returns the sorted IDs of the cursor's clusters, or nil for all. It is safe for concurrent use.
 func (c *Cursor) GetClusterIDs() []string { return c.clusters.Load().GetIDs() }
@@ -114,6 +124,7 @@ func (c *Cursor) GetLog() *Log { return c.log }
 // Close makes blocked and future reads fail with ErrClosed. It is idempotent.
 func (c *Cursor) Close() {
 	c.closeOnce.Do(func() {
+		c.isClosed.Store(true)
 		close(c.closed)
 		c.tracker.Close()
 		if c.usesSharedEncoding.Load() {
@@ -224,6 +235,31 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 	return ctx.Err()
 }
 
+// TryNextBatch is NextBatch for the tryResume of SetResumeFuncs. It returns ErrWouldBlock instead of waiting for the
+// archive or the clock.
+func (c *Cursor) TryNextBatch(consume func(*Delivery) bool) error {
+	for {
+		current := c.log.snapshot.Load()
+		if c.needsArchive(current) {
+			return ErrWouldBlock
+		}
+		switch err := c.readBatch(context.Background(), current, math.MaxUint64, consume); {
+		case errors.Is(err, errClockUnconfirmed):
+			return ErrWouldBlock
+		case !errors.Is(err, errNoEvent):
+			return err
+		case c.deliverNotice(consume):
+			return nil
+		case c.log.notifier.parkCursor(c, current):
+			return ErrParked
+		}
+	}
+}
+
+func (c *Cursor) needsArchive(current *snapshot) bool {
+	return current != nil && c.position.slot < current.getOldestSlot()
+}
+
 // waitForRetry keeps a caller that repeats a failed read at once from spinning.
 func (c *Cursor) waitForRetry(ctx context.Context) {
 	if c.retryAt.IsZero() {
@@ -241,7 +277,7 @@ func (c *Cursor) waitForRetry(ctx context.Context) {
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
 	if c.replay.heldQueue == nil {
-		if current == nil || c.position.slot >= current.getOldestSlot() {
+		if !c.needsArchive(current) {
 			return c.readBatch(ctx, current, math.MaxUint64, consume)
 		}
 		queue, group := c.log.selectReplayQueue(c.position.slot, current.headSlot)
@@ -274,7 +310,7 @@ func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot) error {
 
 func (c *Cursor) checkOpen() error {
 	switch {
-	case isClosed(c.closed):
+	case c.isClosed.Load():
 		return ErrClosed
 	case c.log.isStopped():
 		return ErrStopped

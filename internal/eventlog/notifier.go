@@ -2,26 +2,20 @@ package eventlog
 
 import (
 	"container/list"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clusterset"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/record"
 )
-
-// wakeBatchSize bounds the subscribers that are runnable at once. The Go scheduler has no priorities, so the actor
-// would otherwise wait in a run queue behind all of them. See journal/cursor-log.md.
-const wakeBatchSize = 32
 
 // allClusters is the key of cursors without a cluster filter.
 const allClusters record.ClusterKey = 0
 
-// notifier wakes the cursors that an event concerns. The publisher signals the dispatcher, a goroutine that runs from
-// the first wait of a cursor until none is open. It wakes one batch, and the last cursor of each batch to resume wakes
-// the next, before it returns to its subscriber. So no wake-up depends on a subscriber's speed.
+// notifier queues the parked cursors that an event concerns. dispatcher.go serves those queues.
 type notifier struct {
 	snapshot   *atomic.Pointer[snapshot]
 	signal     chan struct{}
@@ -45,10 +39,14 @@ type notifier struct {
 	broadcastCount int
 	// cursors[:noticeCount] have not been considered for the last new notice.
 	noticeCount int
-	// runnableCount counts the cursors that were woken and have not resumed.
-	runnableCount int
-	// drained is closed when priorityQueue becomes empty. It is nil while nobody waits for that.
-	drained chan struct{}
+	// pendingRows holds the rows of the dispatched events whose cursors are not in priorityQueue yet.
+	pendingRows []*record.Rows
+	// helperCount counts the goroutines that serve the queues beside the dispatcher.
+	helperCount int
+	// yields lets those goroutines give way to queries. Its first use creates it.
+	yields lowpriority.Queue
+	// dutiesDrained is closed when no cursor is queued for a duty, and broadcastDrained when none is queued at all.
+	dutiesDrained, broadcastDrained drainSignal
 }
 
 // waitState is a cursor's part of the notifier. The notifier's mutex guards it.
@@ -99,7 +97,7 @@ func (n *notifier) unlistByCluster(cursor *Cursor) {
 func (n *notifier) moveCursor(cursor *Cursor, clusters *clusterset.Set) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if !isClosed(cursor.closed) {
+	if !cursor.isClosed.Load() {
 		n.unlistByCluster(cursor)
 		cursor.clusters.Store(clusters)
 		n.listByCluster(cursor)
@@ -115,7 +113,7 @@ func (n *notifier) countNoticeCursor(cursor *Cursor, delta int64) {
 	}
 }
 
-// removeCursor takes constant time per cluster. It also wakes the cursor if it is parked.
+// removeCursor takes constant time per cluster. It also wakes the cursor if that waits on its channel.
 func (n *notifier) removeCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -127,7 +125,7 @@ func (n *notifier) removeCursor(cursor *Cursor) {
 	n.broadcastCount, n.noticeCount = min(n.broadcastCount, len(n.cursors)), min(n.noticeCount, len(n.cursors))
 	n.unlistByCluster(cursor)
 	n.countNoticeCursor(cursor, -1)
-	n.wakeCursor(cursor)
+	cursor.unpark()
 	if len(n.cursors) == 0 {
 		n.signalDispatcher()
 	}
@@ -144,61 +142,30 @@ func (n *notifier) wakeNoticeCursors() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.noticeCount = len(n.cursors)
-	n.wakeBatch()
-}
-
-// signalDispatcher never blocks, and does not take the mutex.
-func (n *notifier) signalDispatcher() {
-	select {
-	case n.signal <- struct{}{}:
-	default:
-	}
-}
-
-// stopDispatcher also wakes every cursor.
-func (n *notifier) stopDispatcher() {
-	n.mutex.Lock()
-	n.isStopped, n.broadcastCount = true, len(n.cursors)
-	n.wakeBatch()
-	n.mutex.Unlock()
 	n.signalDispatcher()
-	n.dispatcher.Wait()
 }
 
-func (n *notifier) runDispatcher() {
-	for n.dispatchEvents() {
-		<-n.signal
-	}
-}
-
-// dispatchEvents queues the cursors of the events that were published since its last call. It returns false if the
-// dispatcher must exit.
-func (n *notifier) dispatchEvents() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.isDispatching = !n.isStopped && len(n.cursors) > 0; !n.isDispatching {
-		return false
-	}
+// enqueueEvents queues the unfiltered cursors and the broadcast for the events since its last call. The clusters' cursors
+// follow in enqueuePendingRows, because finding 10,000 of them takes a millisecond.
+func (n *notifier) enqueueEvents() {
 	current, start := n.snapshot.Load(), n.dispatched
 	if n.dispatched = current.getEnd(); n.dispatched == start || current == nil {
-		return true
+		return
 	}
 	n.enqueueCluster(allClusters)
-	n.wakeBatch()
 	if start.chain != current.chain || start.slot != current.headSlot || start.heldEnd != current.heldEnd {
 		n.broadcastCount, start.recordCount = len(n.cursors), 0
 	}
-	if unfiltered := n.byCluster[allClusters]; unfiltered == nil || unfiltered.Len() < len(n.cursors) {
-		// Finding 10,000 clusters takes a millisecond, and the woken cursors need the mutex and a processor to resume.
-		n.mutex.Unlock()
-		runtime.Gosched()
-		n.mutex.Lock()
-		for index := start.recordCount; index < len(current.headRecords); index++ {
-			n.enqueueRows(current.headRecords[index].Rows)
-		}
+	for index := start.recordCount; index < len(current.headRecords) && n.clusterCursorCount.Load() > 0; index++ {
+		n.pendingRows = append(n.pendingRows, current.headRecords[index].Rows)
 	}
-	n.wakeBatch()
-	return true
+}
+
+func (n *notifier) enqueuePendingRows() {
+	for _, rows := range n.pendingRows {
+		n.enqueueRows(rows)
+	}
+	n.pendingRows = nil
 }
 
 // enqueueRows restarts the broadcast for an event without rows, because every cluster filter keeps it.
@@ -233,50 +200,45 @@ func (n *notifier) enqueueCluster(key record.ClusterKey) {
 	}
 }
 
-// wakeBatch does nothing until the previous batch has resumed.
-func (n *notifier) wakeBatch() {
-	if n.runnableCount > 0 {
-		return
-	}
-	for n.runnableCount < wakeBatchSize && len(n.priorityQueue) > 0 {
+// dequeueCursor returns nil if no cursor is queued, or if pendingRows must be enqueued first.
+func (n *notifier) dequeueCursor() *Cursor {
+	switch {
+	case len(n.priorityQueue) > 0:
 		cursor := n.priorityQueue[0]
 		n.priorityQueue = n.priorityQueue[1:]
 		cursor.wait.isQueued = false
-		n.wakeCursor(cursor)
-	}
-	if len(n.priorityQueue) == 0 && n.drained != nil {
-		close(n.drained)
-		n.drained = nil
-	}
-	for n.runnableCount < wakeBatchSize && n.broadcastCount > 0 {
+		return cursor
+	case len(n.pendingRows) > 0:
+		return nil
+	case n.broadcastCount > 0:
 		n.broadcastCount--
-		n.wakeCursor(n.cursors[n.broadcastCount])
+		return n.cursors[n.broadcastCount]
 	}
-	for n.runnableCount < wakeBatchSize && n.noticeCount > 0 {
+	for n.noticeCount > 0 {
 		if n.noticeCount--; len(n.cursors[n.noticeCount].filter.notices) > 0 {
-			n.wakeCursor(n.cursors[n.noticeCount])
+			return n.cursors[n.noticeCount]
 		}
 	}
+	return nil
 }
 
-// wakeCursor skips a cursor that is not parked: it reads the current snapshot before it parks.
-func (n *notifier) wakeCursor(cursor *Cursor) {
-	if !cursor.wait.isParked {
-		return
+func (n *notifier) hasQueuedDuties() bool { return len(n.priorityQueue)+len(n.pendingRows) > 0 }
+
+func (n *notifier) hasQueuedCursors() bool {
+	return n.hasQueuedDuties() || n.broadcastCount+n.noticeCount > 0
+}
+
+// unpark wakes a cursor without resume functions. It returns false if the cursor is not parked: such a cursor reads the
+// current snapshot before it parks. It requires the notifier's mutex.
+func (c *Cursor) unpark() bool {
+	if !c.wait.isParked {
+		return false
 	}
-	cursor.wait.isParked = false
-	switch {
-	case cursor.resume == nil:
-		cursor.wakeup <- struct{}{}
-	case isClosed(cursor.closed):
-		return
-	default:
-		go func() {
-			n.resumeCursor(cursor)
-			cursor.resume()
-		}()
+	c.wait.isParked = false
+	if c.resume == nil {
+		c.wakeup <- struct{}{}
 	}
-	n.runnableCount++
+	return true
 }
 
 // parkCursor requests one wake-up. It returns false instead if the cursor has more to read than it found in previous.
@@ -298,27 +260,9 @@ func (n *notifier) parkCursor(cursor *Cursor, previous *snapshot) bool {
 func (n *notifier) resumeCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if cursor.wait.isParked {
-		cursor.wait.isParked = false
-		return
-	}
+	cursor.wait.isParked = false
 	select {
 	case <-cursor.wakeup: // The wait ended for another cause and left the signal in the channel.
 	default:
-	}
-	n.runnableCount--
-	n.wakeBatch()
-}
-
-// waitUntilDrained returns once priorityQueue is empty.
-func (n *notifier) waitUntilDrained() {
-	n.mutex.Lock()
-	if len(n.priorityQueue) > 0 && n.drained == nil {
-		n.drained = make(chan struct{})
-	}
-	drained := n.drained
-	n.mutex.Unlock()
-	if drained != nil {
-		<-drained
 	}
 }

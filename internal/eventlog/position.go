@@ -30,6 +30,8 @@ type position struct {
 	isLossReported bool
 	// isBatchOpen is true if a fired event may have been delivered since the last batch_end notice.
 	isBatchOpen bool
+	// reachedEnd is zero, or the end of the log at which a read has last found no further event.
+	reachedEnd logEnd
 }
 
 func getRequestedPosition(options *duty.SubscribeOptions) position {

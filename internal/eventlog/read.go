@@ -36,15 +36,16 @@ type batch struct {
 	// events is the slot that was loaded last, if isLoaded is true.
 	events   slotEvents
 	isLoaded bool
-	// reading is from the start of the batch. It is taken again for each event of the head slot.
-	reading  clock.Reading
-	delivery Delivery
-	rows     rowBuffer
+	// reading is valid if hasReading is true. It is taken for the first event, and again for each of the head slot.
+	reading    clock.Reading
+	hasReading bool
+	delivery   Delivery
+	rows       rowBuffer
 }
 
 // readBatch returns nil if it has called consume. The error that ended such a batch recurs in the next call.
 func (c *Cursor) readBatch(ctx context.Context, current *snapshot, groupEnd duty.Slot, consume func(*Delivery) bool) error {
-	if current == nil {
+	if current == nil || c.position.reachedEnd == current.getEnd() {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
 	c.filter.clusters = c.clusters.Load()
@@ -54,7 +55,7 @@ func (c *Cursor) readBatch(ctx context.Context, current *snapshot, groupEnd duty
 		b.rows.indexedRows = nil
 		c.log.batches.Put(b)
 	}()
-	b.Cursor, b.current, b.groupEnd, b.reading = c, current, groupEnd, c.log.readClock()
+	b.Cursor, b.current, b.groupEnd = c, current, groupEnd
 	if err := b.readEvent(ctx); err != nil {
 		if errors.Is(err, duty.ErrStoreRead) {
 			b.recordFailedRead()
@@ -114,6 +115,7 @@ func (b *batch) findEvent(ctx context.Context) error {
 			return nil
 		}
 		if b.position.slot == b.current.headSlot {
+			b.position.reachedEnd = b.current.getEnd()
 			return errNoEvent
 		}
 	}
@@ -220,8 +222,8 @@ func (b *batch) generateRecordEvent(next *record.Record) error {
 
 func (b *batch) updateStatus() {
 	isHeadSlot := b.position.slot == b.current.headSlot
-	if isHeadSlot {
-		b.reading = b.log.readClock()
+	if isHeadSlot || !b.hasReading {
+		b.reading, b.hasReading = b.log.readClock(), true
 	}
 	setDeliveryStatus(&b.delivery.Event, &b.reading, isHeadSlot)
 }

@@ -186,7 +186,7 @@ func TestSubscriberFinishesARangeWhileItIsCached(t *testing.T) {
 				}
 				group.Done()
 			}
-			cursor.SetResumeFunc(readEvents)
+			cursor.SetResumeFuncs(func() bool { return false }, readEvents)
 			group.Add(1)
 			go readEvents()
 		}

@@ -23,6 +23,8 @@ type chunk struct {
 	buffer []byte
 	shared []byte
 	isLast bool
+	// isTaken is true once a nonblocking write has sent the chunk or has buffered the rest.
+	isTaken bool
 	// beforeID and afterID surround the ID in the last header that was encoded, which is most of an event's cost.
 	beforeID, afterID []byte
 
@@ -74,14 +76,20 @@ func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
 		c.buffer = event.AppendJSONPrefix(append(c.buffer, "\ndata: "...))
 		c.beforeID, c.afterID, _ = bytes.Cut(c.buffer[start:], id)
 	}
-	if c.shared = delivery.GetSharedJSONSuffix(); c.shared != nil {
-		return false
+	switch shared := delivery.GetSharedJSONSuffix(); {
+	case len(shared) >= targetChunkBytes:
+		c.shared = shared
+	case shared != nil:
+		c.buffer = append(append(c.buffer, shared...), "\n\n"...)
+	default:
+		c.buffer = append(event.AppendJSONSuffix(c.buffer), "\n\n"...)
 	}
-	c.buffer = append(event.AppendJSONSuffix(c.buffer), "\n\n"...)
-	return len(c.buffer) < targetChunkBytes
+	return !c.isFull()
 }
 
-// getBuffers completes the chunk and returns its bytes. HTTP/1.0 has no chunk framing.
+func (c *chunk) isFull() bool { return c.shared != nil || len(c.buffer) >= targetChunkBytes }
+
+// getBuffers completes the chunk and returns its bytes, in one buffer unless it has a shared encoding. HTTP/1.0 has no chunk framing.
 func (c *chunk) getBuffers(isChunked bool) *net.Buffers {
 	start, sharedOffset := sizeLineBytes, len(c.buffer)
 	if c.shared != nil {
@@ -97,6 +105,12 @@ func (c *chunk) getBuffers(isChunked bool) *net.Buffers {
 			c.buffer = append(c.buffer, "0\r\n\r\n"...)
 		}
 	}
-	c.vector = append(c.vectorArray[:0], c.buffer[start:sharedOffset], c.shared, c.buffer[sharedOffset:])
+	c.vector = append(c.vectorArray[:0], c.buffer[start:])
+	if c.shared != nil {
+		c.vector = append(c.vectorArray[:0], c.buffer[start:sharedOffset], c.shared, c.buffer[sharedOffset:])
+	}
 	return &c.vector
 }
+
+// getBytes is getBuffers for a chunk without a shared encoding.
+func (c *chunk) getBytes(isChunked bool) []byte { return (*c.getBuffers(isChunked))[0] }

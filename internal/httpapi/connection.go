@@ -17,7 +17,7 @@ import (
 type connection struct {
 	// Conn is socket, or the *tls.Conn on it.
 	net.Conn
-	socket    net.Conn
+	socket    nonblockingSocket
 	server    *server
 	isRefused bool
 	closeOnce sync.Once
@@ -45,10 +45,10 @@ func (l limitingListener) Accept() (net.Conn, error) {
 
 // admitConnection must not be called concurrently with itself.
 func (s *server) admitConnection(accepted net.Conn) *connection {
-	admitted := &connection{Conn: accepted, socket: accepted, server: s}
+	admitted := &connection{Conn: accepted, socket: nonblockingSocket{Conn: accepted}, server: s}
 	admitted.isRefused = s.connectionCount.Load() >= s.limits.maxConnections
 	if s.tlsConfig != nil {
-		admitted.Conn = tls.Server(accepted, s.tlsConfig) // Its first Read performs the handshake.
+		admitted.Conn = tls.Server(&admitted.socket, s.tlsConfig) // Its first Read performs the handshake.
 	}
 	if admitted.isRefused {
 		if oldest := s.refused.addConnection(admitted, s.limits.refusalConnections); oldest != nil {
@@ -99,6 +99,18 @@ func (c *connection) Write(data []byte) (int, error) {
 	}
 	c.pendingBody.header = append(c.pendingBody.header, data...)
 	return len(data), nil
+}
+
+// writeWithoutBlocking reports whether the kernel has taken all of data. Otherwise socket.flushUnsent must follow.
+func (c *connection) writeWithoutBlocking(data []byte) bool {
+	var writer io.Writer = &c.socket
+	if c.server.tlsConfig != nil {
+		writer = c.Conn
+	}
+	c.socket.isNonblocking = true
+	_, c.socket.err = writer.Write(data)
+	c.socket.isNonblocking = false
+	return !c.socket.needsFlush()
 }
 
 // ReadFrom is how net/http hands over the body of a response whose length is known.

@@ -34,7 +34,6 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	accepted := getConnection(request)
 	opened := s.newStream(accepted, cursor, &options, request.ProtoAtLeast(1, 1))
 	if err := s.streams.addStream(s.limits.maxSubscribers, opened); err != nil {
-		opened.heartbeat.Stop()
 		cursor.Close()
 		writer.Header().Set("Connection", "close") // A subscriber that retries would keep a connection that is for queries.
 		return err

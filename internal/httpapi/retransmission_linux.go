@@ -13,8 +13,7 @@ const (
 	defaultBackoffLimit = 120 * time.Second
 	// Linux can abort a connection whose peer has been silent for twice the limit. A check finds a silence of
 	// maxAnswerInterval before that.
-	maxAnswerInterval    = minBackoffLimit * 5 / 4
-	backoffCheckInterval = minBackoffLimit / 2
+	maxAnswerInterval = minBackoffLimit * 5 / 4
 )
 
 // selectBackoffLimit is short only while the peer answers retransmissions without accepting them, as a slow subscriber's
@@ -29,7 +28,7 @@ func selectBackoffLimit(info *unix.TCPInfo) time.Duration {
 
 // updateBackoffLimit applies selectBackoffLimit. It has no effect before Linux 6.15.
 func (s *stream) updateBackoffLimit() {
-	socket, isTCP := s.connection.socket.(*net.TCPConn)
+	socket, isTCP := s.connection.socket.Conn.(*net.TCPConn)
 	if !isTCP {
 		return
 	}
@@ -38,8 +37,10 @@ func (s *stream) updateBackoffLimit() {
 		if err != nil {
 			return err
 		}
-		limit := selectBackoffLimit(info)
-		if isLimited := limit == minBackoffLimit; s.isBackoffLimited.Swap(isLimited) == isLimited {
+		s.isAcknowledged = info.Unacked == 0 && info.Notsent_bytes == 0
+		limit, wasLimited := selectBackoffLimit(info), s.isBackoffLimited
+		s.isBackoffLimited = limit == minBackoffLimit
+		if s.isBackoffLimited == wasLimited {
 			return nil
 		}
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))

@@ -2,8 +2,4 @@
 
 package httpapi
 
-import "math"
-
-const backoffCheckInterval = math.MaxInt64
-
-func (*stream) updateBackoffLimit() {}
+func (s *stream) updateBackoffLimit() { s.isAcknowledged = true }

@@ -126,7 +126,7 @@ func newServer(options Options, limits limits) *server {
 	options.Guard = cmp.Or(options.Guard, &access.Guard{})
 	return &server{
 		policySemaphore: make(chan struct{}, 1),
-		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: lowpriority.NewQueue(1, lowpriority.TimeSlice)},
+		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, visitWork: lowpriority.NewQueue(1, lowpriority.TimeSlice)},
 		bulkWork: lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice), statusWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), metricsWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
 		replayWork: lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},

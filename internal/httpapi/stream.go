@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -32,8 +30,8 @@ const (
 // stream writes one subscription to a hijacked connection. Owning the socket lets one writev send an event's shared
 // encoding without a copy. Writes have no timeout: a subscriber is live while it is connected.
 //
-// A stream has a goroutine only while it has something to write, because every garbage collection scans each
-// goroutine's stack. See journal/idle-streams.md.
+// A stream has a goroutine only while it replays, or has more to write than the socket takes at once. Otherwise the event
+// log's dispatcher writes its events. See journal/peak-load.md.
 type stream struct {
 	server     *server
 	connection *connection
@@ -43,8 +41,12 @@ type stream struct {
 	id                                       uint64
 	name                                     string
 	isChunked, isResumed, hasHeartbeatEvents bool
-	heartbeat                                *time.Timer
-	isBackoffLimited                         atomic.Bool
+	// idleVisitCount counts the visits of the stream group since the last write.
+	idleVisitCount atomic.Int32
+	// isBackoffLimited and isAcknowledged belong to the visits.
+	isBackoffLimited, isAcknowledged bool
+	// pendingChunk is nil unless tryWriteEvents has left a write to writeEvents.
+	pendingChunk *chunk
 
 	writeMutex sync.Mutex
 	hasEnded   bool
@@ -55,8 +57,8 @@ func (s *server) newStream(accepted *connection, cursor *eventlog.Cursor, option
 		server: s, connection: accepted, cursor: cursor, name: options.Name, access: options.access,
 		isChunked: isChunked, isResumed: !options.Cursor.IsZero(), hasHeartbeatEvents: options.hasHeartbeatEvents,
 	}
-	opened.heartbeat = time.AfterFunc(math.MaxInt64, func() { opened.closeOnError(opened.writeHeartbeat()) })
-	cursor.SetResumeFunc(func() { opened.closeOnError(opened.writeEvents()) })
+	opened.writeMutex.Lock() // writeHeaders unlocks it, so that no heartbeat precedes them.
+	cursor.SetResumeFuncs(opened.tryWriteEvents, func() { opened.closeOnError(opened.writeEvents()) })
 	cursor.EnableEncoding()
 	s.eventLog.Store(cursor.GetLog())
 	return opened
@@ -79,7 +81,6 @@ func (s *stream) closeOnError(cause error) {
 	if cause == nil {
 		return
 	}
-	s.heartbeat.Stop()
 	if s.server.streams.removeStream(s) {
 		s.server.Logger.Debug("subscriber disconnected", "subscriber", s.name, "cause", cause)
 	}
@@ -88,6 +89,7 @@ func (s *stream) closeOnError(cause error) {
 }
 
 func (s *stream) writeHeaders() error {
+	defer s.writeMutex.Unlock()
 	headers := streamHeaders
 	if s.server.ReplicaID != "" {
 		headers += duty.ReplicaIDHeader + ": " + s.server.ReplicaID + "\r\n"
@@ -95,16 +97,58 @@ func (s *stream) writeHeaders() error {
 	if s.isChunked {
 		headers += "Transfer-Encoding: chunked\r\n"
 	}
-	buffers := append(net.Buffers{[]byte(headers + "\r\n")}, *newTextChunk(retryField).getBuffers(s.isChunked)...)
-	if _, err := buffers.WriteTo(s.connection.Conn); err != nil {
-		return err
+	_, err := s.connection.Conn.Write(append([]byte(headers+"\r\n"), newTextChunk(retryField).getBytes(s.isChunked)...))
+	return err
+}
+
+// tryWriteEvents never blocks. It returns false if writeEvents must continue.
+func (s *stream) tryWriteEvents() bool {
+	for {
+		events := s.server.chunks.acquireChunk()
+		if err := s.cursor.TryNextBatch(events.appendEvent); err != nil {
+			s.server.chunks.releaseChunk(events)
+			if errors.Is(err, eventlog.ErrWouldBlock) || errors.Is(err, io.EOF) {
+				return false
+			}
+			if !errors.Is(err, eventlog.ErrParked) {
+				s.closeOnError(err)
+			}
+			return true
+		}
+		if events.isFull() || !s.tryWriteChunk(events) {
+			s.pendingChunk = events
+			return false
+		}
+		s.cursor.ConfirmDeliveries()
+		s.server.chunks.releaseChunk(events)
 	}
-	s.heartbeat.Reset(heartbeatInterval)
-	return nil
+}
+
+// tryWriteChunk never blocks, and reports whether the kernel has all of the chunk. Otherwise writeChunk must follow.
+func (s *stream) tryWriteChunk(chunk *chunk) bool {
+	if !s.writeMutex.TryLock() {
+		return false
+	}
+	defer s.writeMutex.Unlock()
+	if s.hasEnded {
+		return true
+	}
+	if s.connection.socket.needsFlush() {
+		return false
+	}
+	s.idleVisitCount.Store(0)
+	chunk.isTaken = true
+	return s.connection.writeWithoutBlocking(chunk.getBytes(s.isChunked))
 }
 
 // writeEvents returns nil if the cursor is parked or has passed its last slot.
 func (s *stream) writeEvents() error {
+	if pending := s.pendingChunk; pending != nil {
+		s.pendingChunk = nil
+		if err := s.writeEventChunk(pending); err != nil {
+			return err
+		}
+	}
 	for {
 		var events *chunk
 		err := s.cursor.NextBatch(context.Background(), func(delivery *eventlog.Delivery) bool {
@@ -118,10 +162,7 @@ func (s *stream) writeEvents() error {
 		})
 		switch {
 		case err == nil:
-			if err = s.writeChunk(events); err == nil {
-				s.cursor.ConfirmDeliveries()
-			}
-			s.server.chunks.releaseChunk(events)
+			err = s.writeEventChunk(events)
 		case errors.Is(err, eventlog.ErrParked):
 			return nil
 		case errors.Is(err, io.EOF):
@@ -133,6 +174,15 @@ func (s *stream) writeEvents() error {
 			return err
 		}
 	}
+}
+
+func (s *stream) writeEventChunk(events *chunk) error {
+	defer s.server.chunks.releaseChunk(events)
+	err := s.writeChunk(events)
+	if err == nil {
+		s.cursor.ConfirmDeliveries()
+	}
+	return err
 }
 
 // writeEnd leaves it to the subscriber to close first. Linux aborts a closed socket whose peer does not read, and
@@ -153,16 +203,20 @@ func (s *stream) writeChunk(chunk *chunk) error {
 	if s.hasEnded {
 		return nil // No heartbeat follows the end. TCP keep-alive detects a dead peer.
 	}
-	if _, err := chunk.getBuffers(s.isChunked).WriteTo(s.connection.Conn); err != nil {
+	err := s.connection.socket.flushUnsent()
+	if err == nil && !chunk.isTaken {
+		_, err = chunk.getBuffers(s.isChunked).WriteTo(s.connection.Conn)
+	}
+	if err != nil {
 		return fmt.Errorf("write events: %w", err)
 	}
 	s.hasEnded = chunk.isLast
-	s.heartbeat.Reset(heartbeatInterval)
+	s.idleVisitCount.Store(0)
 	return nil
 }
 
 // writeHeartbeat also reports a cursor that is ahead of the node, because its stream otherwise looks healthy.
-func (s *stream) writeHeartbeat() error {
+func (s *stream) writeHeartbeat() {
 	status := s.cursor.GetStatus()
 	// After a restart, this process's clock can be behind the previous one's by part of a slot.
 	if status.AheadSlots > 1 && s.isResumed {
@@ -171,8 +225,12 @@ func (s *stream) writeHeartbeat() error {
 				"subscriber", status.Name, "slot", status.Slot, "ahead_slots", status.AheadSlots)
 		})
 	}
+	heartbeat := newTextChunk(heartbeatComment)
 	if s.hasHeartbeatEvents {
-		return s.writeChunk(newUnnumberedEventChunk("heartbeat", status))
+		heartbeat = newUnnumberedEventChunk("heartbeat", status)
 	}
-	return s.writeChunk(newTextChunk(heartbeatComment))
+	// If another write is in progress, it serves as the heartbeat.
+	if !s.tryWriteChunk(heartbeat) && heartbeat.isTaken {
+		go func() { s.closeOnError(s.writeChunk(heartbeat)) }()
+	}
 }

@@ -14,6 +14,9 @@ import (
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
+// visitInterval divides heartbeatInterval, and is half of the shortest backoff limit.
+const visitInterval = 500 * time.Millisecond
+
 var errDisconnected = errors.New("the subscriber closed the connection")
 
 // streamGroup limits and closes the event streams, which net/http does not track after a hijack.
@@ -21,14 +24,14 @@ type streamGroup struct {
 	// disconnects is nil if the platform has none.
 	disconnects *disconnectPoller
 	watcher     sync.WaitGroup
-	backoffWork lowpriority.Queue
+	visitWork   lowpriority.Queue
 
 	mutex    sync.Mutex
 	streams  map[uint64]*stream
 	lastID   uint64
 	isClosed bool
-	// backoffCheck is nil while there is no stream to check.
-	backoffCheck *time.Timer
+	// visitTimer is nil while there is no stream to visit.
+	visitTimer *time.Timer
 }
 
 // startWatcher closes each stream whose subscriber disconnects, at a low priority: thousands can do so at once.
@@ -49,11 +52,11 @@ func (g *streamGroup) startWatcher() (err error) {
 
 // watchStream starts a reader for a connection that the poller cannot watch.
 func (g *streamGroup) watchStream(opened *stream) error {
-	if socket, isTCP := opened.connection.socket.(*net.TCPConn); isTCP && g.disconnects != nil {
+	if socket, isTCP := opened.connection.socket.Conn.(*net.TCPConn); isTCP && g.disconnects != nil {
 		return g.disconnects.addSocket(socket, opened.id)
 	}
 	go func() {
-		_, _ = io.Copy(io.Discard, opened.connection.Conn)
+		_, _ = io.Copy(io.Discard, opened.connection.socket.Conn)
 		opened.closeOnError(errDisconnected)
 	}()
 	return nil
@@ -71,24 +74,37 @@ func (g *streamGroup) addStream(maxCount int64, opened *stream) error {
 	}
 	g.lastID++
 	opened.id, g.streams[g.lastID] = g.lastID, opened
-	if g.backoffCheck == nil {
-		g.backoffCheck = time.AfterFunc(backoffCheckInterval, g.updateBackoffLimits)
+	if g.visitTimer == nil {
+		g.visitTimer = time.AfterFunc(visitInterval, g.visitStreams)
 	}
 	return nil
 }
 
-// updateBackoffLimits visits each stream at a low priority, and repeats while there is one.
-func (g *streamGroup) updateBackoffLimits() {
-	g.mutex.Lock()
-	streams := slices.Collect(maps.Values(g.streams))
-	if len(streams) == 0 {
-		g.backoffCheck = nil
-	} else {
-		g.backoffCheck.Reset(backoffCheckInterval)
+// visitStreams sends the heartbeats and updates the backoff limits, at a low priority. It repeats while there is a stream.
+func (g *streamGroup) visitStreams() {
+	start := time.Now()
+	for _, open := range g.listStreams() {
+		idleTime := time.Duration(open.idleVisitCount.Add(1)) * visitInterval
+		needsCheck, needsHeartbeat := idleTime == visitInterval || !open.isAcknowledged, idleTime >= heartbeatInterval
+		if !needsCheck && !needsHeartbeat {
+			continue
+		}
+		g.visitWork.RunTask(func() {
+			open.cursor.GetLog().WaitForBroadcast()
+			if needsCheck {
+				open.updateBackoffLimit()
+			}
+			if needsHeartbeat {
+				open.writeHeartbeat()
+			}
+		})
 	}
-	g.mutex.Unlock()
-	for _, open := range streams {
-		g.backoffWork.RunTask(open.updateBackoffLimit)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.streams) == 0 {
+		g.visitTimer = nil
+	} else {
+		g.visitTimer.Reset(visitInterval - time.Since(start))
 	}
 }
 
