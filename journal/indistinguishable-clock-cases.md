@@ -19,7 +19,6 @@ In each row, situation B has a right host clock, so P5 or the second clock invar
 | The same, slow | A boot with an empty store. `Date` = *W*. The head is of the slot before that of *W*, and no block follows. | Both clocks are 20 s slow, the chain has empty slots, and the primary has fired the next slot of *W*. | Both are right, the chain has empty slots, and no other node has run. No wait bounds A's error. | Handover plan 316, with 2.7 s at 2 s slots |
 | `upstreams-share-a-wrong-step` | The process has seen one head. 120 s later, *W* and `Date` step back by 60 s. The head is then current on *W*. | Both clocks were right and are now 60 s slow. The upstream lags by 5 slots. | Both were 60 s fast and are now right. The first head was a block that a proposer with the same error had sent early. | `TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt` |
 | `fast-clock-at-reboot-in-outage` | A boot. *W* is 361 s after the last commit. No upstream answers. | The downtime was 1 s, and *W* is 360 s fast. | The downtime was 361 s. Known duties must fire through an outage. | `TestFastClockOfARebootDuringAnOutageIsNotUsed` |
-| The same, with two upstreams | The first answer has `Date` = *W* and a head that is 30 slots old. The second is pending. | *W* and the first upstream are 30 slots fast. The clock stops when the second answers, but the cursor has moved. | *W* is right, the first upstream is frozen, and the second is slow. | Script `old_head_without_a_final_majority_does_not_win_a_new_boundary_while_the_other_is_pending` is B |
 
 ## Where dutyd waits, and the second situation is hurt
 
@@ -30,9 +29,28 @@ Here acting would repeat a duty or break the third clock invariant in A, which r
 | `slow-upstream-after-reboot` | A boot 120 s after the last commit. `Date` = *W* − 60 s, and the head is current on `Date`. | *W* is 60 s fast, and the upstream is healthy. A slot on *W* would move the cursor, and cost 60 s of duties after the correction. | *W* is right. The upstream's clock is 60 s slow, so it lags by 5 slots. | `TestSlowUpstreamDoesNotRejectARightClockAfterADowntimeLongerThanItsError` |
 | `reboot-after-empty-epochs` | A boot. *W* = `Date` is three epochs after the last commit and the head. | Both clocks are three epochs fast, and the upstream is frozen. | The chain has halted, and the host was down. | `TestRightClockIsUsedAfterEpochsWithoutABlockOrACommit` |
 | The same, with a new store | An empty store and `--network`. No upstream answers. | *W* is 4 h fast, as with a hardware clock in local time. A slot would move the subscribers' cursors, and store a fence of 4 h. | *W* is right. No duty is known, so only slot events wait. | `TestRightClockOfANewStoreIsUsedInAnOutage` |
+| `early-block-after-a-reboot` | A boot. `Date` = *W* + 5 s. Within 6 s, a block arrives over 1.5 s before its slot on *W*. | *W* is 5 s slow, and the upstream is healthy. Duties would fire after their slot. | *W* is right. The upstream's clock and that block's proposer are fast. | `TestEarlyHeadsStopASlowClockThatOneDateOfTwoContradicts` has an A, `TestOneEarlyBlockOfAFastUpstreamDoesNotStopARightClockAfterABoot` is B |
 | An accepted clock in an outage | An accepted *W* steps by 20 s. No upstream answers. | *W* was right, and the step is wrong. | *W* and the upstream were both off, or a virtual machine was paused. | `TestStepOfHoursIsNeverUsedDuringAnOutageOrWhenTheUpstreamSharesIt` has A |
 | `machine-pause-moves-a-fence` | A start without history 3 slots before an epoch. In its slot 1, *W*, `Date` and the heads step by 4 slots, and the counter does not. | All were 4 slots slow. The start was in this epoch, in which the lost store has attested. | The machine was paused for 4 slots. | `TestCorrectionOfASlowClockMovesAnEndedFence` is A, `TestPauseOfTheMachineMovesNoFence` is B |
 | `upgrade-revives-a-downtime-fence` | A store of 0.2.0 has the fence of a downtime across this epoch's start. That release did not store which root preceded it. | A standby attested in it under another root. | No standby ran. | `TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime` |
+
+## After the review
+
+No other model has checked this section, or the row of `early-block-after-a-reboot`. Each change ran alone on plans that nobody traced: 800 seeds of 100 slots with steps from
+50002001, 1,800 handover plans from 50002001, and for the first also 800 plain seeds from 50002801. No plan gained a repeat.
+
+| Change | Firings before their slot | Firings after their slot | Decision |
+|-|-|-|-|
+| Beside heads that are all 8 slots old, a boot waits up to 3 s for a pending upstream that would win a tie | 9,328 → 9,331; 1,154 → 1,154; 1,554 → 1,544 | Equal | Kept. The sum falls by 7, which is noise: these plans rarely have the case, so only its test shows the gain. |
+| A leading `Date` does not postpone the acceptance, which would end `early-block-after-a-reboot` | 9,328 → 9,322; 1,154 → 1,154 | 5,838 → 5,895; 645 → 717 | Rejected |
+
+The first had been undone once, because it "cost a proposal" in a script. That proposal fires 0.4 s later, and the script now waits for it.
+
+The review's other two objections are right, and their behaviour stays as a choice. Neither alternative was built.
+
+- **A standby that is 1.5 s fast, at 12 s slots.** Opening each slot on the `Date` would delay every proposal of a right clock beside a slower upstream by up to 1 s, for as long as it
+  runs. Fencing the next slot's proposal instead would cost proposals at each start. Both charge a node inside the assumptions for a clock outside them.
+- **Slot events beside a sole upstream that is 60 s slow.** They would move the cursor in situation A too, and cost 60 s of duties after the correction. In B they carry no duty.
 
 ## `lock-bars-earlier-attestations`
 

@@ -32,6 +32,21 @@ func TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock(t *testing.T) {
 	}
 }
 
+func TestFastClockOfARebootWaitsForTheSecondUpstreamBesideAStaleHead(t *testing.T) {
+	f := newRebootedFixture(t, 2, fastError, time.Second)
+	f.probe(0, 0, fastError)
+	f.run(answerTimeout-200*millisecond, f.assertExcludesNoTrueTime)
+	f.probe(1, 0, 0)
+	f.run(mainnetSlot, f.assertExcludesNoTrueTime)
+}
+
+func TestRightClockOfARebootIsUsedOnceTheUpstreamBesideAStaleHeadTimesOut(t *testing.T) {
+	f := newRebootedFixture(t, 2, 0, fastError)
+	f.probe(0, fastError, 0)
+	f.run(answerTimeout + millisecond)
+	f.assertContainsTrueTime()
+}
+
 func TestRejectedClockStaysUnusedUntilItIsCorrected(t *testing.T) {
 	for name, trigger := range map[string]func(*fixture){
 		"a restart":      func(f *fixture) { f.restart(f.reading.Record, startSlot-1, time.Time{}) },

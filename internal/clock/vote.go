@@ -45,6 +45,8 @@ type tally struct {
 	// hasSyncedObjector is true if a head is current on a Date that is behind, and stale on the wall clock.
 	hasSyncedObjector bool
 	areMostHeadsEarly bool
+	// hasRecentHead is true if a head is not stale on the wall clock.
+	hasRecentHead bool
 }
 
 func (e *Estimator) countVotes() (t tally) {
@@ -67,7 +69,9 @@ func (e *Estimator) countVotes() (t tally) {
 		if v == voteFits && u.isDateUndecided {
 			t.undecidedCount++
 		}
-		if v == voteBehind && s.getHeadAge(u, wall, now) > staleSlotCount*s.spec.SlotDuration {
+		isStale := s.getHeadAge(u, wall, now) > staleSlotCount*s.spec.SlotDuration
+		t.hasRecentHead = t.hasRecentHead || u.hasHead() && !isStale
+		if v == voteBehind && isStale {
 			t.hasSyncedObjector = t.hasSyncedObjector || s.hasCurrentHead(u, s.getDateBounds(u, now), now)
 		}
 		if e.hasEarlyHeads(u, t.hasTimelyUpstream) {
@@ -279,6 +283,8 @@ func (e *Estimator) mustAwaitVotes(t tally) bool {
 	if e.isInHoldover {
 		return e.usedUntil == e.startedAt && now < t.pendingUntil // The cursor starts at Latest, which can move back.
 	}
+	// Beside heads that are all stale, a pending upstream can be the synced objector that wins a tie.
+	t.hasSyncedObjector = t.hasSyncedObjector || t.counts[votePending] > 0 && !t.hasRecentHead
 	if e.record.State != Unused || !t.mayBeFast() || now >= t.pendingUntil {
 		return false
 	}
