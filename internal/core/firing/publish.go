@@ -43,9 +43,6 @@ func (f *Firer) canPublishNewEvent() bool {
 // getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
 // or that of the fastest upstream, may be orphaned, and a record under it would reserve the identities for good.
 func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	if f.awaitsRootConfirmation(dutyType, slot) {
-		return f.getDeadlineDelay(slot)
-	}
 	pendingSince := f.schedule.GetPendingSince(dutyType, slot)
 	if pendingSince == 0 {
 		return 0
@@ -74,6 +71,9 @@ func (f *Firer) getFiringDelay(dutyType duty.Type, slot duty.Slot) time.Duration
 
 // getCommitDelay returns the time until the duties of a type and slot can be reserved.
 func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+	if f.awaitsRootConfirmation(dutyType, slot) {
+		return f.getDeadlineDelay(slot)
+	}
 	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot), f.getDateDelay(dutyType, slot), f.getTakeoverDelay())
 }
 
