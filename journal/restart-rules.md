@@ -105,6 +105,21 @@ now refused. The reduced plan failed with 12 of 16 seeds before, and with none o
 - **Refusing any other time** would refuse a right spec with a fork to shorter slots that the store had not learned. Earlier times repeat nothing.
 - **A wiped store** has no such record. Its input is that of a chain with slots of 24 s and empty slots, so only `--network` protects it.
 
+## A search with dense restarts
+
+A seed of 1,000 slots has few restarts beside a reorg. In the plans of `experiments/restartplans`, every operator restarts every few slots, at 0.4 CPU-seconds a plan.
+Of the first 3,000, none has a repeat that the design does not give up, and 26 fail. Not each of those was shrunk.
+
+| Plans | Finding | State |
+|-|-|-|
+| 35, 265, 439, 1869, 2010, 2555 | A corruption destroyed a firing and the next start's commit, but not that start's assignment. A start in the same slot derived `downtime` for the lost firing. | Fixed: a start on damaged logs truncates later assignments. An entry that hides them was tried first, but can be corrupted too, or not be saved in time. |
+| 1371 | A recovered attestation waited for the confirmation of its root, and the slot's later duties waited behind its ID. | Fixed: only a new record needs that confirmation. |
+| 52, 756, 1101, 2205 | The fence of a history loss was not stored before a standby took over, so the primary set it again. | The checker counts the standby's commit as the primary's. |
+| 161, 1344, 1717 | A standby bound another chain, and its backup was restored. | `first-start-binds-a-wrong-chain`, which the checker does not expect of that disk |
+| 2697 | A reorg of the next boundary, 68 ms after a start, looked like a second backend, and revoked the permitted root. Not traced. | Open |
+| 1022 | A corruption followed an abort. | Probably the abort that no reader can decide; not traced to its end |
+| 130, 337, 713, 1470 | Incorrect roots or an optimistic fork delay duties or supply wrong ones. | Open, in the vote |
+
 ## Result
 
 `TestEveryDutyFiresFromSixSecondsAfterARestart` runs 180 restarts in virtual time: 12 s slots, starts across a whole epoch, downtimes of 0.1 s to 192 s, clocks

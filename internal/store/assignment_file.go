@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -103,6 +104,38 @@ func (d *dataDirectory) appendAssignment(assignment *miss.Assignment) error {
 		err = errors.Join(err, writer.Truncate(offset))
 	}
 	return errors.Join(err, writer.Close())
+}
+
+// removeLaterAssignments truncates the assignments that follow the recovered checkpoint, after damage to the logs. They
+// rely on records that can be lost, and would apply to the next gap if that ends in the same slot. An error is left to
+// the first commit, which reports the state of the disk.
+func (r *recovery) removeLaterAssignments() {
+	var lastSlot duty.Slot
+	for _, s := range r.catalog.segments {
+		if r.checkpointSegment != nil && s.Number <= r.checkpointSegment.Number && !s.Slots.IsEmpty() {
+			lastSlot = max(lastSlot, s.Slots.Last)
+		}
+	}
+	for _, file := range slices.Sorted(maps.Keys(r.catalog.assignments.files)) {
+		if duty.Slot(file) > lastSlot {
+			_ = r.catalog.directory.truncateAssignments(file, lastSlot)
+		}
+	}
+}
+
+// truncateAssignments keeps the entries before the first one whose gap ends after lastSlot.
+func (d *dataDirectory) truncateAssignments(file assignmentFile, lastSlot duty.Slot) error {
+	return d.readFile(file.getName(), func(reader *fileReader) error {
+		entries, length := reader.scanAssignments()
+		if index := slices.IndexFunc(entries, func(e assignmentEntry) bool { return e.GapEndSlot > lastSlot }); index >= 0 {
+			length = entries[index].offset - assignmentHeaderSize
+		}
+		writer, err := d.openWriter(file.getName())
+		if err != nil {
+			return err
+		}
+		return errors.Join(writer.Truncate(length), writer.Close())
+	})
 }
 
 // encodeAssignment returns one block: the root, HistorySlot, the unresolved clusters and all clusters as sorted

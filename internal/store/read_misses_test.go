@@ -152,3 +152,26 @@ func TestLongClusterListIsStoredOnceAndPruned(t *testing.T) {
 		require.NoError(t, n.pruneClusterLists(clusterListSlots))
 	}
 }
+
+// The second log loses the commit that closed its gap.
+func TestCorruptionRemovesOnlyTheAssignmentsOfLostCommits(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.AddAssignment(newProposerAssignment(4))
+	require.NoError(t, n.SaveAssignments())
+	n.fireSlots(4, 5)
+	n.reopenStore()
+	require.NoError(t, n.Commit(newCommit()))
+	n.AddAssignment(newProposerAssignment(7))
+	require.NoError(t, n.SaveAssignments())
+	name := fileID{n.active.segment.Number, logFile}.getName()
+	n.disk.KillProcess()
+	files := n.disk.TakeSnapshot(testDataDir)
+	files[name][0] ^= 1
+	n.disk.RestoreSnapshot(testDataDir, files)
+	n.openStore()
+	for gapEndSlot, isExpected := range map[duty.Slot]bool{4: true, 7: false} {
+		assignment, err := n.catalog.loadAssignment(dutyset.ProposerEndpoint, 2, miss.Gap{EndSlot: gapEndSlot})
+		require.NoError(t, err)
+		requireEqual(t, fmt.Sprint("an assignment of the gap before slot ", gapEndSlot, " exists"), assignment != nil, isExpected)
+	}
+}

@@ -188,6 +188,9 @@ func (s *Store) recoverState() error {
 		recovered.markDurable(lastMarker.position)
 		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
 	}
+	if s.historyLoss == lossRestored || s.historyLoss != "" && recovered.invalidSegment != nil {
+		recovered.removeLaterAssignments()
+	}
 	s.unsyncedLogs = recovered.listUnsyncedLogs()
 	recovered.removeLeftovers(s.shared.firstRequiredSegment)
 	s.firstOwnSegment, s.hasOutcomeFiles = s.catalog.getNextNumber(), recovered.hasOutcomesFile
