@@ -62,6 +62,8 @@ const (
 	WarningOldHead      WarningKind = "old_head"      // The newest head is 8 or more slots old.
 	WarningStreamClosed WarningKind = "stream_closed" // An upstream that answers has no event stream.
 	WarningClockSuspect WarningKind = "clock_suspect" // The upstreams or the time sources contradict the wall clock.
+	// WarningUnlistedValidators means that a handover has left validators in use that the next reload or start removes.
+	WarningUnlistedValidators WarningKind = "unlisted_validators"
 	// WarningNoSpareReplica means that at most two replicas of a gateway are voting.
 	WarningNoSpareReplica WarningKind = "no_spare_replica"
 )

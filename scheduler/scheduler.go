@@ -47,6 +47,7 @@ type Scheduler struct {
 	// fences is nil while no fence bars a duty.
 	fences atomic.Pointer[[]firing.FenceStatus]
 
+	handovers handoverState
 	// loadMutex keeps an earlier result of Config.LoadValidators from replacing a later one.
 	loadMutex sync.Mutex
 	// mutex serializes SetValidators with itself and with the start of Run.
@@ -74,6 +75,7 @@ func New(config Config) (*Scheduler, error) {
 	logQueue, logger := telemetry.NewLogQueue(config.Logger)
 	config.Logger = logger
 	s := &Scheduler{config: config, logQueue: logQueue, observations: newObservationQueue(), inputs: make(chan core.Input), started: make(chan struct{}), stopped: make(chan struct{})}
+	s.handovers.releaseSemaphore = make(chan struct{}, 1)
 	var err error
 	if s.upstreams, err = newUpstreamPool(config); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import "bifrost.internal/dutyd/duty"
 func (s *Scheduler) GetStatus() duty.NodeStatus {
 	status := s.getMachineStatus()
 	status.Validators, status.Subscribers = s.actor.GetSnapshot().Registry.CountValidators(status.Epoch), s.log.GetSubscribers()
+	s.handovers.addWarning(&status)
 	if status.Chain != nil {
 		status.Chain = new(*status.Chain)
 	}

@@ -28,7 +28,7 @@ func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorCh
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.replaceValidators(slices.Clone(validators), [32]byte{}) // A task can still read the list after ErrStopped.
+	return s.replaceValidators(actor.Reload{Validators: slices.Clone(validators)}) // A task can still read the list after ErrStopped.
 }
 
 // ReloadValidators is SetValidators with the result of Config.LoadValidators.
@@ -44,25 +44,28 @@ func (s *Scheduler) ReloadValidators() (duty.ValidatorChanges, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.replaceValidators(validators, digest)
+	return s.replaceValidators(actor.Reload{Validators: validators, SourceDigest: digest})
 }
 
-func (s *Scheduler) replaceValidators(validators []duty.Validator, digest [32]byte) (duty.ValidatorChanges, error) {
+func (s *Scheduler) replaceValidators(reload actor.Reload) (duty.ValidatorChanges, error) {
 	if !s.hasStarted {
-		return s.actor.SetInitialValidators(validators)
+		return s.actor.SetInitialValidators(reload.Validators)
 	}
 	type result struct {
 		changes duty.ValidatorChanges
 		err     error
 	}
 	results := make(chan result, 1)
-	reload := actor.Reload{Validators: validators, SourceDigest: digest, Done: func(changes duty.ValidatorChanges, err error) { results <- result{changes, err} }}
+	reload.Done = func(changes duty.ValidatorChanges, err error) { results <- result{changes, err} }
 	select {
 	case s.inputs <- reload:
 	case <-s.stopped:
 	}
 	select {
 	case r := <-results:
+		if r.err == nil {
+			s.handovers.applyListChange(r.changes)
+		}
 		return r.changes, r.err
 	case <-s.stopped: // After cancellation, the actor discards an input that it has received.
 		return duty.ValidatorChanges{}, ErrStopped

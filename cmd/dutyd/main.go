@@ -47,7 +47,7 @@ of the YAML file in --config, in that order of precedence.`,
 	root.SetFlagErrorFunc(wrapFlagError)
 	root.AddCommand(newInitCommand(), newRunCommand(), newGatewayCommand(),
 		newRecordsCommand(), newBackupCommand(), newVersionCommand(),
-		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(), newWatchCommand(), newReloadCommand())
+		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(), newWatchCommand(), newReloadCommand(), newHandoverCommand())
 	return root
 }
 

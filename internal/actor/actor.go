@@ -47,6 +47,7 @@ type machine interface {
 	GetStatus() duty.NodeStatus
 	GetFiringStatus() firing.Status
 	GetVerifiedSet(dutyset.Endpoint, duty.Epoch) *dutyset.Set
+	DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool)
 	CheckInvariants() error
 }
 
@@ -87,6 +88,7 @@ type Actor struct {
 	reloads              []Reload
 	reloadAwaitingCommit *reloadAwaitingCommit
 	deferredInstall      continuation
+	releases             releaseState
 	// committedGeneration is that of the list that the store has.
 	committedGeneration uint64
 	stateWriter         stateWriter
@@ -123,12 +125,15 @@ func New(config Config) (*Actor, error) {
 	return a, nil
 }
 
-// Step applies an input of the machine, a Reload or the result of a task. An error is fatal: the caller calls Stop.
+// Step applies an input of the machine, a Reload, a Release or the result of a task. An error is fatal: the caller calls Stop.
 func (a *Actor) Step(input core.Input) error {
 	switch input := input.(type) {
 	case Reload:
 		a.enqueueReload(input)
 		return nil
+	case Release:
+		a.releases.current = &pendingRelease{Release: input}
+		return a.stepMachine(core.Wakeup{})
 	case continuation:
 		return input()
 	default:
@@ -140,7 +145,7 @@ func (a *Actor) Step(input core.Input) error {
 // locked for as long as a write can still complete. The results of all remaining tasks are discarded.
 func (a *Actor) Stop() {
 	a.log.Close()
-	a.reloadAwaitingCommit, a.deferredInstall = nil, nil
+	a.reloadAwaitingCommit, a.deferredInstall, a.releases = nil, nil, releaseState{}
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {

@@ -57,6 +57,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	a.releaseSubscribers()
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
+	a.advanceRelease()
 	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
 	switch {
 	case effects.Fatal != nil:

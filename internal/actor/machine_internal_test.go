@@ -160,6 +160,10 @@ func (m *scriptedMachine) GetStatus() duty.NodeStatus { return duty.NodeStatus{C
 
 func (m *scriptedMachine) GetFiringStatus() firing.Status { return m.firer.GetStatus() }
 
+func (m *scriptedMachine) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool) {
+	return m.firer.DescribeHandover(moved, listsUnfenced)
+}
+
 func (m *scriptedMachine) CheckInvariants() error { return m.firer.CheckInvariants() }
 
 func (m *scriptedMachine) GetSpec() *duty.ChainSpec { return &m.spec }

@@ -29,6 +29,8 @@ type Reload struct {
 	Validators []duty.Validator
 	// SourceDigest is what Config.LoadValidators returns for this list, or zero.
 	SourceDigest [32]byte
+	// Handover is firing.ListChange.Handover. It must cover every added validator.
+	Handover []record.Fence
 	// Done is called by a later Step, once the machine uses the list and a removal is stored.
 	// After an error the old list stays in use. It must not block, and is not called after Stop.
 	Done func(duty.ValidatorChanges, error)
@@ -107,7 +109,7 @@ func (a *Actor) buildListChange() {
 			switch {
 			case err != nil: // This attempt or an earlier one may have recorded removals, and only a commit of this generation clears them.
 				defer a.finishReload(duty.ValidatorChanges{}, err)
-				return a.installList(a.stateWriter.state.List, nil)
+				return a.installList(a.stateWriter.state.List, firing.ListChange{})
 			case a.GetSnapshot().Registry != base:
 				a.buildListChange()
 				return nil
@@ -117,7 +119,7 @@ func (a *Actor) buildListChange() {
 				wait.deadline = now.Add(removalTimeout)
 			}
 			a.reloadAwaitingCommit = wait
-			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest}, change.added)
+			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest}, firing.ListChange{Added: change.added, Handover: reload.Handover})
 		})
 	})
 }
@@ -161,9 +163,10 @@ func (a *Actor) finishReloadAwaitingCommit(now clock.Instant) {
 }
 
 // installList steps the machine with the list of the next generation.
-func (a *Actor) installList(list stored.List, added *record.Fence) error {
+func (a *Actor) installList(list stored.List, change firing.ListChange) error {
 	a.stateWriter.setList(list, a.stateWriter.generation+1)
-	return a.stepMachine(core.ReplaceValidators{Registry: list.Registry, Change: firing.ListChange{Added: added, Generation: a.stateWriter.generation}})
+	change.Generation = a.stateWriter.generation
+	return a.stepMachine(core.ReplaceValidators{Registry: list.Registry, Change: change})
 }
 
 // finishReload reports the result of the first reload, and starts the next one.

@@ -63,6 +63,11 @@ func (m *Machine) setReadiness(status *duty.NodeStatus) {
 // GetFiringStatus returns the state of the store, the fences and the lock.
 func (m *Machine) GetFiringStatus() firing.Status { return m.firer.GetStatus() }
 
+// DescribeHandover is the method of that name of firing.Firer.
+func (m *Machine) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool) {
+	return m.firer.DescribeHandover(moved, listsUnfenced)
+}
+
 func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 	u := &m.upstreams[index]
 	status := duty.UpstreamStatus{Name: m.config.UpstreamNames[index], State: m.getUpstreamState(index), StreamOpen: u.stream.state == streamOpen}

@@ -108,7 +108,7 @@ func (d *daemon) openAPI() (err error) {
 	d.api = httpapi.Options{
 		Guard: &d.reloader.credentials.Guard, ReadNextPolicy: d.reloader.readNextPolicy,
 		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
-		ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
+		GetHandoverNode: d.scheduler.getHandoverNode, ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
 	}
 	return d.openBeaconAPI()
 }

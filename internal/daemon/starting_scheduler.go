@@ -102,3 +102,5 @@ func (s *startingScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler
 	}
 	return current.Subscribe(options)
 }
+
+func (s *startingScheduler) getHandoverNode() (duty.HandoverNode, error) { return s.waitForStart() }

@@ -61,7 +61,7 @@ func (s *server) listRoutes() []route {
 	if s.Reload != nil {
 		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: reloadPath, handle: s.handleReload})
 	}
-	return routes
+	return append(routes, s.listHandoverRoutes()...)
 }
 
 func (s *server) newHandler() http.Handler {

@@ -63,6 +63,8 @@ type Options struct {
 	ReadNextPolicy func() (access.Policy, error)
 	// Metrics serves GET /metrics.
 	Metrics http.Handler
+	// GetHandoverNode serves POST /v1/handover/*, unless it is nil. It can wait for the scheduler's start.
+	GetHandoverNode func() (duty.HandoverNode, error)
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.
 	Reload func(context.Context) (duty.ValidatorChanges, error)
 	Logger *slog.Logger

@@ -30,6 +30,9 @@ type Fence struct {
 	PermittedRoot duty.Root
 	// PermitsAnyRoot replaces PermittedRoot at a first start, which has no stored set.
 	PermitsAnyRoot bool
+	// IsHandover marks a fence of validators whose duties before DueBefore, a slot's start, were another node's. It has no
+	// Clock. Its PermittedRoot, unless zero, is the only root under which they attest in LastEpoch.
+	IsHandover bool
 	// Clock is the clock that dated the fence. It is zero in a fence of format 1.
 	Clock FenceClock
 }

@@ -18,7 +18,7 @@ func MergeFences(fences, added []Fence) []Fence {
 func (f *Fence) coversFence(other *Fence) bool {
 	isLater := f.Clock.BootID == other.Clock.BootID && f.Clock.Counter >= other.Clock.Counter &&
 		!f.DueBefore.Before(other.DueBefore) && f.LastEpoch >= other.LastEpoch
-	if !isLater || f.IsDueOnly != other.IsDueOnly || f.Exemption != other.Exemption {
+	if !isLater || f.IsDueOnly != other.IsDueOnly || f.Exemption != other.Exemption || f.IsHandover != other.IsHandover {
 		return false
 	}
 	permitsSameRoots := f.PermittedRoot == other.PermittedRoot && f.PermitsAnyRoot == other.PermitsAnyRoot

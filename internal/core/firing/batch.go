@@ -115,6 +115,7 @@ func (f *Firer) ensureBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	if shared.rows != nil {
 		f.identities.markRecorded(f.spec, dutyType, key.rowsKey, &exclusions)
 		f.markFencedAndLocked(dutyType, slot, set, &exclusions)
+		f.markHandedOver(slot, &exclusions)
 	}
 	*b = batch{key, exclusions.partitionRows()}
 	if rows := b.parts[notExcluded]; rows != nil {

@@ -93,6 +93,8 @@ type Effects struct {
 type ListChange struct {
 	// Added names the new validators. It is nil if there is none.
 	Added *record.Fence
+	// Handover holds the fences that another node's answer gives the validators of Added, or none.
+	Handover []record.Fence
 	// Generation numbers the lists of this process. That of the store is 0.
 	Generation uint64
 }
@@ -203,7 +205,7 @@ func (f *Firer) SetReading(now clock.Reading) { f.now = now }
 // ApplyListChange fences the added validators. Schedule.GetRegistry returns the old list until it has returned.
 func (f *Firer) ApplyListChange(change ListChange) {
 	f.list.generation = change.Generation
-	if change.Added != nil {
+	if !f.applyHandover(change.Handover) && change.Added != nil {
 		f.requestFence(*change.Added, f.now.Counter, "validators were added")
 		if f.cursor.state != cursorUnset {
 			f.keepDutiesBeforeAddition()

@@ -138,7 +138,7 @@ func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusi
 			permitted = l.set.ListValidators(f.findFirstUnfencedSlot(slot), slot+1)
 		}
 		for rowIndex, validator := range exclusions.rows.Validators {
-			if _, isPermitted := slices.BinarySearch(permitted, validator); !isPermitted {
+			if _, isPermitted := slices.BinarySearch(permitted, validator); !isPermitted && !f.isHandedOverUnder(l, set, validator) {
 				exclusions.markRow(rowIndex, excludedByLock)
 			}
 		}

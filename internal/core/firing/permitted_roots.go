@@ -75,7 +75,7 @@ func (f *Firer) updateRootPermissions() {
 		if !fence.hasPermittedRoot() || fence.LastEpoch < f.getEpoch() {
 			continue
 		}
-		if f.coversEpoch(fence) && f.isPermittedRootContested(fence) {
+		if !fence.IsHandover && f.coversEpoch(fence) && f.isPermittedRootContested(fence) {
 			f.revokePermittedRoot(fence)
 			continue
 		}
@@ -110,6 +110,8 @@ func (f *Firer) revokePermittedRoot(fence *fence) {
 func (f *Firer) getRootPermission(fence *fence) rootPermission {
 	duties := f.schedule.GetDuties(duty.Attester, f.spec.FirstSlot(fence.LastEpoch))
 	switch {
+	case fence.IsHandover:
+		return f.getHandoverPermission(fence)
 	case duties.Set == nil:
 		return fence.permission
 	case !fence.PermitsAnyRoot && duties.Set.DependentRoot != fence.PermittedRoot:

@@ -169,7 +169,7 @@ func (f *Firer) barsMovedAttestations(inUse *dutyset.Set) bool {
 	}
 	return slices.ContainsFunc(f.fences, func(moved fence) bool {
 		isBarred := func(index duty.ValidatorIndex) bool { return moved.CoversValidator(index, duty.PublicKey{}) }
-		return moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && moved.LastEpoch == epoch &&
+		return moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && !moved.IsHandover && moved.LastEpoch == epoch &&
 			slices.ContainsFunc(inUse.ListValidators(f.cursor.slot, f.spec.FirstSlot(epoch+1)), isBarred)
 	})
 }

@@ -70,6 +70,9 @@ func (f *Firer) GetStatus() Status {
 	for index := range f.fences {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]
+		if fence.IsHandover && !f.barsEpoch(fence) { // It blocks only duties of the old node.
+			continue
+		}
 		if end := f.getFenceEnd(fence, duty.Attester); !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
 			status.Fences = append(status.Fences, FenceStatus{end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), f.describeFence(fence), new(fence.Fence).CoversValidator})
 		}

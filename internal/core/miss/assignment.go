@@ -79,6 +79,9 @@ func (s *Source) buildRows(timing Timing, slot duty.Slot) *record.Rows {
 	}
 	// The fence of an addition has a clock, and ends 2 × MaxDrift after its request.
 	laterAdditions := slices.DeleteFunc(slices.Clone(s.Fences), func(fence record.Fence) bool {
+		if fence.IsHandover {
+			return !fence.DueBefore.After(timing.Spec.SlotStart(slot))
+		}
 		isAddition := !fence.IsGlobal() && fence.Clock != record.FenceClock{}
 		return !isAddition || !fence.DueBefore.After(timing.Spec.SlotStart(slot+1).Add(timing.MaxDrift))
 	})

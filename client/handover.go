@@ -1,0 +1,54 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+var _ duty.HandoverNode = (*Client)(nil)
+
+// IssueHandoverTicket implements [duty.HandoverNode].
+func (c *Client) IssueHandoverTicket(ctx context.Context, key string) (duty.HandoverTicket, error) {
+	return postJSON[duty.HandoverTicket](ctx, c, "/v1/handover/ticket", map[string]string{"key": key})
+}
+
+// ReleaseValidators implements [duty.HandoverNode]. The Timeout of Options.HTTPClient must cover the wait and eight slots.
+func (c *Client) ReleaseValidators(ctx context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
+	return postJSON[duty.HandoverReceipt](ctx, c, "/v1/handover/release", request)
+}
+
+// AcceptValidators implements [duty.HandoverNode].
+func (c *Client) AcceptValidators(ctx context.Context, receipt duty.HandoverReceipt) (duty.HandoverAcceptance, error) {
+	return postJSON[duty.HandoverAcceptance](ctx, c, "/v1/handover/accept", receipt)
+}
+
+func postJSON[T any](ctx context.Context, client *Client, path string, argument any) (result T, err error) {
+	body, err := json.Marshal(argument)
+	if err != nil {
+		return result, fmt.Errorf("encode request to %s: %w", path, err)
+	}
+	request, err := client.newRequest(ctx, http.MethodPost, path)
+	if err != nil {
+		return result, err
+	}
+	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.options.HTTPClient.Do(request)
+	if err != nil {
+		return result, err
+	}
+	defer response.Body.Close()
+	if err := checkStatus(response); err != nil {
+		return result, err
+	}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxMessageBytes)).Decode(&result); err != nil {
+		return result, fmt.Errorf("decode response to POST %s: %w", path, err)
+	}
+	return result, nil
+}

@@ -1,0 +1,96 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// The checks of this file prevent lost duties, and the misuse of replicas. The nodes check what safety depends on.
+
+// checkRole refuses a gateway and its replicas. The two other replicas would go on firing.
+func checkRole(status *duty.NodeStatus) error {
+	const advice = "remove the validators from the lists of all three replicas, and then add them to the new ones"
+	switch {
+	case len(status.Replicas) > 0:
+		return errors.New("it is a gateway, which has no list or history to hand over; " + advice)
+	case slices.ContainsFunc(status.Subscribers, func(s duty.SubscriberStatus) bool { return s.Name == duty.GatewaySubscriber }):
+		return errors.New("it is a replica of a gateway, where any two replicas fire a duty; " + advice)
+	case status.Chain == nil:
+		return fmt.Errorf("it does not know its chain yet: %s", strings.Join(status.NotReadyReasons, "; "))
+	}
+	return nil
+}
+
+// checkPair compares two statuses that were read at most elapsed apart.
+func checkPair(from, to *duty.NodeStatus, elapsed time.Duration) error {
+	switch {
+	case from.ReplicaID != "" && from.ReplicaID == to.ReplicaID:
+		return fmt.Errorf("both nodes have the replica ID %s, so they are the same node, or copies of one data directory", from.ReplicaID)
+	case from.Chain.GenesisValidatorsRoot != to.Chain.GenesisValidatorsRoot || !from.Chain.GenesisTime.Equal(to.Chain.GenesisTime):
+		return fmt.Errorf("the nodes are on different chains: the old one has genesis %s at %s, and the new one %s at %s",
+			from.Chain.GenesisValidatorsRoot, from.Chain.GenesisTime.UTC(), to.Chain.GenesisValidatorsRoot, to.Chain.GenesisTime.UTC())
+	case from.Clock.Earliest.After(to.Clock.Latest.Add(elapsed)) || to.Clock.Earliest.After(from.Clock.Latest.Add(elapsed)):
+		return fmt.Errorf("the nodes' clocks differ by %s, which exceeds their max-drift",
+			from.Clock.Estimate.Sub(to.Clock.Estimate).Abs().Round(time.Millisecond))
+	}
+	return nil
+}
+
+// checkNewNode refuses a node that would fire less than from.
+func checkNewNode(from, to *duty.NodeStatus) error {
+	for dutyType := range duty.TypeCount {
+		isDisabled := slices.Contains(to.DisabledTypes, dutyType)
+		if isDisabled && !slices.Contains(from.DisabledTypes, dutyType) {
+			return fmt.Errorf("its duty-offsets or max-drift disable %s duties, which the old node fires", dutyType)
+		}
+		if !isDisabled && !slices.Contains(to.ReadyTypes, dutyType) {
+			return fmt.Errorf("it is not ready: %s", strings.Join(to.NotReadyReasons, "; "))
+		}
+	}
+	if oldRoot, newRoot := getAttesterRoot(from, from.Epoch), getAttesterRoot(to, from.Epoch); oldRoot != newRoot && !oldRoot.IsZero() && !newRoot.IsZero() {
+		return fmt.Errorf("its attester duties of epoch %d have the dependent root %s, expected the old node's %s", from.Epoch, newRoot, oldRoot)
+	}
+	return nil
+}
+
+// getAttesterRoot returns zero if the node has no duties of epoch, as one without validators.
+func getAttesterRoot(status *duty.NodeStatus, epoch duty.Epoch) duty.Root {
+	for _, resolved := range status.Epochs {
+		if resolved.Epoch == epoch && resolved.Type == duty.Attester {
+			return resolved.DependentRoot
+		}
+	}
+	return duty.Root{}
+}
+
+// checkSigners refuses a move of validators from a node where a signer receives their duties to one where none would.
+func checkSigners(from, to *duty.NodeStatus, moved []duty.ValidatorStatus) error {
+	isServedByOld, isServedByNew := newSignerFilter(from), newSignerFilter(to)
+	for _, validator := range moved {
+		if isServedByOld(validator.Cluster) && !isServedByNew(validator.Cluster) {
+			return fmt.Errorf("no signer subscribes to its duties of cluster %.100q, as one does at the old node; attach the signer first", validator.Cluster)
+		}
+	}
+	return nil
+}
+
+func newSignerFilter(status *duty.NodeStatus) func(cluster string) bool {
+	clusters := map[string]bool{}
+	for _, subscriber := range status.Subscribers {
+		if strings.HasPrefix(subscriber.Name, duty.ObserverPrefix) {
+			continue
+		}
+		if subscriber.Filter == nil || len(subscriber.Filter.Clusters) == 0 {
+			return func(string) bool { return true }
+		}
+		for _, cluster := range subscriber.Filter.Clusters {
+			clusters[cluster] = true
+		}
+	}
+	return func(cluster string) bool { return clusters[cluster] }
+}

@@ -1,0 +1,177 @@
+package handover
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const (
+	// maxAttempts and retryDelay apply to the steps after the checks. The validators can have no node meanwhile.
+	maxAttempts = 8
+	retryDelay  = 250 * time.Millisecond
+	// ticketCheckInterval is how often the new node is asked for its ticket while the old one waits.
+	ticketCheckInterval = time.Second
+)
+
+// Node is one side of a move. An error that wraps duty.ErrRejected means that the call has changed nothing.
+type Node interface {
+	duty.HandoverNode
+	GetStatus(ctx context.Context) (duty.NodeStatus, error)
+	ListValidators(ctx context.Context, cluster string) ([]duty.ValidatorStatus, error)
+}
+
+// Move holds the arguments of one handover.
+type Move struct {
+	From, To  Node
+	Selection duty.Selection
+	// Wait is how long From waits for its list to stop naming the selection.
+	Wait time.Duration
+}
+
+// Result describes a finished move.
+type Result struct {
+	ValidatorCount int `json:"validator_count"`
+	// WasComplete is true if the new node had the validators before this run, which then knows no further field.
+	WasComplete bool `json:"was_complete"`
+	// FirstSlot is the new node's first slot. Neither node fires in the LostSlotCount slots before it.
+	FirstSlot     duty.Slot `json:"first_slot,omitzero"`
+	LostSlotCount uint64    `json:"lost_slot_count"`
+	// FencedCount counts the active validators that do not attest in the rest of that slot's epoch.
+	FencedCount int `json:"fenced_count"`
+	// UnlistedCount counts the validators that the new node's next reload or start removes, unless they are added to its list.
+	UnlistedCount int `json:"unlisted_count"`
+}
+
+type nodeState struct {
+	status     duty.NodeStatus
+	validators []duty.ValidatorStatus
+}
+
+// Run checks both nodes, and moves the validators. It also completes an earlier run with the same arguments.
+func (m *Move) Run(ctx context.Context) (Result, error) {
+	if err := CheckSelection(m.Selection); err != nil {
+		return Result{}, err
+	}
+	from, to, err := m.readNodes(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	selected, _ := Select(slices.Values(from.validators), m.Selection) // The old node reports an error, unless it has released them.
+	if present, err := Select(slices.Values(to.validators), m.Selection); err == nil && len(selected) == 0 {
+		return Result{ValidatorCount: len(present), WasComplete: true}, nil
+	}
+	if shared := CollectNames(slices.Values(to.validators)).ListContained(selected); len(shared) > 0 {
+		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now", DescribeValidators(shared))
+	}
+	if err := errors.Join(checkNewNode(&from.status, &to.status), checkSigners(&from.status, &to.status, selected)); err != nil {
+		return Result{}, fmt.Errorf("new node: %w", err)
+	}
+	key, _ := json.Marshal([]any{from.status.ReplicaID, m.Selection}) // These types always encode.
+	return m.transferValidators(ctx, fmt.Sprintf("%x", sha256.Sum256(key)))
+}
+
+func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
+	runOnBoth := func(read func(Node, *nodeState) error) error {
+		var group errgroup.Group
+		group.Go(func() error { return wrapError("old node", read(m.From, &from)) })
+		group.Go(func() error { return wrapError("new node", read(m.To, &to)) })
+		return group.Wait()
+	}
+	start := time.Now()
+	err = runOnBoth(func(node Node, state *nodeState) (err error) {
+		if state.status, err = node.GetStatus(ctx); err != nil {
+			return err
+		}
+		return checkRole(&state.status)
+	})
+	if err == nil {
+		err = checkPair(&from.status, &to.status, time.Since(start))
+	}
+	if err == nil {
+		err = runOnBoth(func(node Node, state *nodeState) (err error) {
+			state.validators, err = node.ListValidators(ctx, "")
+			return err
+		})
+	}
+	return from, to, err
+}
+
+func wrapError(prefix string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", prefix, err)
+}
+
+// transferValidators repeats the release after each error but a refusal, because only a new answer is valid.
+func (m *Move) transferValidators(ctx context.Context, key string) (Result, error) {
+	ticket, err := m.To.IssueHandoverTicket(ctx, key)
+	if err != nil {
+		return Result{}, fmt.Errorf("new node: %w", err)
+	}
+	for attempt := 1; ; attempt++ {
+		receipt, err := m.releaseValidators(ctx, key, ticket)
+		if attempt == 1 && errors.Is(err, duty.ErrRejected) {
+			return Result{}, err
+		}
+		if err == nil {
+			var result Result
+			if result, err = m.acceptValidators(ctx, receipt); err == nil {
+				return result, nil
+			}
+		}
+		if attempt == maxAttempts || errors.Is(err, duty.ErrRejected) || errors.Is(err, errTicketLost) || ctx.Err() != nil {
+			return Result{}, fmt.Errorf("%w. The old node may have stopped firing the validators: run this command again", err)
+		}
+		time.Sleep(retryDelay)
+	}
+}
+
+var errTicketLost = errors.New("it has stopped or restarted")
+
+// releaseValidators cancels the old node's wait once the new node could no longer accept its answer.
+func (m *Move) releaseValidators(ctx context.Context, key string, ticket duty.HandoverTicket) (receipt duty.HandoverReceipt, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	watchContext, stopWatching := context.WithCancel(ctx)
+	group.Go(func() (err error) {
+		defer stopWatching()
+		request := duty.ReleaseRequest{Ticket: ticket, Selection: m.Selection, WaitSeconds: uint32((m.Wait + time.Second - 1) / time.Second)}
+		receipt, err = m.From.ReleaseValidators(ctx, request)
+		return wrapError("old node", err)
+	})
+	group.Go(func() error {
+		for {
+			select {
+			case <-watchContext.Done():
+				return nil
+			case <-time.After(ticketCheckInterval):
+			}
+			if current, err := m.To.IssueHandoverTicket(watchContext, key); current != ticket && watchContext.Err() == nil {
+				return fmt.Errorf("new node: %w", errors.Join(errTicketLost, err))
+			}
+		}
+	})
+	err = group.Wait()
+	return receipt, err
+}
+
+func (m *Move) acceptValidators(ctx context.Context, receipt duty.HandoverReceipt) (Result, error) {
+	acceptance, err := m.To.AcceptValidators(ctx, receipt)
+	if err != nil {
+		return Result{}, fmt.Errorf("new node: %w", err)
+	}
+	result := Result{
+		ValidatorCount: len(receipt.Validators), FirstSlot: acceptance.FirstSlot,
+		LostSlotCount: uint64(acceptance.FirstSlot - receipt.EndSlot), FencedCount: acceptance.FencedCount, UnlistedCount: acceptance.UnlistedCount,
+	}
+	return result, nil
+}

@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+// maxHandoverBodyBytes holds a receipt of 1,000,000 validators.
+const maxHandoverBodyBytes = 256 << 20
+
+type ticketRequest struct {
+	Key string `json:"key"`
+}
+
+func (s *server) listHandoverRoutes() []route {
+	if s.GetHandoverNode == nil {
+		return nil
+	}
+	issueTicket := func(node duty.HandoverNode, ctx context.Context, request ticketRequest) (duty.HandoverTicket, error) { //nolint:revive // It has the form of a method expression.
+		return node.IssueHandoverTicket(ctx, request.Key)
+	}
+	return []route{
+		newHandoverRoute(s, "/v1/handover/ticket", issueTicket),
+		newHandoverRoute(s, "/v1/handover/release", duty.HandoverNode.ReleaseValidators),
+		newHandoverRoute(s, "/v1/handover/accept", duty.HandoverNode.AcceptValidators),
+	}
+}
+
+// newHandoverRoute returns an admin route that passes its body to call. It answers 409 if the node has refused and is unchanged.
+func newHandoverRoute[Argument, Result any](s *server, pattern string, call func(duty.HandoverNode, context.Context, Argument) (Result, error)) route {
+	return route{methods: []string{http.MethodPost}, pattern: pattern, handle: func(writer http.ResponseWriter, request *http.Request) error {
+		var argument Argument
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxHandoverBodyBytes))
+		decoder.DisallowUnknownFields() // A later release can add a field that restricts a receipt.
+		if err := decoder.Decode(&argument); err != nil {
+			return fmt.Errorf("decode the request body: %w", err)
+		}
+		// net/http notices a disconnect only after the body's end.
+		if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+			return errors.New("the request body continues after its JSON value")
+		}
+		node, err := s.GetHandoverNode()
+		if err != nil {
+			return newError(http.StatusServiceUnavailable, "%v", err)
+		}
+		result, err := call(node, request.Context(), argument)
+		// A release can wait longer than writeTimeout. An error means that the client has disconnected.
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+		switch {
+		case errors.Is(err, duty.ErrHandoverIncomplete) || errors.Is(err, scheduler.ErrStopped):
+			return newError(http.StatusServiceUnavailable, "%v", err)
+		case err != nil:
+			return newError(http.StatusConflict, "%s", settings.RedactURLs(err.Error()))
+		}
+		return writeJSON(writer, result)
+	}}
+}

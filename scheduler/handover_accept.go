@@ -1,0 +1,117 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/actor"
+	"bifrost.internal/dutyd/internal/handover"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+var _ duty.HandoverNode = (*Scheduler)(nil)
+
+// AcceptValidators implements [duty.HandoverNode]. It needs Config.LoadValidators, and applies no change of that list.
+func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverReceipt) (duty.HandoverAcceptance, error) {
+	var acceptance duty.HandoverAcceptance
+	spec, err := s.checkHandoverTicket(receipt.Ticket)
+	if err != nil {
+		return acceptance, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ticket := s.handovers.findTicket(receipt.Ticket.ID)
+	if ticket == nil {
+		return acceptance, errors.New("this process has not issued the receipt's ticket")
+	} else if ticket.acceptance != nil {
+		return *ticket.acceptance, nil
+	}
+	if err := s.checkReceipt(&receipt, spec); err != nil {
+		return acceptance, err
+	}
+	unfenced, fenced := splitValidators(&receipt)
+	reload := actor.Reload{Validators: slices.Concat(s.listEntries(handover.Names{}), unfenced, fenced)}
+	reload.Handover = appendHandoverFence(nil, unfenced, receipt.DependentRoot, receipt.FirstSlot, spec)
+	reload.Handover = appendHandoverFence(reload.Handover, fenced, duty.Root{}, receipt.FirstSlot, spec)
+	if _, err := s.replaceValidators(reload); err != nil {
+		return acceptance, err
+	}
+	source, fencedNames := s.tryLoadNames(), handover.NewNames(fenced)
+	s.updateUnlistedCount(source, receipt.Validators)
+	acceptance = duty.HandoverAcceptance{FirstSlot: receipt.FirstSlot}
+	for _, validator := range receipt.Validators {
+		if validator.State == duty.ValidatorActive && fencedNames.Contains(validator) {
+			acceptance.FencedCount++
+		}
+		if !source.Contains(validator) {
+			acceptance.UnlistedCount++
+		}
+	}
+	s.handovers.mutex.Lock()
+	defer s.handovers.mutex.Unlock()
+	ticket.acceptance = &acceptance
+	s.config.Logger.Info("validators accepted from a handover", "count", len(receipt.Validators), "first_slot", receipt.FirstSlot,
+		"fenced", acceptance.FencedCount, "unlisted", acceptance.UnlistedCount)
+	return acceptance, nil
+}
+
+// tryLoadNames returns no name if the list cannot be read now. A release can hold loadMutex for longer than a receipt is valid.
+func (s *Scheduler) tryLoadNames() handover.Names {
+	if !s.loadMutex.TryLock() {
+		return handover.Names{}
+	}
+	defer s.loadMutex.Unlock()
+	list, _, _ := s.config.LoadValidators([32]byte{})
+	return handover.NewNames(list)
+}
+
+func (s *Scheduler) checkReceipt(receipt *duty.HandoverReceipt, spec *duty.ChainSpec) error {
+	isUnnamed := func(validator duty.ValidatorStatus) bool {
+		return validator.Index == nil && validator.PublicKey.IsZero()
+	}
+	if len(receipt.Validators) == 0 || slices.ContainsFunc(receipt.Validators, isUnnamed) {
+		return errors.New("the receipt has no validator, or one without an index and a public key")
+	}
+	inUse := handover.CollectNames(s.actor.GetSnapshot().Registry.ListValidators(0, nil))
+	if shared := inUse.ListContained(receipt.Validators); len(shared) > 0 {
+		return fmt.Errorf("a reload or a start has already added %s, with the fence of an addition", handover.DescribeValidators(shared))
+	}
+	switch slot := spec.SlotAt(s.actor.ReadClock().Latest); {
+	case receipt.FirstSlot < slot:
+		return fmt.Errorf("%w: the receipt has expired: its first_slot is %d, expected at least %d", duty.ErrHandoverIncomplete, receipt.FirstSlot, slot)
+	case receipt.FirstSlot > slot+duty.Slot(spec.SlotsPerEpoch):
+		return fmt.Errorf("the receipt's first_slot is %d, which is over an epoch after this node's slot %d", receipt.FirstSlot, slot)
+	}
+	return nil
+}
+
+// splitValidators returns the receipt's validators as list entries. An unfenced one is named by its index, which a beacon
+// node looks up faster.
+func splitValidators(receipt *duty.HandoverReceipt) (unfenced, fenced []duty.Validator) {
+	isUnfenced := make(map[duty.ValidatorIndex]bool, len(receipt.Unfenced))
+	for _, index := range receipt.Unfenced {
+		isUnfenced[index] = !receipt.DependentRoot.IsZero()
+	}
+	for _, validator := range receipt.Validators {
+		if validator.Index != nil && isUnfenced[*validator.Index] {
+			unfenced = append(unfenced, duty.Validator{Index: *validator.Index, Cluster: validator.Cluster})
+		} else {
+			fenced = append(fenced, handover.GetName(validator))
+		}
+	}
+	return unfenced, fenced
+}
+
+// appendHandoverFence appends nothing without validators, because that fence would be global.
+func appendHandoverFence(fences []record.Fence, validators []duty.Validator, root duty.Root, firstSlot duty.Slot, spec *duty.ChainSpec) []record.Fence {
+	if len(validators) == 0 {
+		return fences
+	}
+	fence := record.NewFence(validators)
+	fence.IsHandover, fence.PermittedRoot = true, root
+	fence.DueBefore, fence.LastEpoch = spec.SlotStart(firstSlot), spec.EpochOf(firstSlot)
+	return append(fences, fence)
+}

@@ -1,0 +1,179 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/actor"
+	"bifrost.internal/dutyd/internal/handover"
+)
+
+const (
+	maxListWait      = time.Hour
+	listPollInterval = time.Second
+	// idleTimeoutSlots bounds the wait for the end of a slot's duties, and for the removal's commit.
+	idleTimeoutSlots = 4
+)
+
+var (
+	errStillListed   = errors.New("its validator list still names")
+	errLookupPending = errors.New("the lookup of added validators has not finished")
+)
+
+var errNoIdleInstant = fmt.Errorf("no instant without outstanding duties came in %d slots; "+
+	"the node's store, clock or duties are failing, or its commit-lead reaches back to the previous slot's last duty", idleTimeoutSlots)
+
+// ReleaseValidators implements [duty.HandoverNode]. It needs Config.LoadValidators, and applies no other change of that list.
+func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
+	spec, err := s.checkHandoverTicket(request.Ticket)
+	if err != nil {
+		return duty.HandoverReceipt{}, err
+	}
+	release, isRepeated, err := s.waitForRelease(ctx, &request, spec)
+	if err != nil {
+		return duty.HandoverReceipt{}, err
+	}
+	select {
+	case <-release.stored:
+	case <-ctx.Done():
+		return duty.HandoverReceipt{}, fmt.Errorf("%w: %w", duty.ErrHandoverIncomplete, ctx.Err())
+	case <-time.After(idleTimeoutSlots * spec.SlotDuration):
+		return duty.HandoverReceipt{}, fmt.Errorf("%w: the removal is not stored: %s", duty.ErrHandoverIncomplete, s.getMachineStatus().Store.Error)
+	case <-s.stopped:
+		return duty.HandoverReceipt{}, ErrStopped
+	}
+	receipt := release.receipt
+	if isRepeated {
+		// A node that was given the validators by hand can have fired since, but has not attested in the release's epoch.
+		receipt.FirstSlot = max(receipt.FirstSlot, spec.SlotAt(s.actor.ReadClock().Latest)+1)
+		if spec.EpochOf(receipt.FirstSlot) != spec.EpochOf(release.receipt.FirstSlot) {
+			receipt.Unfenced, receipt.DependentRoot = nil, duty.Root{}
+		}
+	}
+	return receipt, nil
+}
+
+// waitForRelease repeats ensureRelease while the list names the selection, or a lookup is pending. It holds loadMutex, so that no reload removes
+// the validators in the middle of a slot.
+func (s *Scheduler) waitForRelease(ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec) (*finishedRelease, bool, error) {
+	wait := time.Duration(request.WaitSeconds) * time.Second
+	if wait > maxListWait {
+		return nil, false, fmt.Errorf("the wait for the list is %s, expected at most %s", wait, maxListWait)
+	}
+	select {
+	case s.handovers.releaseSemaphore <- struct{}{}:
+		defer func() { <-s.handovers.releaseSemaphore }()
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
+	s.loadMutex.Lock()
+	defer s.loadMutex.Unlock()
+	for start := time.Now(); ; {
+		release, isRepeated, err := s.ensureRelease(ctx, request, spec)
+		awaitsList := errors.Is(err, errStillListed) && time.Since(start) < wait
+		awaitsLookup := errors.Is(err, errLookupPending) && time.Since(start) < wait+idleTimeoutSlots*spec.SlotDuration
+		if !awaitsList && !awaitsLookup {
+			return release, isRepeated, err
+		}
+		select {
+		case <-time.After(listPollInterval):
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		case <-s.stopped:
+			return nil, false, ErrStopped
+		}
+	}
+}
+
+// ensureRelease returns the release of the request's ticket, and performs it unless an earlier call has.
+func (s *Scheduler) ensureRelease(ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec) (_ *finishedRelease, isRepeated bool, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	h := &s.handovers
+	if index := slices.IndexFunc(h.releases, func(r *finishedRelease) bool { return r.receipt.Ticket == request.Ticket }); index >= 0 {
+		_, err := s.loadListWithout(h.releases[index].receipt.Validators)
+		return h.releases[index], true, err
+	}
+	selected, err := s.selectValidators(request.Selection)
+	if err != nil {
+		return nil, false, err
+	}
+	source, err := s.loadListWithout(selected)
+	if err != nil {
+		return nil, false, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, idleTimeoutSlots*spec.SlotDuration, errNoIdleInstant)
+	defer cancel()
+	released, err := s.removeValidators(ctx, selected)
+	if err != nil {
+		return nil, false, err
+	}
+	release := &finishedRelease{stored: released.Stored, receipt: duty.HandoverReceipt{
+		Ticket: request.Ticket, Validators: selected, EndSlot: released.EndSlot, FirstSlot: released.FirstSlot,
+		Unfenced: released.Unfenced, DependentRoot: released.Root,
+	}}
+	h.releases = appendBounded(h.releases, release)
+	s.updateUnlistedCount(source, nil)
+	s.config.Logger.Info("validators released for a handover", "count", len(selected), "end_slot", released.EndSlot)
+	return release, false, nil
+}
+
+func (s *Scheduler) selectValidators(selection duty.Selection) ([]duty.ValidatorStatus, error) {
+	if err := handover.CheckSelection(selection); err != nil {
+		return nil, err
+	}
+	registry := s.actor.GetSnapshot().Registry
+	if registry.IsLookupPending() { // Until then, an index and a public key can name one validator.
+		return nil, errLookupPending
+	}
+	selected, err := handover.Select(registry.ListValidators(s.getMachineStatus().Epoch, nil), selection)
+	if err != nil {
+		return nil, fmt.Errorf("%w, and no release is pending for this new node. If a reload, a restart or another handover has removed it, "+
+			"and no other node fires it, add it to the new node's list and reload that node", err)
+	}
+	return selected, nil
+}
+
+// loadListWithout returns the names of the list that a start would load, unless that has one of validators. No state of
+// this node could keep a start from firing them instead, because a restored backup would not have it.
+func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (handover.Names, error) {
+	list, _, err := s.config.LoadValidators([32]byte{})
+	source := handover.NewNames(list)
+	if listed := source.ListContained(validators); len(listed) > 0 {
+		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed, handover.DescribeValidators(listed))
+	}
+	return source, err
+}
+
+func (s *Scheduler) removeValidators(ctx context.Context, validators []duty.ValidatorStatus) (released actor.Released, err error) {
+	registry := s.actor.GetSnapshot().Registry
+	var indices []duty.ValidatorIndex
+	for _, validator := range validators {
+		if index, isConfirmed := registry.FindIndex(handover.GetName(validator)); isConfirmed {
+			indices = append(indices, index)
+		}
+	}
+	type result struct {
+		released actor.Released
+		err      error
+	}
+	results := make(chan result, 1)
+	release := actor.Release{
+		Context: ctx, Moved: registry.SelectValidators(indices), Remaining: s.listEntries(handover.CollectNames(slices.Values(validators))),
+		Done: func(released actor.Released, err error) { results <- result{released, err} },
+	}
+	select {
+	case s.inputs <- release:
+	case <-s.stopped:
+	}
+	select {
+	case r := <-results:
+		return r.released, r.err
+	case <-s.stopped:
+		return released, ErrStopped
+	}
+}

@@ -1,0 +1,142 @@
+package scheduler
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/handover"
+)
+
+const (
+	// maxHandoverCount bounds the tickets and the releases that a process remembers. Forgetting one is safe.
+	maxHandoverCount     = 64
+	maxHandoverKeyLength = 128
+)
+
+// handoverState is not stored, because a restored copy could answer for validators that have moved on since.
+type handoverState struct {
+	// mutex guards tickets, and Scheduler.mutex guards releases.
+	mutex    sync.Mutex
+	tickets  []*issuedTicket
+	releases []*finishedRelease
+	// releaseSemaphore admits one release at a time.
+	releaseSemaphore chan struct{}
+	// unlistedCount counts the validators in use that the list did not name at the last handover. A reload clears it.
+	unlistedCount atomic.Int64
+}
+
+type issuedTicket struct {
+	key, id string
+	// acceptance is nil while the ticket is unused.
+	acceptance *duty.HandoverAcceptance
+}
+
+type finishedRelease struct {
+	receipt duty.HandoverReceipt
+	stored  <-chan struct{}
+}
+
+// IssueHandoverTicket implements [duty.HandoverNode].
+func (s *Scheduler) IssueHandoverTicket(_ context.Context, key string) (duty.HandoverTicket, error) {
+	if key == "" || len(key) > maxHandoverKeyLength {
+		return duty.HandoverTicket{}, fmt.Errorf("key has %d bytes, expected 1 to %d", len(key), maxHandoverKeyLength)
+	}
+	spec, err := s.getHandoverSpec()
+	if err != nil {
+		return duty.HandoverTicket{}, err
+	}
+	h := &s.handovers
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	index := slices.IndexFunc(h.tickets, func(ticket *issuedTicket) bool { return ticket.key == key && ticket.acceptance == nil })
+	if index < 0 {
+		h.tickets = appendBounded(h.tickets, &issuedTicket{key: key, id: rand.Text()})
+		index = len(h.tickets) - 1
+	}
+	return newHandoverTicket(h.tickets[index].id, spec), nil
+}
+
+func newHandoverTicket(id string, spec *duty.ChainSpec) duty.HandoverTicket {
+	return duty.HandoverTicket{ID: id, GenesisValidatorsRoot: spec.GenesisValidatorsRoot, GenesisUnixSeconds: spec.GenesisTime.Unix()}
+}
+
+func (s *Scheduler) getHandoverSpec() (*duty.ChainSpec, error) {
+	if s.config.LoadValidators == nil {
+		return nil, errors.New("LoadValidators is not set, so the scheduler cannot tell which validators its next start has")
+	}
+	spec := s.actor.GetSnapshot().Spec
+	if spec == nil {
+		return nil, errors.New("the node does not know its chain yet")
+	}
+	return spec, nil
+}
+
+// checkHandoverTicket returns the spec, unless ticket is of another chain.
+func (s *Scheduler) checkHandoverTicket(ticket duty.HandoverTicket) (*duty.ChainSpec, error) {
+	spec, err := s.getHandoverSpec()
+	if err == nil && (ticket.ID == "" || ticket != newHandoverTicket(ticket.ID, spec)) {
+		err = fmt.Errorf("ticket %.40q is of genesis %s at %d, expected an ID and genesis %s at %d",
+			ticket.ID, ticket.GenesisValidatorsRoot, ticket.GenesisUnixSeconds, spec.GenesisValidatorsRoot, spec.GenesisTime.Unix())
+	}
+	return spec, err
+}
+
+func appendBounded[T any](values []T, value T) []T {
+	return append(slices.Delete(values, 0, max(len(values)+1-maxHandoverCount, 0)), value)
+}
+
+// findTicket returns nil unless this process has issued id.
+func (h *handoverState) findTicket(id string) *issuedTicket {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if index := slices.IndexFunc(h.tickets, func(ticket *issuedTicket) bool { return ticket.id == id }); index >= 0 {
+		return h.tickets[index]
+	}
+	return nil
+}
+
+// applyListChange follows each replacement of the list, under Scheduler.mutex. A validator that has returned can fire
+// here or move on, so no earlier receipt is repeated.
+func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
+	h.unlistedCount.Store(0)
+	if len(changes.Added) > 0 {
+		added := handover.NewNames(changes.Added)
+		h.releases = slices.DeleteFunc(h.releases, func(r *finishedRelease) bool { return slices.ContainsFunc(r.receipt.Validators, added.Contains) })
+	}
+}
+
+func (h *handoverState) addWarning(status *duty.NodeStatus) {
+	if count := h.unlistedCount.Load(); count > 0 {
+		message := fmt.Sprintf("the validator list lacks %d validators that are in use; the next reload or start removes them", count)
+		status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{Kind: duty.WarningUnlistedValidators, Message: message})
+	}
+}
+
+// updateUnlistedCount compares the list in use with source, which names what the next start loads. accepted has both names
+// of the validators that no lookup has confirmed yet.
+func (s *Scheduler) updateUnlistedCount(source handover.Names, accepted []duty.ValidatorStatus) {
+	var count int64
+	listed := handover.CollectNames(slices.Values(source.ListContained(accepted)))
+	for validator := range s.actor.GetSnapshot().Registry.ListValidators(0, nil) {
+		if !source.Contains(validator) && !listed.Contains(validator) {
+			count++
+		}
+	}
+	s.handovers.unlistedCount.Store(count)
+}
+
+// listEntries returns the list in use, with the names that it was given by, and without the validators of excluded.
+func (s *Scheduler) listEntries(excluded handover.Names) (entries []duty.Validator) {
+	for validator := range s.actor.GetSnapshot().Registry.ForgetLookups().ListValidators(0, nil) {
+		if !excluded.Contains(validator) {
+			entries = append(entries, handover.GetName(validator))
+		}
+	}
+	return entries
+}
