@@ -147,6 +147,74 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/ValidatorChanges"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/handover/ticket:
+    post:
+      operationId: issueHandoverTicket
+      summary: On the new node of a handover, return the unused ticket of a key, or a new one. A restart invalidates it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [key], properties: {key: {type: string, minLength: 1, maxLength: 128, description: Names the move.}}}
+            example: {key: alpha}
+      responses:
+        "200":
+          description: The ticket.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HandoverTicket"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/handover/release:
+    post:
+      operationId: releaseValidators
+      summary: >-
+        On the old node, stop firing validators that its list no longer names, after a slot's last duty. A repeated request
+        returns a receipt that starts later. A refusal yields 409. After 503, repeat the request.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ticket]
+              properties:
+                ticket: {$ref: "#/components/schemas/HandoverTicket"}
+                clusters: {type: array, items: {type: string}}
+                validators: {$ref: "#/components/schemas/ValidatorList"}
+                wait_seconds: {type: integer, maximum: 3600, description: How long the node waits for its list to stop naming them.}
+            example: {ticket: {id: T}, clusters: [alpha]}
+      responses:
+        "200":
+          description: The removal is stored.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HandoverReceipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/handover/accept:
+    post:
+      operationId: acceptValidators
+      summary: >-
+        On the new node, add the validators of an unchanged receipt, and use up its ticket. A repeated request changes
+        nothing. A refusal yields 409. An expired receipt yields 503: repeat the release.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/HandoverReceipt"}
+            example: {ticket: {id: T}, validators: [{index: "7", state: active}], end_slot: "101", first_slot: "101", unfenced: ["7"]}
+      responses:
+        "200":
+          description: The validators are in use.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first_slot, fenced_count, unlisted_count]
+                properties:
+                  first_slot: {$ref: "#/components/schemas/Decimal"}
+                  fenced_count: {type: integer, description: The active validators that do not attest in the rest of that slot's epoch.}
+                  unlisted_count: {type: integer, description: The validators that the node's list does not name yet.}
+        default: {$ref: "#/components/responses/Error"}
   /livez:
     get:
       operationId: getLiveness
@@ -385,13 +453,34 @@ components:
         removed: {$ref: "#/components/schemas/ValidatorList"}
         pending: {$ref: "#/components/schemas/ValidatorList"}
         restart_required: {type: array, description: The changed settings that take effect only at the next start., items: {type: string}}
+    HandoverTicket:
+      type: object
+      required: [id]
+      properties:
+        id: {type: string}
+        genesis_validators_root: {$ref: "#/components/schemas/Root"}
+        genesis_time: {$ref: "#/components/schemas/Decimal"}
+    HandoverReceipt:
+      type: object
+      description: The new node fires from `first_slot`, at whose end the receipt expires. The old one has fired only before `end_slot`.
+      required: [ticket, validators, end_slot, first_slot]
+      properties:
+        ticket: {$ref: "#/components/schemas/HandoverTicket"}
+        validators: {type: array, items: {$ref: "#/components/schemas/ValidatorStatus"}}
+        end_slot: {$ref: "#/components/schemas/Decimal"}
+        first_slot: {$ref: "#/components/schemas/Decimal"}
+        unfenced:
+          type: array
+          description: The validators that can attest in the epoch of `first_slot`, but only under `dependent_root`.
+          items: {$ref: "#/components/schemas/Decimal"}
+        dependent_root: {$ref: "#/components/schemas/Root"}
     Warnings:
       type: array
       description: Conditions that endanger duties but do not stop their firing.
       items:
         type: object
         properties:
-          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect, no_spare_replica]}
+          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect, unlisted_validators, no_spare_replica]}
           message: {type: string}
     NodeStatus:
       type: object

@@ -53,7 +53,7 @@ type HandoverReceipt struct {
 	FirstSlot Slot `json:"first_slot"`
 	// Unfenced holds the validators that can attest in the epoch of FirstSlot, but only under DependentRoot. One that
 	// has attested is among them if that root assigns it an earlier slot.
-	Unfenced      []ValidatorIndex `json:"unfenced"`
+	Unfenced      []ValidatorIndex `json:"unfenced,omitempty"`
 	DependentRoot Root             `json:"dependent_root,omitzero"`
 }
 

@@ -33,6 +33,7 @@ the fix, its cost and its test.
 | | [Downtime report](downtime-report.md) | How release 0.3.0 rebuilt the misses of a downtime |
 | | [Derived misses](derived-misses.md) | One function derives misses; a gap is a range, and its duties are canonical or unknown |
 | | [Restart rules](restart-rules.md) | A downtime across an epoch's start keeps the attestations of the stored root |
+| | [Handover](handover.md) | The new node fires only what the old one would have; the lists stay the only owner |
 | | [Test review](test-review.md) | Which tests became weaker with the new clock, records and checker |
 | | [Start time](start-time.md) | From exec to the first firing |
 | Upstreams | [Votes and leases](votes-and-leases.md) | How release 0.1.0 chose the root in use, and for how long it was verified |

@@ -8,7 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
-	"bifrost.internal/dutyd/internal/handover"
+	"bifrost.internal/dutyd/internal/handover/selection"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -33,14 +33,16 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 		return acceptance, err
 	}
 	unfenced, fenced := splitValidators(&receipt)
-	reload := actor.Reload{Validators: slices.Concat(s.listEntries(handover.Names{}), unfenced, fenced)}
+	reload := actor.Reload{Validators: slices.Concat(s.listEntries(selection.Names{}, false), unfenced, fenced)}
 	reload.Handover = appendHandoverFence(nil, unfenced, receipt.DependentRoot, receipt.FirstSlot, spec)
 	reload.Handover = appendHandoverFence(reload.Handover, fenced, duty.Root{}, receipt.FirstSlot, spec)
+	accepted := s.handovers.accepted
 	if _, err := s.replaceValidators(reload); err != nil {
 		return acceptance, err
 	}
-	source, fencedNames := s.tryLoadNames(), handover.NewNames(fenced)
+	source, fencedNames := s.tryLoadNames(), selection.NewNames(fenced)
 	s.updateUnlistedCount(source, receipt.Validators)
+	s.handovers.accepted = slices.Concat(accepted, slices.DeleteFunc(slices.Clone(receipt.Validators), source.Contains))
 	acceptance = duty.HandoverAcceptance{FirstSlot: receipt.FirstSlot}
 	for _, validator := range receipt.Validators {
 		if validator.State == duty.ValidatorActive && fencedNames.Contains(validator) {
@@ -59,13 +61,13 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 }
 
 // tryLoadNames returns no name if the list cannot be read now. A release can hold loadMutex for longer than a receipt is valid.
-func (s *Scheduler) tryLoadNames() handover.Names {
+func (s *Scheduler) tryLoadNames() selection.Names {
 	if !s.loadMutex.TryLock() {
-		return handover.Names{}
+		return selection.Names{}
 	}
 	defer s.loadMutex.Unlock()
 	list, _, _ := s.config.LoadValidators([32]byte{})
-	return handover.NewNames(list)
+	return selection.NewNames(list)
 }
 
 func (s *Scheduler) checkReceipt(receipt *duty.HandoverReceipt, spec *duty.ChainSpec) error {
@@ -75,9 +77,9 @@ func (s *Scheduler) checkReceipt(receipt *duty.HandoverReceipt, spec *duty.Chain
 	if len(receipt.Validators) == 0 || slices.ContainsFunc(receipt.Validators, isUnnamed) {
 		return errors.New("the receipt has no validator, or one without an index and a public key")
 	}
-	inUse := handover.CollectNames(s.actor.GetSnapshot().Registry.ListValidators(0, nil))
+	inUse := selection.CollectNames(s.actor.GetSnapshot().Registry.ListValidators(0, nil))
 	if shared := inUse.ListContained(receipt.Validators); len(shared) > 0 {
-		return fmt.Errorf("a reload or a start has already added %s, with the fence of an addition", handover.DescribeValidators(shared))
+		return fmt.Errorf("a reload or a start has already added %s, with the fence of an addition", selection.DescribeValidators(shared))
 	}
 	switch slot := spec.SlotAt(s.actor.ReadClock().Latest); {
 	case receipt.FirstSlot < slot:
@@ -99,7 +101,7 @@ func splitValidators(receipt *duty.HandoverReceipt) (unfenced, fenced []duty.Val
 		if validator.Index != nil && isUnfenced[*validator.Index] {
 			unfenced = append(unfenced, duty.Validator{Index: *validator.Index, Cluster: validator.Cluster})
 		} else {
-			fenced = append(fenced, handover.GetName(validator))
+			fenced = append(fenced, selection.GetName(validator))
 		}
 	}
 	return unfenced, fenced

@@ -9,7 +9,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
-	"bifrost.internal/dutyd/internal/handover"
+	"bifrost.internal/dutyd/internal/handover/selection"
 )
 
 const (
@@ -118,19 +118,20 @@ func (s *Scheduler) ensureRelease(ctx context.Context, request *duty.ReleaseRequ
 	}}
 	h.releases = appendBounded(h.releases, release)
 	s.updateUnlistedCount(source, nil)
+	h.accepted = slices.DeleteFunc(h.accepted, selection.CollectNames(slices.Values(selected)).Contains)
 	s.config.Logger.Info("validators released for a handover", "count", len(selected), "end_slot", released.EndSlot)
 	return release, false, nil
 }
 
-func (s *Scheduler) selectValidators(selection duty.Selection) ([]duty.ValidatorStatus, error) {
-	if err := handover.CheckSelection(selection); err != nil {
+func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorStatus, error) {
+	if err := selection.CheckRequest(request); err != nil {
 		return nil, err
 	}
 	registry := s.actor.GetSnapshot().Registry
 	if registry.IsLookupPending() { // Until then, an index and a public key can name one validator.
 		return nil, errLookupPending
 	}
-	selected, err := handover.Select(registry.ListValidators(s.getMachineStatus().Epoch, nil), selection)
+	selected, err := selection.SelectValidators(registry.ListValidators(s.getMachineStatus().Epoch, nil), request)
 	if err != nil {
 		return nil, fmt.Errorf("%w, and no release is pending for this new node. If a reload, a restart or another handover has removed it, "+
 			"and no other node fires it, add it to the new node's list and reload that node", err)
@@ -140,11 +141,11 @@ func (s *Scheduler) selectValidators(selection duty.Selection) ([]duty.Validator
 
 // loadListWithout returns the names of the list that a start would load, unless that has one of validators. No state of
 // this node could keep a start from firing them instead, because a restored backup would not have it.
-func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (handover.Names, error) {
+func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (selection.Names, error) {
 	list, _, err := s.config.LoadValidators([32]byte{})
-	source := handover.NewNames(list)
+	source := selection.NewNames(list)
 	if listed := source.ListContained(validators); len(listed) > 0 {
-		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed, handover.DescribeValidators(listed))
+		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed, selection.DescribeValidators(listed))
 	}
 	return source, err
 }
@@ -153,7 +154,7 @@ func (s *Scheduler) removeValidators(ctx context.Context, validators []duty.Vali
 	registry := s.actor.GetSnapshot().Registry
 	var indices []duty.ValidatorIndex
 	for _, validator := range validators {
-		if index, isConfirmed := registry.FindIndex(handover.GetName(validator)); isConfirmed {
+		if index, isConfirmed := registry.FindIndex(selection.GetName(validator)); isConfirmed {
 			indices = append(indices, index)
 		}
 	}
@@ -163,7 +164,7 @@ func (s *Scheduler) removeValidators(ctx context.Context, validators []duty.Vali
 	}
 	results := make(chan result, 1)
 	release := actor.Release{
-		Context: ctx, Moved: registry.SelectValidators(indices), Remaining: s.listEntries(handover.CollectNames(slices.Values(validators))),
+		Context: ctx, Moved: registry.SelectValidators(indices), Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false),
 		Done: func(released actor.Released, err error) { results <- result{released, err} },
 	}
 	select {

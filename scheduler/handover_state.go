@@ -10,7 +10,8 @@ import (
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/handover"
+	"bifrost.internal/dutyd/internal/actor"
+	"bifrost.internal/dutyd/internal/handover/selection"
 )
 
 const (
@@ -21,10 +22,12 @@ const (
 
 // handoverState is not stored, because a restored copy could answer for validators that have moved on since.
 type handoverState struct {
-	// mutex guards tickets, and Scheduler.mutex guards releases.
+	// mutex guards tickets, and Scheduler.mutex guards releases and accepted.
 	mutex    sync.Mutex
 	tickets  []*issuedTicket
 	releases []*finishedRelease
+	// accepted holds the validators that handovers have added since the last reload, unless a poll has found them listed.
+	accepted []duty.ValidatorStatus
 	// releaseSemaphore admits one release at a time.
 	releaseSemaphore chan struct{}
 	// unlistedCount counts the validators in use that the list did not name at the last handover. A reload clears it.
@@ -105,10 +108,31 @@ func (h *handoverState) findTicket(id string) *issuedTicket {
 // here or move on, so no earlier receipt is repeated.
 func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
 	h.unlistedCount.Store(0)
+	h.accepted = nil
 	if len(changes.Added) > 0 {
-		added := handover.NewNames(changes.Added)
+		added := selection.NewNames(changes.Added)
 		h.releases = slices.DeleteFunc(h.releases, func(r *finishedRelease) bool { return slices.ContainsFunc(r.receipt.Validators, added.Contains) })
 	}
+}
+
+// replaceKeepingAccepted applies a polled list. The operator adds accepted validators to it only after their handover,
+// and cannot delay a poll until then.
+func (s *Scheduler) replaceKeepingAccepted(validators []duty.Validator, digest [32]byte) (duty.ValidatorChanges, error) {
+	reload := actor.Reload{Validators: validators, SourceDigest: digest}
+	if len(s.handovers.accepted) == 0 {
+		return s.replaceValidators(reload)
+	}
+	unlisted := slices.DeleteFunc(slices.Clone(s.handovers.accepted), selection.NewNames(validators).Contains)
+	kept := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true)
+	if len(kept) > 0 { // Without a digest, a start reads the list instead of the stored one.
+		reload = actor.Reload{Validators: slices.Concat(validators, kept)}
+	}
+	changes, err := s.replaceValidators(reload)
+	if err == nil {
+		s.handovers.accepted = unlisted
+		s.handovers.unlistedCount.Store(int64(len(kept)))
+	}
+	return changes, err
 }
 
 func (h *handoverState) addWarning(status *duty.NodeStatus) {
@@ -120,9 +144,9 @@ func (h *handoverState) addWarning(status *duty.NodeStatus) {
 
 // updateUnlistedCount compares the list in use with source, which names what the next start loads. accepted has both names
 // of the validators that no lookup has confirmed yet.
-func (s *Scheduler) updateUnlistedCount(source handover.Names, accepted []duty.ValidatorStatus) {
+func (s *Scheduler) updateUnlistedCount(source selection.Names, accepted []duty.ValidatorStatus) {
 	var count int64
-	listed := handover.CollectNames(slices.Values(source.ListContained(accepted)))
+	listed := selection.CollectNames(slices.Values(source.ListContained(accepted)))
 	for validator := range s.actor.GetSnapshot().Registry.ListValidators(0, nil) {
 		if !source.Contains(validator) && !listed.Contains(validator) {
 			count++
@@ -131,11 +155,11 @@ func (s *Scheduler) updateUnlistedCount(source handover.Names, accepted []duty.V
 	s.handovers.unlistedCount.Store(count)
 }
 
-// listEntries returns the list in use, with the names that it was given by, and without the validators of excluded.
-func (s *Scheduler) listEntries(excluded handover.Names) (entries []duty.Validator) {
+// listEntries returns the list in use, with the names that it was given by, where names.Contains equals isContained.
+func (s *Scheduler) listEntries(names selection.Names, isContained bool) (entries []duty.Validator) {
 	for validator := range s.actor.GetSnapshot().Registry.ForgetLookups().ListValidators(0, nil) {
-		if !excluded.Contains(validator) {
-			entries = append(entries, handover.GetName(validator))
+		if names.Contains(validator) == isContained {
+			entries = append(entries, selection.GetName(validator))
 		}
 	}
 	return entries

@@ -3,7 +3,8 @@ package scheduler
 import "bifrost.internal/dutyd/duty"
 
 // PollValidators is ReloadValidators for a list that nobody has asked to apply, so that the host can check it more
-// strictly. load never runs beside Config.LoadValidators, and digest is as in [ValidatorLoader].
+// strictly. load never runs beside Config.LoadValidators, and digest is as in [ValidatorLoader]. It keeps the
+// validators that a handover has added, until the list has named them.
 func (s *Scheduler) PollValidators(
 	load func() (validators []duty.Validator, digest [32]byte, err error),
 ) (duty.ValidatorChanges, error) {
@@ -15,5 +16,5 @@ func (s *Scheduler) PollValidators(
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.replaceValidators(validators, digest)
+	return s.replaceKeepingAccepted(validators, digest)
 }

@@ -160,6 +160,11 @@ groups:
         for: 1h
         labels: {severity: info}
         annotations: {summary: "The chain does not know a listed validator.", runbook_url: "docs/operations.md#dutydunknownvalidator"}
+      - alert: DutydUnlistedValidators
+        expr: dutyd_warning{kind="unlisted_validators"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A reload or a restart would remove validators of a handover.", runbook_url: "docs/operations.md#dutydunlistedvalidators"}
       - alert: DutydReloadFailed
         expr: dutyd_reload_failed == 1
         labels: {severity: warning}

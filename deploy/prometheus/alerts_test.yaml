@@ -230,6 +230,16 @@ tests:
             exp_annotations: &DutydUnknownValidator {summary: "The chain does not know a listed validator.", runbook_url: "docs/operations.md#dutydunknownvalidator"}
   - interval: 1m
     input_series:
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="unlisted_validators"}', values: "1x12"}
+      - {series: 'dutyd_warning{job="dutyd",instance="recent",kind="unlisted_validators"}', values: "0x6 1x5"}
+    alert_rule_test:
+      - alertname: DutydUnlistedValidators
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, kind: unlisted_validators, severity: warning}
+            exp_annotations: {summary: "A reload or a restart would remove validators of a handover.", runbook_url: "docs/operations.md#dutydunlistedvalidators"}
+  - interval: 1m
+    input_series:
       - {series: 'dutyd_reload_failed{job="dutyd",instance="bad"}', values: "0x9 1"}
       - {series: 'dutyd_reload_failed{job="dutyd",instance="corrected"}', values: "1x9 0"}
     alert_rule_test:

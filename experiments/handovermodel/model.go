@@ -270,7 +270,7 @@ func (m *model) listEdits(s *state, index int8) []state {
 func (m *model) visitListChanges(s *state, index int8, visit visitor) {
 	for _, next := range m.listEdits(s, index) {
 		n := &next.nodes[index]
-		if n.isInSource == n.memory.isListed && n.isInSource == s.nodes[index].isInSource {
+		if next == *s && n.isInSource == n.memory.isListed {
 			continue
 		}
 		m.applySource(n, s.slot)

@@ -102,5 +102,3 @@ func (s *startingScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler
 	}
 	return current.Subscribe(options)
 }
-
-func (s *startingScheduler) getHandoverNode() (duty.HandoverNode, error) { return s.waitForStart() }

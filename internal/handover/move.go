@@ -1,3 +1,5 @@
+// Package handover moves validators between two running nodes, through duty.HandoverNode. It keeps no state, so an
+// interrupted move is repeated from its start.
 package handover
 
 import (
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/handover/selection"
 )
 
 const (
@@ -58,19 +61,19 @@ type nodeState struct {
 
 // Run checks both nodes, and moves the validators. It also completes an earlier run with the same arguments.
 func (m *Move) Run(ctx context.Context) (Result, error) {
-	if err := CheckSelection(m.Selection); err != nil {
+	if err := selection.CheckRequest(m.Selection); err != nil {
 		return Result{}, err
 	}
 	from, to, err := m.readNodes(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	selected, _ := Select(slices.Values(from.validators), m.Selection) // The old node reports an error, unless it has released them.
-	if present, err := Select(slices.Values(to.validators), m.Selection); err == nil && len(selected) == 0 {
+	selected, _ := selection.SelectValidators(slices.Values(from.validators), m.Selection) // The old node reports an error, unless it has released them.
+	if present, err := selection.SelectValidators(slices.Values(to.validators), m.Selection); err == nil && len(selected) == 0 {
 		return Result{ValidatorCount: len(present), WasComplete: true}, nil
 	}
-	if shared := CollectNames(slices.Values(to.validators)).ListContained(selected); len(shared) > 0 {
-		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now", DescribeValidators(shared))
+	if shared := selection.CollectNames(slices.Values(to.validators)).ListContained(selected); len(shared) > 0 {
+		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now", selection.DescribeValidators(shared))
 	}
 	if err := errors.Join(checkNewNode(&from.status, &to.status), checkSigners(&from.status, &to.status, selected)); err != nil {
 		return Result{}, fmt.Errorf("new node: %w", err)

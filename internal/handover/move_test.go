@@ -134,6 +134,35 @@ func TestOldNodeWaitsForItsPolledList(t *testing.T) {
 	})
 }
 
+func TestPollKeepsAcceptedValidatorsUntilTheListHasNamedThem(t *testing.T) {
+	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+		a, b := f.nodes[0], f.nodes[1]
+		assertPolledCount := func(expected int) {
+			t.Helper()
+			_, err := b.getScheduler().PollValidators(func() ([]duty.Validator, [32]byte, error) { return b.loadSource([32]byte{}) })
+			require.NoError(t, err)
+			if count := b.getScheduler().GetStatus().Validators.Total; count != expected {
+				t.Fatalf("the new node has %d validators after a poll, expected %d", count, expected)
+			}
+		}
+		for _, clusterID := range []string{"cluster-1", "cluster-2"} {
+			a.removeFromSource(clusterID)
+			_, err := runCommand(a, b, clusterID)
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		assertPolledCount(2 * clusterSize)
+		b.addToSource("cluster-1")
+		assertPolledCount(2 * clusterSize)
+		f.sleepUntil(nextEpochSlot+1, 0)
+		f.assertComplete(firstCheckedSlot)
+		b.removeFromSource("cluster-1")
+		assertPolledCount(clusterSize)
+		b.reloadList()
+		assertPolledCount(0)
+	})
+}
+
 func TestOldNodeKeepsFiringIfTheNewOneStopsDuringTheWait(t *testing.T) {
 	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -22,10 +21,7 @@ type ticketRequest struct {
 }
 
 func (s *server) listHandoverRoutes() []route {
-	if s.GetHandoverNode == nil {
-		return nil
-	}
-	issueTicket := func(node duty.HandoverNode, ctx context.Context, request ticketRequest) (duty.HandoverTicket, error) { //nolint:revive // It has the form of a method expression.
+	issueTicket := func(node duty.HandoverNode, ctx context.Context, request ticketRequest) (duty.HandoverTicket, error) {
 		return node.IssueHandoverTicket(ctx, request.Key)
 	}
 	return []route{
@@ -38,6 +34,9 @@ func (s *server) listHandoverRoutes() []route {
 // newHandoverRoute returns an admin route that passes its body to call. It answers 409 if the node has refused and is unchanged.
 func newHandoverRoute[Argument, Result any](s *server, pattern string, call func(duty.HandoverNode, context.Context, Argument) (Result, error)) route {
 	return route{methods: []string{http.MethodPost}, pattern: pattern, handle: func(writer http.ResponseWriter, request *http.Request) error {
+		if s.GetHandoverNode == nil {
+			return newError(http.StatusNotFound, "a gateway has no validators to hand over")
+		}
 		var argument Argument
 		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxHandoverBodyBytes))
 		decoder.DisallowUnknownFields() // A later release can add a field that restricts a receipt.
@@ -59,7 +58,7 @@ func newHandoverRoute[Argument, Result any](s *server, pattern string, call func
 		case errors.Is(err, duty.ErrHandoverIncomplete) || errors.Is(err, scheduler.ErrStopped):
 			return newError(http.StatusServiceUnavailable, "%v", err)
 		case err != nil:
-			return newError(http.StatusConflict, "%s", settings.RedactURLs(err.Error()))
+			return newError(http.StatusConflict, "%v", err)
 		}
 		return writeJSON(writer, result)
 	}}

@@ -61,6 +61,11 @@ func (f *fixture) sendExampleRequest(method, path string, operation *openapi3.Op
 			headers = append(headers, name, example)
 		}
 	}
+	if body := operation.RequestBody; body != nil {
+		example, err := json.Marshal(body.Value.Content.Get("application/json").Example)
+		require.NoError(f.t, err)
+		return harness.SendBody(f.t, http.DefaultClient, method, f.url+path, bytes.NewReader(example), headers...)
+	}
 	return f.sendRequest(method, path+"?"+query.Encode(), headers...)
 }
 

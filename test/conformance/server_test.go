@@ -67,8 +67,8 @@ func newFixture(t *testing.T) *fixture {
 	node.Spec.GenesisTime = time.Now().UTC() // Slot 100 stays open for 20 minutes.
 	node.PublishSlot(100)
 	return &fixture{t: t, node: node, Options: httpapi.Options{
-		Scheduler: node,
-		Metrics:   http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
+		Scheduler: node, GetHandoverNode: func() (duty.HandoverNode, error) { return fakeHandoverNode{}, nil },
+		Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
 		Reload: func(context.Context) (duty.ValidatorChanges, error) {
 			return duty.ValidatorChanges{Added: []duty.Validator{{Index: 7, Cluster: "a"}, {PublicKey: duty.PublicKey{1}}}}, nil
 		},

@@ -18,7 +18,13 @@ type Response struct {
 // SendRequest takes headers, which can include Host, as alternating names and values.
 func SendRequest(t *testing.T, client *http.Client, method, url string, headers ...string) Response {
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
+	return SendBody(t, client, method, url, nil, headers...)
+}
+
+// SendBody is SendRequest with a body.
+func SendBody(t *testing.T, client *http.Client, method, url string, body io.Reader, headers ...string) Response {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, body)
 	require.NoError(t, err)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])

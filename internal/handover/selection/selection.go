@@ -1,6 +1,5 @@
-// Package handover moves validators between two running nodes, through duty.HandoverNode. It keeps no state, so an
-// interrupted move is repeated from its start.
-package handover
+// Package selection matches validators by either of their names, for both sides of a handover and its command.
+package selection
 
 import (
 	"fmt"
@@ -66,10 +65,10 @@ func GetName(validator duty.ValidatorStatus) duty.Validator {
 	return duty.Validator{PublicKey: validator.PublicKey, Cluster: validator.Cluster}
 }
 
-// Select returns the selected elements of validators. The error names a part of selection that matches none.
-func Select(validators iter.Seq[duty.ValidatorStatus], selection duty.Selection) (selected []duty.ValidatorStatus, err error) {
-	names, hasValidator := NewNames(selection.Validators), map[string]bool{}
-	for _, cluster := range selection.Clusters {
+// SelectValidators returns the selected elements of validators. The error names a part of request that matches none.
+func SelectValidators(validators iter.Seq[duty.ValidatorStatus], request duty.Selection) (selected []duty.ValidatorStatus, err error) {
+	names, hasValidator := NewNames(request.Validators), map[string]bool{}
+	for _, cluster := range request.Clusters {
 		hasValidator[cluster] = false
 	}
 	for validator := range validators {
@@ -81,11 +80,11 @@ func Select(validators iter.Seq[duty.ValidatorStatus], selection duty.Selection)
 			selected = append(selected, validator)
 		}
 	}
-	if index := slices.IndexFunc(selection.Clusters, func(cluster string) bool { return !hasValidator[cluster] }); index >= 0 {
-		return selected, fmt.Errorf("no validator of cluster %.100q is in use", selection.Clusters[index])
+	if index := slices.IndexFunc(request.Clusters, func(cluster string) bool { return !hasValidator[cluster] }); index >= 0 {
+		return selected, fmt.Errorf("no validator of cluster %.100q is in use", request.Clusters[index])
 	}
 	found := CollectNames(slices.Values(selected))
-	for _, validator := range selection.Validators {
+	for _, validator := range request.Validators {
 		if !found.publicKeys[validator.PublicKey] && (!validator.PublicKey.IsZero() || !found.indices[validator.Index]) {
 			return selected, fmt.Errorf("validator %s is not in use", validator)
 		}
@@ -93,11 +92,11 @@ func Select(validators iter.Seq[duty.ValidatorStatus], selection duty.Selection)
 	return selected, nil
 }
 
-// CheckSelection refuses an empty selection, and the empty cluster ID, which would select every validator without a cluster.
-func CheckSelection(selection duty.Selection) error {
-	if slices.Contains(selection.Clusters, "") || len(selection.Clusters)+len(selection.Validators) == 0 {
+// CheckRequest refuses an empty selection, and the empty cluster ID, which would select every validator without a cluster.
+func CheckRequest(request duty.Selection) error {
+	if slices.Contains(request.Clusters, "") || len(request.Clusters)+len(request.Validators) == 0 {
 		return fmt.Errorf("the selection has the clusters %.100q and %d validators, expected a validator or non-empty cluster IDs",
-			selection.Clusters, len(selection.Validators))
+			request.Clusters, len(request.Validators))
 	}
 	return nil
 }
