@@ -27,11 +27,6 @@ func (c *Client) ReadFilteredDuties(
 	return result, classifyError(ctx, err)
 }
 
-// ListFilteredValidators is ListValidators for several clusters, or for all validators if clusterIDs is empty.
-func (c *Client) ListFilteredValidators(ctx context.Context, clusterIDs []string) ([]duty.ValidatorStatus, error) {
-	return fetchJSON[validatorList](ctx, c, http.MethodGet, addClusters("/v1/validators", clusterIDs))
-}
-
 func addClusters(path string, clusterIDs []string) string {
 	if len(clusterIDs) == 0 {
 		return path

@@ -23,3 +23,23 @@ type ValidatorStatus struct {
 	ActivationEpoch *Epoch `json:"activation_epoch,omitempty"`
 	ExitEpoch       *Epoch `json:"exit_epoch,omitempty"`
 }
+
+// MinimalPreference is the value of the header Prefer for which /v1/validators omits the epochs, and the public key of a
+// validator with an index.
+const MinimalPreference = "return=minimal"
+
+// Clone returns a copy that shares no pointer with s.
+func (s *ValidatorStatus) Clone() ValidatorStatus {
+	clone := *s
+	clone.Index = clonePointer(s.Index)
+	clone.ActivationEpoch = clonePointer(s.ActivationEpoch)
+	clone.ExitEpoch = clonePointer(s.ExitEpoch)
+	return clone
+}
+
+func clonePointer[T any](value *T) *T {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
+}

@@ -2,6 +2,7 @@ package duty
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/go-faster/jx"
 )
@@ -16,12 +17,9 @@ func (s *ValidatorStatus) AppendJSON(buffer []byte) []byte {
 		buffer = append(appendHex(append(buffer, `"pubkey":"`...), s.PublicKey[:]), `",`...)
 	}
 	if s.Cluster != "" {
-		writer := jx.Writer{Buf: append(buffer, `"cluster":`...)}
-		writer.StrEscape(s.Cluster) // As encoding/json does, it escapes HTML and replaces invalid UTF-8.
-		writer.Comma()
-		buffer = writer.Buf
+		buffer = append(appendEscaped(append(buffer, `"cluster":`...), s.Cluster), ',')
 	}
-	buffer = appendString(buffer, `"state":`, string(s.State))
+	buffer = appendEscaped(append(buffer, `"state":`...), string(s.State))
 	if s.Fenced {
 		buffer = append(buffer, `,"fenced":true`...)
 	}
@@ -34,42 +32,95 @@ func (s *ValidatorStatus) AppendJSON(buffer []byte) []byte {
 	return append(buffer, '}')
 }
 
+// appendEscaped escapes HTML and replaces invalid UTF-8, as encoding/json does. A jx.Writer is allocated on the heap, so
+// only a text that may need an escape gets one.
+func appendEscaped(buffer []byte, text string) []byte {
+	for _, character := range []byte(text) {
+		isPlain := character >= 'A' && character <= 'z' || character >= '-' && character <= ':'
+		if !isPlain || character == '\\' {
+			writer := jx.Writer{Buf: buffer}
+			writer.StrEscape(text)
+			return writer.Buf
+		}
+	}
+	return append(append(append(buffer, '"'), text...), '"')
+}
+
 // UnmarshalJSON decodes what AppendJSON encodes and ignores unknown keys.
 func (s *ValidatorStatus) UnmarshalJSON(data []byte) error {
 	decoder := jx.DecodeBytes(data)
 	if decoder.Next() == jx.Null {
 		return decoder.Null()
 	}
-	*s = ValidatorStatus{}
+	var validator validatorDecoder
+	err := validator.decodeObject(decoder)
+	*s = validator.status
+	return err
+}
+
+// DecodeValidators reads a JSON array, and calls visit for each element. visit must clone its argument to retain it.
+func DecodeValidators(reader io.Reader, visit func(*ValidatorStatus)) error {
+	const bufferBytes = 64 << 10
+	var validator validatorDecoder
+	return jx.Decode(reader, bufferBytes).Arr(func(decoder *jx.Decoder) error {
+		if err := validator.decodeObject(decoder); err != nil {
+			return err
+		}
+		visit(&validator.status)
+		return nil
+	})
+}
+
+// validatorDecoder holds the targets of the pointers in status, and reuses the strings of the previous element.
+type validatorDecoder struct {
+	status                     ValidatorStatus
+	index                      ValidatorIndex
+	activationEpoch, exitEpoch Epoch
+	cluster, state             string
+}
+
+func (d *validatorDecoder) decodeObject(decoder *jx.Decoder) error {
+	d.status = ValidatorStatus{}
 	return decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) error {
-		if err := s.decodeField(decoder, key); err != nil {
+		if err := d.decodeField(decoder, key); err != nil {
 			return fmt.Errorf("decode validator field %.40q: %w", key, err)
 		}
 		return nil
 	})
 }
 
-func (s *ValidatorStatus) decodeField(decoder *jx.Decoder, key []byte) (err error) {
-	switch string(key) {
+func (d *validatorDecoder) decodeField(decoder *jx.Decoder, key []byte) (err error) {
+	switch s := &d.status; string(key) {
 	case "index":
-		s.Index = new(ValidatorIndex)
+		s.Index = &d.index
 		err = decodeText(decoder, s.Index)
 	case "pubkey":
 		err = decodeText(decoder, &s.PublicKey)
 	case "cluster":
-		s.Cluster, err = decoder.Str()
+		err = updateString(decoder, &d.cluster)
+		s.Cluster = d.cluster
 	case "state":
-		*(*string)(&s.State), err = decoder.Str()
+		err = updateString(decoder, &d.state)
+		s.State = ValidatorState(d.state)
 	case "fenced":
 		s.Fenced, err = decoder.Bool()
 	case "activation_epoch":
-		s.ActivationEpoch = new(Epoch)
+		s.ActivationEpoch = &d.activationEpoch
 		err = decodeText(decoder, s.ActivationEpoch)
 	case "exit_epoch":
-		s.ExitEpoch = new(Epoch)
+		s.ExitEpoch = &d.exitEpoch
 		err = decodeText(decoder, s.ExitEpoch)
 	default:
 		err = decoder.Skip()
+	}
+	return err
+}
+
+// updateString allocates only if the next string differs from target.
+func updateString(decoder *jx.Decoder, target *string) error {
+	text, err := decoder.StrBytes()
+	if string(text) != *target {
+		*target = string(text)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package dutyset
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -45,9 +46,25 @@ func newClusterNames(validators []duty.Validator) (names clusterNames, keys []re
 	return names, keys
 }
 
+// findRank starts at the rank that a uniform digest has on average. Its neighbors share cache lines, unlike the probes
+// of a binary search over all keys.
+func (n *clusterNames) findRank(key record.ClusterKey) (rank int, found bool) {
+	const firstStep = 64
+	estimate, _ := bits.Mul64(uint64(key), uint64(len(n.keys)))
+	start, end := int(estimate), int(estimate)
+	for step := firstStep; start > 0 && n.keys[start] > key; step *= 2 {
+		start, end = max(start-step, 0), start
+	}
+	for step := firstStep; end < len(n.keys) && n.keys[end] < key; step *= 2 {
+		start, end = end, min(end+step, len(n.keys))
+	}
+	rank, found = slices.BinarySearch(n.keys[start:min(end+1, len(n.keys))], key)
+	return start + rank, found
+}
+
 // getID returns the empty ID for an unknown key.
 func (n *clusterNames) getID(key record.ClusterKey) string {
-	rank, found := slices.BinarySearch(n.keys, key)
+	rank, found := n.findRank(key)
 	switch {
 	case !found:
 		return ""

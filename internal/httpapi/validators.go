@@ -3,6 +3,8 @@ package httpapi
 import (
 	"iter"
 	"net/http"
+
+	"bifrost.internal/dutyd/duty"
 )
 
 // validatorsPerTask keeps a task of bulkWork near 0.5 ms.
@@ -18,23 +20,40 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}
-	next, stop := iter.Pull(validators)
+	nextPage, stop := iter.Pull(encodeValidators(validators, request.Header.Get("Prefer") == duty.MinimalPreference))
 	defer stop()
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	separator := ""
-	for page, isDone := []byte("["), false; !isDone && err == nil; page = page[:0] {
-		s.runBulkTask(func() {
-			for range validatorsPerTask {
-				validator, found := next()
-				if isDone = !found; isDone {
-					page = append(page, "]\n"...)
-					return
-				}
-				page, separator = validator.AppendJSON(append(page, separator...)), ","
-			}
-		})
+	for hasPage := true; hasPage && err == nil; {
+		var page []byte
+		s.runBulkTask(func() { page, hasPage = nextPage() })
 		_, err = writer.Write(page)
 	}
 	return nil // An error means that the client has disconnected.
+}
+
+// encodeValidators yields the pages of a JSON array. Each is valid until the next.
+func encodeValidators(validators iter.Seq[duty.ValidatorStatus], isMinimal bool) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		page, count := []byte("["), 0
+		for validator := range validators {
+			if isMinimal && validator.Index != nil {
+				validator.PublicKey = duty.PublicKey{}
+				validator.ActivationEpoch = nil
+				validator.ExitEpoch = nil
+			}
+			if count > 0 {
+				page = append(page, ',')
+			}
+			page = validator.AppendJSON(page)
+			count++
+			if count%validatorsPerTask == 0 {
+				if !yield(page) {
+					return
+				}
+				page = page[:0]
+			}
+		}
+		yield(append(page, "]\n"...))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -36,5 +37,18 @@ func TestValidatorListSpansPages(t *testing.T) {
 				t.Errorf("cluster %q has %d of %d validators, expected %d", cluster, len(validators), rowCount, expectedCount)
 			}
 		}
+	}
+}
+
+func TestMinimalListKeepsIndexClusterAndState(t *testing.T) {
+	f := newFixture(t)
+	f.node.rowCount = 2
+	var actual []byte
+	query := client.ValidatorQuery{PrefersMinimal: true}
+	require.NoError(t, f.startServer().newClient().VisitValidators(t.Context(), query, func(status *duty.ValidatorStatus) {
+		actual = status.AppendJSON(actual)
+	}))
+	if expected := `{"index":"0","state":"active"}{"index":"1","cluster":"odd","state":"active"}`; string(actual) != expected {
+		t.Errorf("the list is %s, expected %s", actual, expected)
 	}
 }
