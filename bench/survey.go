@@ -27,6 +27,11 @@ const surveyRepeatCount = 3
 func measureSurvey(w *worker) {
 	d, validators := w.startDaemon(noLatency), w.listValidators()
 	peer := w.startPeerDaemon()
+	for _, operator := range []*daemon{d, peer} { // An operator counts in a margin only with a signer.
+		signer := requireBody(http.MethodGet, operator.getURL()+"/v1/events?definitions=false", nil)
+		defer signer.Close()
+		go func() { _, _ = io.Copy(io.Discard, signer) }() // The stream ends with the daemon.
+	}
 	for range max(1, surveyRepeatCount/w.Divisor) {
 		selected, slot := validators[rand.N(len(validators))], w.getCurrentSlot()
 		inputs := strings.NewReplacer(
@@ -69,6 +74,7 @@ func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
 func (w *worker) surveyCommands(d *daemon, inputs *strings.Replacer) {
 	for _, command := range []string{
 		"status", "reload", "validators", "validators --json", "validators --cluster SMALL", "duties", "duties --cluster SMALL",
+		"maintenance --duration 1s --restart-only --max-proposals 64",
 		"query attester NEXT", "query attester NEXT KEY", "watch --from-slot NOW --to-slot NOW", "quorum --threshold 1 --timeout 1m URL PEER",
 	} {
 		arguments := strings.Fields(inputs.Replace(command))

@@ -129,12 +129,34 @@ paths:
       summary: List the managed validators with their states.
       parameters:
         - $ref: "#/components/parameters/cluster"
+        - name: Prefer
+          in: header
+          description: "`return=minimal` omits the epochs and the public key of each validator that has an index."
+          example: return=minimal
+          schema: {type: string}
       responses:
         "200":
           description: Those that the chain knows, in increasing index, then the others.
           content:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/ValidatorStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/upcoming:
+    get:
+      operationId: getUpcoming
+      summary: Count the duties of each slot, from the one in progress to the end of the next epoch.
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: Each attester is also an aggregator candidate, and each sync committee member a contribution candidate.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [slots]
+                properties:
+                  slots: {type: array, items: {$ref: "#/components/schemas/SlotDuties"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/reload:
     post:
@@ -434,6 +456,18 @@ components:
           index: {$ref: "#/components/schemas/Decimal"}
           pubkey: {$ref: "#/components/schemas/PublicKey"}
           cluster: {type: string}
+    SlotDuties:
+      type: object
+      required: [slot, slot_start, counts]
+      properties:
+        slot: {$ref: "#/components/schemas/Decimal"}
+        slot_start: {$ref: "#/components/schemas/Time"}
+        proposers: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+        counts:
+          type: object
+          description: The resolved ones of `proposer`, `attester`, `sync_message` and `payload_attester`.
+          additionalProperties: {type: integer}
+        unresolved: {type: object, description: The others., additionalProperties: {$ref: "#/components/schemas/QueryReason"}}
     ValidatorStatus:
       type: object
       required: [state]

@@ -120,6 +120,9 @@ type EpochStatus struct {
 // ObserverPrefix starts the name of a subscriber that performs no duties, such as "dutyd watch".
 const ObserverPrefix = "dutyd "
 
+// MaintenancePrefix starts the name of the subscription by which "dutyd maintenance --wait" announces a stop.
+const MaintenancePrefix = ObserverPrefix + "maintenance "
+
 // GatewaySubscriber names a gateway's subscription at a replica.
 const GatewaySubscriber = ObserverPrefix + "gateway"
 

@@ -31,7 +31,7 @@ type BeaconAPIOptions struct {
 func (s *Scheduler) NewBeaconAPIHandler(options BeaconAPIOptions) (http.Handler, error) {
 	handlerOptions := beaconapi.Options{
 		Node: beaconAPINode{s}, HasGate: options.Gate, CheckAccess: options.CheckAccess,
-		Logger: s.config.Logger, Registerer: options.Registerer,
+		Logger: s.config.Logger, Registerer: options.Registerer, Clients: s.beaconClients,
 	}
 	if !s.upstreams.ownsClient {
 		handlerOptions.Transport = s.upstreams.httpClient.Transport

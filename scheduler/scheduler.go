@@ -15,6 +15,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
+	"bifrost.internal/dutyd/internal/beaconapi"
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
@@ -44,6 +45,8 @@ type Scheduler struct {
 	// upstreamView is stored with status, and viewChange follows it off the actor.
 	upstreamView atomic.Pointer[upstreamView]
 	viewChange   changeSignal
+	// beaconClients is shared by all handlers of the Beacon API.
+	beaconClients *beaconapi.ClientTable
 	// fences is nil while no fence bars a duty.
 	fences atomic.Pointer[[]firing.FenceStatus]
 
@@ -91,6 +94,7 @@ func New(config Config) (*Scheduler, error) {
 		return nil, err
 	}
 	s.clock = host.New(s.faults)
+	s.beaconClients = beaconapi.NewClientTable()
 	if s.actor, err = actor.New(s.newActorConfig(network)); err != nil {
 		return nil, err
 	}

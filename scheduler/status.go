@@ -10,6 +10,7 @@ func (s *Scheduler) GetStatus() duty.NodeStatus {
 	if status.Chain != nil {
 		status.Chain = new(*status.Chain)
 	}
+	status.Subscribers = append(status.Subscribers, s.beaconClients.ListSubscribers(&status)...)
 	select {
 	case <-s.stopped:
 		status.Ready, status.NotReadyReasons = false, []string{"stopped: the scheduler is no longer running"}

@@ -11,10 +11,16 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/inspect"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
+
+// startSigner returns once a subscriber that counts as a signer has received a slot.
+func (n *node) startSigner(flags string) *harness.Process {
+	signer := harness.StartProcess(n.t, n.newCommand(strings.TrimSpace("watch --subscriber signer "+flags)))
+	signer.WaitForOutput("slot")
+	return signer
+}
 
 func TestValidatorsAndUpcomingDuties(t *testing.T) {
 	t.Parallel()
@@ -34,14 +40,16 @@ func TestValidatorsAndUpcomingDuties(t *testing.T) {
 	harness.AssertContains(t, n.runCommand("validators --cluster gamma"), "-      unknown  gamma", depositKey, "deposit")
 
 	// The list has every validator of the chain, so each slot has a proposal. Cluster gamma has none.
-	all := decodeJSON[inspect.Upcoming](t, n.runCommand("duties --json"))
-	if len(all.Slots) < 5 || len(all.Slots[0].Proposers) != 1 || all.NextGap != nil {
-		t.Errorf("duties are %+v, expected over an epoch of slots, a proposer and no gap", all)
+	all := decodeJSON[duty.Upcoming](t, n.runCommand("duties --json"))
+	if len(all.Slots) < 5 || len(all.Slots[0].Proposers) != 1 {
+		t.Errorf("duties are %+v, expected over an epoch of slots and a proposer", all)
 	}
-	harness.AssertContains(t, n.runCommand("duties"), "PROPOSER", "validator ", "none is known")
-	harness.AssertContains(t, n.runCommand("duties --cluster gamma"), "Next gap without a proposal  slots ", "later proposers are not known yet")
+	harness.AssertContains(t, n.runCommand("duties"), "PROPOSER", "validator ")
+	if output := n.runCommand("duties --cluster gamma"); strings.Contains(output, "validator ") {
+		t.Errorf("cluster gamma has the duties\n%s\nexpected no proposal", output)
+	}
 	for _, command := range []string{"duties", "validators", "quorum " + url} {
-		harness.AssertContains(t, n.runFailingCommand(command+" --cluster delta"), `no listed validator has cluster ID "delta"`)
+		harness.AssertContains(t, n.runFailingCommand(command+" --cluster alpha --cluster delta"), `no listed validator has cluster ID "delta"`)
 	}
 }
 
@@ -64,6 +72,7 @@ func TestTypeThatAllDisableCostsReadinessButNoMargin(t *testing.T) {
 		if statusCode, body := harness.FetchURL(url + "/readyz"); statusCode != http.StatusServiceUnavailable {
 			t.Errorf("/readyz has status %d and body %s, expected 503", statusCode, body)
 		}
+		n.startSigner("")
 		quorum += " " + url
 	}
 	harness.AssertContains(t, newNode(t, beaconURL).runCommand(quorum), "healthy")
@@ -74,6 +83,7 @@ func TestExporterNeedsATokenOffLoopback(t *testing.T) {
 	n := newNodeWithUpstream(t)
 	n.runCommand("init")
 	_, url := n.startDaemon("")
+	n.startSigner("")
 	quorum := "quorum --threshold 1 " + url
 	harness.AssertContains(t, n.runFailingCommand(quorum+" --exporter-listen 0.0.0.0:0"), "needs --exporter-token-file")
 	n.writeFile("token", "secret")
@@ -103,6 +113,7 @@ func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
 		daemon, url := n.startDaemon("--auth-token-file token")
 		daemons, quorum = append(daemons, daemon), quorum+" "+url
 		harness.WaitForOK(t, url+"/readyz")
+		n.startSigner("--auth-token-file token")
 	}
 	output := observer.runCommand(quorum)
 	harness.AssertContains(t, output, "alpha    healthy  1       #1 #2", "beta     healthy", "0x")
@@ -111,6 +122,45 @@ func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
 	harness.AssertContains(t, observer.runFailingCommand(quorum), "alpha    no_margin  0       #1 ", "connection refused", "2 have no margin")
 	daemons[0].Stop(syscall.SIGTERM)
 	harness.AssertContains(t, observer.runFailingCommand(quorum+" --json"), `"up":false`, "none of the 2 operators")
+}
+
+func TestQuorumCountsOnlyClustersWithASigner(t *testing.T) {
+	t.Parallel()
+	n := newNodeWithUpstream(t)
+	n.runCommand("init")
+	_, url := n.startDaemon("")
+	harness.WaitForOK(t, url+"/readyz")
+	harness.StartProcess(t, n.newCommand("watch")).WaitForOutput("slot")
+	n.startSigner("--cluster alpha")
+	n.startSigner("--cluster beta --types attester")
+	harness.AssertContains(t, n.runFailingCommand("quorum --threshold 1 "+url), "2: 1 quorum_lost, 1 no_margin",
+		"1 without a signer", "beta     quorum_lost  -1      -          #1", "no signer for 1 clusters")
+}
+
+func TestExporterRereadsTheOperatorsTokens(t *testing.T) {
+	t.Parallel()
+	n := newNodeWithUpstream(t)
+	n.runCommand("init")
+	n.writeFile("token", "new")
+	n.writeFile("copy", "old")
+	_, url := n.startDaemon("--auth-token-file token")
+	exporter := harness.StartProcess(t, n.newCommand("quorum --exporter-listen 127.0.0.1:0 --auth-token-files copy "+url))
+	metricsURL := exporter.WaitForURL() + "/metrics"
+	waitForMetric := func(sample string) {
+		harness.WaitUntil(t, sample, func() bool {
+			_, body := harness.FetchURL(metricsURL)
+			return strings.Contains(body, sample)
+		})
+	}
+	waitForMetric(`dutyd_quorum_operator_up{url="` + url + `"} 0`)
+	n.writeFile("copy", "new")
+	exporter.SendSignal(syscall.SIGHUP)
+	waitForMetric(`dutyd_quorum_operators_without_signer{cluster_id="alpha"} 1`)
+	n.writeFile("copy", "")
+	exporter.SendSignal(syscall.SIGHUP)
+	exporter.WaitForOutput("previous tokens stay in use")
+	waitForMetric(`dutyd_quorum_operator_up{url="` + url + `"} 1`)
+	exporter.Stop(syscall.SIGTERM)
 }
 
 func TestQuorumRefusesTwoURLsOfOneNode(t *testing.T) {

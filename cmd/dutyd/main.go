@@ -47,7 +47,8 @@ of the YAML file in --config, in that order of precedence.`,
 	root.SetFlagErrorFunc(wrapFlagError)
 	root.AddCommand(newInitCommand(), newRunCommand(), newGatewayCommand(),
 		newRecordsCommand(), newBackupCommand(), newVersionCommand(),
-		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(), newWatchCommand(), newReloadCommand(), newHandoverCommand())
+		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(),
+		newMaintenanceCommand(), newWatchCommand(), newReloadCommand(), newHandoverCommand())
 	return root
 }
 

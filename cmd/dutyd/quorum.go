@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/internal/daemon"
@@ -19,17 +21,20 @@ import (
 	"bifrost.internal/dutyd/internal/settings"
 )
 
+const defaultThreshold = 3
+
 func newQuorumCommand() *cobra.Command {
 	var session clientSession
 	var options inspect.QuorumOptions
-	var tokenFile, explicitTokenFile string
+	var tokenFile, explicitTokenFile, caFile string
 	var tokenFiles []string
 	var exporter daemon.ExporterOptions
 	command := &cobra.Command{
 		Use:   "quorum URL...",
-		Short: "Print each cluster's margin across several operators, and the recent duties without a quorum",
-		Long: `Print each cluster's margin across several operators, and the recent duties without a quorum.
+		Short: "Summarize the margins of several operators' clusters, and the recent duties without a quorum",
+		Long: `Summarize the margins of several operators' clusters, and the recent duties without a quorum.
 
+An operator counts for a cluster only while a signer receives that cluster's duties from it.
 It only reads. The exit status is 1 if a cluster with duties cannot lose another operator.
 With --exporter-listen it keeps running, and serves the margins to Prometheus at /metrics.`,
 		Example: "  dutyd quorum http://10.0.0.1:3700 http://10.0.0.2:3700 http://10.0.0.3:3700 http://10.0.0.4:3700 --auth-token-files a,b,c,d",
@@ -39,13 +44,14 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 			return applySettings(command)
 		},
 		RunE: func(command *cobra.Command, urls []string) error {
-			if options.Threshold < 1 {
-				return fmt.Errorf("--threshold is %d, expected at least 1", options.Threshold)
-			}
 			if len(tokenFiles) == 0 {
 				tokenFiles = slices.Repeat([]string{explicitTokenFile}, len(urls))
 			}
-			targets, err := newTargets(urls, tokenFiles)
+			if len(urls) == 0 {
+				return errors.New("quorum has no argument, expected one URL per operator")
+			}
+			exporter.ReadTargets = func() ([]inspect.Target, error) { return newTargets(urls, tokenFiles, caFile) }
+			targets, err := exporter.ReadTargets()
 			if err != nil {
 				return err
 			}
@@ -59,23 +65,43 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.Threshold, "threshold", 3, "`COUNT` of operators that must fire a duty")
+	addOperatorFlags(flags, &options, &tokenFiles)
 	flags.Uint64Var(&options.SlotCount, "slot-count", 32, "`COUNT` of past slots that are checked for duties without a quorum")
-	flags.Var(settings.NewDurationValue(&options.Timeout, 3*time.Second), "timeout", "`DURATION` after which an operator that has not answered counts as down")
-	flags.Var(settings.NewStringsValue(&tokenFiles), "auth-token-files", "comma-separated token `FILES`, one per URL")
 	flags.StringVar(&exporter.ListenAddress, "exporter-listen", "", "`HOST:PORT` at which to serve the margins as metrics")
 	flags.StringVar(&exporter.AuthTokenFile, "exporter-token-file", "",
 		"`FILE` that holds the bearer token of --exporter-listen; a non-loopback address needs it or --access-file")
 	addAccessFlags(flags, &exporter.AccessOptions)
 	addAuthTokenFlag(flags, &tokenFile)
-	addClusterFlag(flags, &options.Cluster)
+	addCAFlag(flags, &caFile)
+	addClustersFlag(flags, &options.Clusters)
 	addJSONFlag(flags, &session.isJSON)
 	return command
 }
 
-func newTargets(urls, tokenFiles []string) (targets []inspect.Target, err error) {
-	if len(urls) == 0 {
-		return nil, errors.New("quorum has no argument, expected one URL per operator")
+// addOperatorFlags adds the flags with which a command reads the margins of several operators.
+func addOperatorFlags(flags *pflag.FlagSet, options *inspect.QuorumOptions, tokenFiles *[]string) {
+	options.Threshold = defaultThreshold
+	flags.Var(settings.NewValue(&options.Threshold, strconv.Itoa(defaultThreshold), parseThreshold), "threshold",
+		"`COUNT` of operators that must fire a duty")
+	flags.Var(settings.NewDurationValue(&options.Timeout, 3*time.Second), "timeout",
+		"`DURATION` after which an operator that has not answered counts as down")
+	flags.Var(settings.NewStringsValue(tokenFiles), "auth-token-files",
+		"comma-separated token `FILES`, one per operator's URL")
+}
+
+func parseThreshold(text string) (int, error) {
+	threshold, err := strconv.Atoi(text)
+	if err != nil || threshold < 1 {
+		return 0, fmt.Errorf("%.40q is not an integer of at least 1", text)
+	}
+	return threshold, nil
+}
+
+// newTargets reads tokenFiles and caFile.
+func newTargets(urls, tokenFiles []string, caFile string) (targets []inspect.Target, err error) {
+	httpClient, err := newHTTPClient(caFile)
+	if err != nil {
+		return nil, err
 	}
 	if len(tokenFiles) != len(urls) {
 		return nil, fmt.Errorf("--auth-token-files has %d files for %d URLs", len(tokenFiles), len(urls))
@@ -89,7 +115,7 @@ func newTargets(urls, tokenFiles []string) (targets []inspect.Target, err error)
 		if err != nil {
 			return nil, fmt.Errorf("token of URL %d: %w", index+1, err)
 		}
-		if target.Client, err = client.New(url, client.Options{AuthToken: token}); err != nil {
+		if target.Client, err = client.New(url, client.Options{AuthToken: token, HTTPClient: httpClient}); err != nil {
 			return nil, fmt.Errorf("URL %d: %w", index+1, err)
 		}
 		targets = append(targets, target)

@@ -15,7 +15,7 @@ import (
 
 func newWatchCommand() *cobra.Command {
 	var session clientSession
-	options := duty.SubscribeOptions{Name: "dutyd watch"}
+	var options duty.SubscribeOptions
 	command := &cobra.Command{
 		Use:     "watch",
 		Short:   "Print slot and duty events as they happen, resuming across restarts of the daemon",
@@ -31,6 +31,8 @@ func newWatchCommand() *cobra.Command {
 		return err
 	}), "types", "only duties of these comma-separated `TYPES`")
 	addClustersFlag(flags, &options.Clusters)
+	flags.StringVar(&options.Name, "subscriber", duty.ObserverPrefix+"watch",
+		"`NAME` in the daemon's status; set it if a signer reads the output, so that \"dutyd quorum\" counts it")
 	addMaxDriftFlag(flags, &session.options.MaxDrift)
 	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)

@@ -59,6 +59,7 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 	if err := h.checkIndices(ctx, c, query.indices); err != nil {
 		return err
 	}
+	h.recordAttesters(request, query)
 	forwardContext, cancelForward := context.WithCancel(ctx)
 	defer cancelForward()
 	var forwarded chan attempt

@@ -29,6 +29,8 @@ const requestTimeout = 2 * time.Minute
 // Options configures NewHandler. Node and Logger are required.
 type Options struct {
 	Node Node
+	// Clients is required by NewHandler.
+	Clients *ClientTable
 	// HasGate holds each production request until its duty has fired.
 	HasGate bool
 	// CheckAccess returns an error, and the status code of the refusal, for a request that must not be served.
@@ -97,6 +99,7 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
+	defer h.Clients.trackRequest(request, target)()
 	if target.getResource() == "events" {
 		return h.serveEvents(writer, request, target, clusterIDs)
 	}

@@ -26,7 +26,9 @@ type ExporterOptions struct {
 	ListenAddress string
 	// AccessOptions must name a token unless ListenAddress is a loopback address.
 	AccessOptions
-	Logger *slog.Logger
+	// ReadTargets returns the monitor's targets with the tokens that their files hold now. SIGHUP calls it.
+	ReadTargets func() ([]inspect.Target, error)
+	Logger      *slog.Logger
 }
 
 // RunQuorumExporter serves the monitor's margins at /metrics until ctx is cancelled or the process receives SIGTERM or
@@ -46,8 +48,10 @@ func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options Ex
 	}
 	ctx, signals := installSignalHandlers(ctx)
 	go handleSignals(ctx, signals.validators, func() {
-		if err := held.reloadFiles(); err != nil {
+		if err := errors.Join(held.reloadFiles(), options.reloadTargets(monitor)); err != nil {
 			options.Logger.Error("reload failed", "error", err)
+		} else {
+			options.Logger.Info("reload succeeded")
 		}
 	})
 	accessPoller := &poller{subject: "tokens and certificates", logger: options.Logger}
@@ -64,6 +68,15 @@ func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options Ex
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
 	}
+	return nil
+}
+
+func (o *ExporterOptions) reloadTargets(monitor *inspect.Monitor) error {
+	targets, err := o.ReadTargets()
+	if err != nil {
+		return fmt.Errorf("%w; the operators' previous tokens stay in use", err)
+	}
+	monitor.SetTargets(targets)
 	return nil
 }
 

@@ -36,7 +36,7 @@ func newGatewayGatherer(t *testing.T) prometheus.GathererFunc {
 func TestManualListsEveryMetric(t *testing.T) {
 	registry := newMetricsRegistry("version", &logWriter{}, &reloader{})
 	exporter := newQuorumCollector()
-	quorum := inspect.Quorum{Operators: []inspect.Operator{{}}, Clusters: []inspect.Cluster{{}}}
+	quorum := inspect.Quorum{Operators: []inspect.Operator{{}}, Clusters: []inspect.Cluster{{WithoutSigner: []string{""}}}}
 	exporter.report.Store(&quorumReport{Quorum: quorum})
 	registry.MustRegister(exporter)
 	observer := telemetry.New(slog.New(slog.DiscardHandler), func() duty.NodeStatus {

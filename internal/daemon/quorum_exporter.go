@@ -19,8 +19,9 @@ type quorumReport struct {
 
 // quorumCollector exports the last report.
 type quorumCollector struct {
-	report                                        atomic.Pointer[quorumReport]
-	margin, dissenting, operatorUp, complete, age *prometheus.Desc
+	report                            atomic.Pointer[quorumReport]
+	margin, dissenting, withoutSigner *prometheus.Desc
+	operatorUp, complete, age         *prometheus.Desc
 }
 
 func newQuorumCollector() *quorumCollector {
@@ -32,6 +33,8 @@ func newQuorumCollector() *quorumCollector {
 			"Operators that the cluster can still lose. Absent if it is idle or its margin is unknown.", "cluster_id"),
 		dissenting: describe("dissenting_operators",
 			"Operators of the cluster that are not on its most common chain and root.", "cluster_id"),
+		withoutSigner: describe("operators_without_signer",
+			"Operators of the cluster at which no signer receives some of its duties. Absent if there is none.", "cluster_id"),
 		operatorUp: describe("operator_up", "1 if the operator has sent its status.", "url"),
 		complete:   describe("complete", "0 if the report can lack a cluster or its margin. The log says why."),
 		age:        describe("report_age_seconds", "Time since the requests of the report began."),
@@ -71,7 +74,7 @@ func (c *quorumCollector) updateReports(ctx context.Context, monitor *inspect.Mo
 
 // Describe implements prometheus.Collector.
 func (c *quorumCollector) Describe(descriptors chan<- *prometheus.Desc) {
-	for _, descriptor := range []*prometheus.Desc{c.margin, c.dissenting, c.operatorUp, c.complete, c.age} {
+	for _, descriptor := range []*prometheus.Desc{c.margin, c.dissenting, c.withoutSigner, c.operatorUp, c.complete, c.age} {
 		descriptors <- descriptor
 	}
 }
@@ -95,6 +98,9 @@ func (c *quorumCollector) Collect(samples chan<- prometheus.Metric) {
 		if cluster.State != inspect.ClusterIdle && cluster.State != inspect.ClusterUnknown {
 			emit(c.margin, float64(cluster.Margin), cluster.ID)
 			emit(c.dissenting, float64(len(cluster.Dissenting)), cluster.ID)
+		}
+		if len(cluster.WithoutSigner) > 0 {
+			emit(c.withoutSigner, float64(len(cluster.WithoutSigner)), cluster.ID)
 		}
 	}
 }

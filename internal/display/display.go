@@ -12,10 +12,13 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+// columnGap is the number of spaces between the columns of a table.
+const columnGap = 2
+
 // formatTable aligns rows of cells in columns.
 func formatTable(rows [][]string) string {
 	var aligned, text strings.Builder
-	writer := tabwriter.NewWriter(&aligned, 0, 0, 2, ' ', 0)
+	writer := tabwriter.NewWriter(&aligned, 0, 0, columnGap, ' ', 0)
 	for _, row := range rows {
 		for _, cell := range row {
 			fmt.Fprint(writer, quoteIfNonGraphic(cell), "\t")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/inspect"
 )
 
 func assertText(t *testing.T, actual, expected string) {
@@ -60,20 +59,16 @@ func TestDisabledTypeNamesTheSettings(t *testing.T) {
 }
 
 func TestFormatUpcomingMergesEqualSlots(t *testing.T) {
-	var upcoming inspect.Upcoming
+	var upcoming duty.Upcoming
 	for slot := range duty.Slot(3) {
-		upcoming.Slots = append(upcoming.Slots, inspect.SlotDuties{
+		upcoming.Slots = append(upcoming.Slots, duty.SlotDuties{
 			Slot: slot, SlotStart: time.Unix(12*int64(slot), 0), Counts: map[duty.Type]int{duty.Proposer: 0, duty.SyncMessage: 2, duty.PayloadAttester: 0},
 			Unresolved: map[duty.Type]duty.Reason{duty.Attester: duty.ReasonReorg},
 		})
 	}
 	upcoming.Slots[2].Counts[duty.Proposer], upcoming.Slots[2].Proposers = 1, []duty.ValidatorIndex{7}
-	upcoming.NextGap = &inspect.Gap{LastSlot: 1, Start: time.Unix(0, 0), End: time.Unix(24, 0), EndsAtProposal: true}
 	assertText(t, FormatUpcoming(upcoming), `SLOT  START                     PROPOSER     ATTESTER            SYNC_MESSAGE  PAYLOAD_ATTESTER
 0-1   1970-01-01T00:00:00.000Z  -            unresolved (reorg)  2             -
 2     1970-01-01T00:00:24.000Z  validator 7  unresolved (reorg)  2             -
-
-Next gap without a proposal  slots 0 to 1, 1970-01-01T00:00:00.000Z to 1970-01-01T00:00:24.000Z (24s); then a proposal
-Longest gap                  none is known
 `)
 }

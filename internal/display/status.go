@@ -17,7 +17,7 @@ const maxSubscriberRows = 10
 func FormatStatus(status duty.NodeStatus) string {
 	return formatTables(listSummaryRows(&status), listReplicaRows(status.Replicas),
 		listUpstreamRows(status.Upstreams), listTimeSourceRows(status.Clock.Sources),
-		listEpochRows(status.Epochs), listSubscriberRows(status.Subscribers))
+		listEpochRows(status.Epochs, len(status.Clusters) == 0), listSubscriberRows(status.Subscribers))
 }
 
 func listSummaryRows(status *duty.NodeStatus) [][]string {
@@ -36,7 +36,9 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		{"Validators", fmt.Sprintf("%d: %d active, %d pending, %d exited, %d unknown", counts.Total, counts.Active, counts.Pending, counts.Exited, counts.Unknown)},
 		{"Subscribers", strconv.Itoa(len(status.Subscribers))},
 	}
-	if len(status.Replicas) == 0 { // A gateway has no store.
+	if len(status.Clusters) > 0 { // The status of such a token has no counts and no store.
+		rows[3] = []string{"Clusters", fmt.Sprintf("the token is limited to %d", len(status.Clusters))}
+	} else if len(status.Replicas) == 0 { // A gateway has no store.
 		rows = append(rows, []string{"Store", describeStore(&status.Store)})
 		rows = append(rows, []string{"Reboot", describeReboot(&status.Store)})
 	}
@@ -127,12 +129,14 @@ func listTimeSourceRows(sources []duty.TimeSourceStatus) [][]string {
 	return rows
 }
 
-func listEpochRows(epochs []duty.EpochStatus) [][]string {
+func listEpochRows(epochs []duty.EpochStatus, hasCounts bool) [][]string {
 	rows := [][]string{{"EPOCH", "TYPE", "DUTIES", "DEPENDENT ROOT"}}
 	for _, epoch := range epochs {
 		duties := formatOutcome(duty.Unresolved, epoch.Reason)
-		if epoch.Resolved {
+		if epoch.Resolved && hasCounts {
 			duties = strconv.Itoa(epoch.DutyCount)
+		} else if epoch.Resolved {
+			duties = "resolved"
 		}
 		rows = append(rows, []string{fmt.Sprint(epoch.Epoch), epoch.Type.String(), duties, abbreviateRoot(epoch.DependentRoot)})
 	}

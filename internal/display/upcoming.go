@@ -7,13 +7,12 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/inspect"
 )
 
-// FormatUpcoming returns a row per range of slots with equal summaries, and the gaps without a proposal.
-func FormatUpcoming(upcoming inspect.Upcoming) string {
+// FormatUpcoming returns a row per range of slots with equal summaries.
+func FormatUpcoming(upcoming duty.Upcoming) string {
 	header := []string{"SLOT", "START"}
-	for _, dutyType := range inspect.SummarizedTypes {
+	for _, dutyType := range duty.SummarizedTypes {
 		header = append(header, strings.ToUpper(dutyType.String()))
 	}
 	rows := [][]string{header}
@@ -21,7 +20,7 @@ func FormatUpcoming(upcoming inspect.Upcoming) string {
 	var previous []string
 	for _, duties := range upcoming.Slots {
 		var cells []string
-		for _, dutyType := range inspect.SummarizedTypes {
+		for _, dutyType := range duty.SummarizedTypes {
 			cells = append(cells, describeSlotDuties(&duties, dutyType))
 		}
 		if slices.Equal(cells, previous) {
@@ -31,12 +30,10 @@ func FormatUpcoming(upcoming inspect.Upcoming) string {
 			rows = append(rows, append([]string{fmt.Sprint(duties.Slot), formatTime(duties.SlotStart)}, cells...))
 		}
 	}
-	return formatTables(rows, [][]string{
-		{"Next gap without a proposal", describeGap(upcoming.NextGap)}, {"Longest gap", describeGap(upcoming.LongestGap)},
-	})
+	return formatTable(rows)
 }
 
-func describeSlotDuties(duties *inspect.SlotDuties, dutyType duty.Type) string {
+func describeSlotDuties(duties *duty.SlotDuties, dutyType duty.Type) string {
 	switch count, isResolved := duties.Counts[dutyType]; {
 	case !isResolved:
 		return formatOutcome(duty.Unresolved, duties.Unresolved[dutyType])
@@ -47,15 +44,4 @@ func describeSlotDuties(duties *inspect.SlotDuties, dutyType duty.Type) string {
 	default:
 		return strconv.Itoa(count)
 	}
-}
-
-func describeGap(gap *inspect.Gap) string {
-	if gap == nil {
-		return "none is known"
-	}
-	end := "then a proposal"
-	if !gap.EndsAtProposal {
-		end = "later proposers are not known yet"
-	}
-	return fmt.Sprintf("slots %d to %d, %s to %s (%s); %s", gap.FirstSlot, gap.LastSlot, formatTime(gap.Start), formatTime(gap.End), gap.End.Sub(gap.Start), end)
 }

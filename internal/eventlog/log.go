@@ -157,9 +157,7 @@ func (l *Log) GetSubscribers() []duty.SubscriberStatus {
 	statuses := make([]duty.SubscriberStatus, len(cursors))
 	for index, cursor := range cursors {
 		statuses[index] = cursor.GetStatus()
-		if clusterIDs := cursor.GetClusterIDs(); clusterIDs != nil { // A heartbeat has the status without them.
-			statuses[index].Filter = &duty.SubscriberFilter{Clusters: clusterIDs}
-		}
+		statuses[index].Filter = cursor.describeFilter() // A heartbeat has the status without it.
 	}
 	return statuses
 }

@@ -20,6 +20,7 @@ import (
 var (
 	scopedPatterns = []string{
 		"/v1/duties/{type}/{slot}/{validator}", "/v1/duties/{type}/{slot}", "/v1/events", "/v1/validators", "/v1/status",
+		"/v1/upcoming",
 	}
 	unscopedReadPatterns = []string{"/metrics"}
 )

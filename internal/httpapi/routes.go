@@ -51,6 +51,7 @@ func (s *server) listRoutes() []route {
 		newClusterRoute(readMethods, "/v1/duties/{type}/{slot}", s.handleDuties),
 		newClusterRoute([]string{http.MethodGet}, eventsPath, s.handleEvents),
 		newClusterRoute(readMethods, "/v1/validators", s.handleValidators),
+		newClusterRoute(readMethods, "/v1/upcoming", s.handleUpcoming),
 		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus, role: access.Read, appliesScope: true},
 		{methods: readMethods, pattern: "/livez", handle: handleLiveness, isPublic: true},
 		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},

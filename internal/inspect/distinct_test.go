@@ -31,7 +31,7 @@ func readNodeWithAMiss(t *testing.T, incarnation uint64) *nodeState {
 	nodeClient, err := client.New(server.URL, client.Options{})
 	require.NoError(t, err)
 	node := &nodeState{client: nodeClient, timeout: time.Minute}
-	require.NoError(t, node.fetchEvents(t.Context(), "", 5, 5))
+	require.NoError(t, node.fetchEvents(t.Context(), nil, 5, 5))
 	if len(node.events) != 1 {
 		t.Fatalf("the node has %d duty events, expected 1", len(node.events))
 	}

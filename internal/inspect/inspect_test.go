@@ -23,10 +23,12 @@ import (
 func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeState) {
 	for index, state := range []byte(states) {
 		node := &nodeState{Operator: Operator{URL: strconv.Itoa(index), Up: state != '-', Ready: state != '-' && state != '!'}, timeout: time.Minute}
+		node.index = index
 		node.ReadyTypes = listReadyTypes(&duty.NodeStatus{Ready: node.Ready})
+		node.setSubscribers(duty.SubscriberStatus{})
 		node.hasValidators = node.Up && state != '+'
 		if node.hasEvents = node.hasValidators; node.hasValidators {
-			node.validators = []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(7)), Cluster: "alpha", State: validatorState}}
+			node.setValidator(duty.ValidatorStatus{Index: new(duty.ValidatorIndex(7)), Cluster: "alpha", State: validatorState})
 		}
 		if state >= 'a' {
 			node.status.Epochs = []duty.EpochStatus{{Epoch: 1, Type: duty.Attester, DependentRoot: duty.Root{byte(index)}}, {Type: duty.Attester, DependentRoot: duty.Root{state}}}
@@ -34,6 +36,14 @@ func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeS
 		nodes = append(nodes, node)
 	}
 	return nodes
+}
+
+func (n *nodeState) setSubscribers(subscribers ...duty.SubscriberStatus) {
+	n.signers, n.SignerCount = newSignerCoverage(&duty.NodeStatus{Slot: 5, Subscribers: subscribers})
+}
+
+func (n *nodeState) setValidator(status duty.ValidatorStatus) {
+	n.validators = []listedValidator{newListedValidator(&status)}
 }
 
 func TestMarginCountsReadyOperatorsOnOneRoot(t *testing.T) {
@@ -60,7 +70,7 @@ func TestMarginCountsReadyOperatorsOnOneRoot(t *testing.T) {
 func TestMarginCountsOnlyOperatorsThatKnowTheValidator(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("aa??", duty.ValidatorActive)
 	for _, node := range nodes[2:] {
-		node.validators = []duty.ValidatorStatus{{PublicKey: duty.PublicKey{1}, Cluster: "alpha", State: duty.ValidatorUnknown}}
+		node.setValidator(duty.ValidatorStatus{PublicKey: duty.PublicKey{1}, Cluster: "alpha", State: duty.ValidatorUnknown})
 	}
 	if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != ClusterQuorumLost || quorum.Clusters[0].Margin != -1 {
 		t.Errorf("%+v, expected a lost quorum with margin -1", quorum.Clusters[0])
@@ -69,7 +79,7 @@ func TestMarginCountsOnlyOperatorsThatKnowTheValidator(t *testing.T) {
 
 func TestMarginCountsNoOperatorThatHasFencedTheValidator(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
-	nodes[0].validators[0].Fenced = true
+	nodes[0].validators[0].isFenced = true
 	if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != ClusterNoMargin {
 		t.Errorf("%+v, expected no margin", quorum.Clusters[0])
 	}
@@ -87,7 +97,7 @@ func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
 	} {
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes {
-			node.validators[0].Fenced, node.events = true, []duty.Event{{Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}}}
+			node.validators[0].isFenced, node.events = true, []duty.Event{{Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}}}
 		}
 		if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != test.expected {
 			t.Errorf("after a %s event with status %s: %+v, expected %s", test.dutyType, test.status, quorum.Clusters[0], test.expected)
@@ -107,7 +117,7 @@ func TestMarginCountsNoOperatorOnAnotherProposerRoot(t *testing.T) {
 
 func TestMarginCountsAnOperatorThatUsesAnotherClusterID(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
-	nodes[0].validators[0].Cluster, nodes[1].validators[0].Cluster = "", ""
+	nodes[0].validators[0].cluster, nodes[1].validators[0].cluster = "", ""
 	if quorum.summarizeNodes(nodes); quorum.CheckMargins() != nil {
 		t.Errorf("%+v, expected healthy clusters", quorum.Clusters)
 	}
@@ -149,17 +159,17 @@ func TestMarginIsThatOfTheWorstTypeAndValidator(t *testing.T) {
 		"different types": {func(n []*nodeState) { blockType(n[0], duty.Proposer); blockType(n[1], duty.Attester) }, 0},
 		"one type":        {func(n []*nodeState) { blockType(n[0], duty.Proposer); blockType(n[1], duty.Proposer) }, -1},
 		"a type and a validator": {
-			func(n []*nodeState) { blockType(n[0], duty.Proposer); n[1].validators[0].Fenced = true }, -1,
+			func(n []*nodeState) { blockType(n[0], duty.Proposer); n[1].validators[0].isFenced = true }, -1,
 		},
 		"additions of other validators": {func(n []*nodeState) { n[0].Ready, n[1].Ready = false, false }, 1},
 		"a wrong index": {
-			func(n []*nodeState) { n[3].validators[0].Index = new(duty.ValidatorIndex(8)) }, -2,
+			func(n []*nodeState) { n[3].validators[0].index = 8 }, -2,
 		},
 		"different missing validators": {func(n []*nodeState) {
 			for index, node := range n {
 				for _, added := range []int{0, 1} {
 					if validator := node.validators[0]; added != index {
-						validator.Index = new(duty.ValidatorIndex(added))
+						validator.index = duty.ValidatorIndex(added)
 						node.validators = append(node.validators, validator)
 					}
 				}
@@ -258,24 +268,10 @@ func TestSlotWithoutRecordsMakesALossUncertain(t *testing.T) {
 		var err error
 		nodes[2].client, err = client.New(url, client.Options{})
 		require.NoError(t, err)
-		require.NoError(t, nodes[2].fetchEvents(t.Context(), "", 5, 5))
+		require.NoError(t, nodes[2].fetchEvents(t.Context(), nil, 5, 5))
 		if quorum.summarizeNodes(nodes); quorum.DutiesWithoutQuorum[0].Certain != isCertain {
 			t.Errorf("reason %s: %+v, expected certainty %t", reason, quorum.DutiesWithoutQuorum[0], isCertain)
 		}
-	}
-}
-
-func TestGapsExcludeProposalsAndUnresolvedSlots(t *testing.T) {
-	var slots []SlotDuties
-	getStart := func(slot int) time.Time { return time.Unix(int64(12*slot), 0) }
-	for slot, state := range "P..P...?." {
-		counts := map[rune]map[duty.Type]int{'P': {duty.Proposer: 1}, '.': {duty.Proposer: 0}}[state]
-		slots = append(slots, SlotDuties{Slot: duty.Slot(slot), SlotStart: getStart(slot), Counts: counts})
-	}
-	expected := []Gap{{1, 2, getStart(1), getStart(3), true}, {4, 6, getStart(4), getStart(7), false}, {8, 8, getStart(8), getStart(9), false}}
-	spec := &duty.ChainSpec{GenesisTime: getStart(0), SlotDuration: 12 * time.Second}
-	if gaps := listGaps(slots, spec); !reflect.DeepEqual(gaps, expected) {
-		t.Errorf("gaps are %+v, expected %+v", gaps, expected)
 	}
 }
 
@@ -304,7 +300,7 @@ func TestAttestationThatFiredBeforeTheWindowHasItsQuorum(t *testing.T) {
 		node.client, err = client.New(url, client.Options{})
 		require.NoError(t, err)
 		node.status.Chain = &duty.ChainSpec{SlotsPerEpoch: 2}
-		require.NoError(t, node.fetchWindow(t.Context(), "", 5, 5))
+		require.NoError(t, node.fetchWindow(t.Context(), nil, 5, 5))
 		node.status.Chain = nodes[3].status.Chain
 	}
 	nodes[3].events = []duty.Event{{Type: duty.Attester, Status: duty.Missed, Reason: duty.ReasonReorg, Epoch: 2, Slot: 5, Validators: []duty.ValidatorIndex{7}}}

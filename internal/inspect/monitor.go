@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -19,9 +20,9 @@ const (
 )
 
 // Monitor computes the margins repeatedly. It reads a list again only if its node's status shows a change, and the
-// events once per slot. It is not safe for concurrent use.
+// events once per slot. Only SetTargets is safe for concurrent use.
 type Monitor struct {
-	targets []Target
+	targets atomic.Pointer[[]Target]
 	options QuorumOptions
 	// nodes and clusters are those of the previous report.
 	nodes    []*nodeState
@@ -34,51 +35,58 @@ type Monitor struct {
 
 // NewMonitor returns a monitor that has not read any target.
 func NewMonitor(targets []Target, options QuorumOptions) *Monitor {
-	return &Monitor{targets: targets, options: options, wasListed: map[string]bool{}}
+	m := &Monitor{options: options, wasListed: map[string]bool{}}
+	m.SetTargets(targets)
+	return m
 }
 
-// FetchMargins is FetchQuorum without DutiesWithoutQuorum. It also reports a cluster whose last operators have gone
+// FetchMargins is FetchQuorum without Totals and DutiesWithoutQuorum. It also reports a cluster whose last operators have gone
 // down. After an error, the report can lack a cluster or its margin, and the rest of it is valid.
 func (m *Monitor) FetchMargins(ctx context.Context) (Quorum, error) {
-	quorum, nodes, err := fetchNodes(ctx, m.targets, &m.options, m.nodes)
+	quorum, nodes, err := fetchNodes(ctx, *m.targets.Load(), &m.options, m.nodes)
 	m.nodes = nodes
 	if err != nil {
 		return Quorum{}, err
 	}
-	quorum.summarizeOperators(nodes)
-	// The summary takes about a second for 120,000 validators on four operators.
-	inputs := formatSummaryInputs(nodes, quorum.Epoch)
-	if inputs == m.summaryInputs {
-		quorum.Clusters = m.clusters
-		return quorum, m.checkCompleteness(&quorum)
+	if inputs := formatSummaryInputs(nodes, quorum.Epoch); inputs != m.summaryInputs {
+		m.summaryInputs = inputs
+		m.updateClusters(&quorum, nodes)
 	}
-	m.summaryInputs = inputs
-	quorum.summarizeClusters(nodes)
+	quorum.Clusters = m.clusters
+	quorum.summarizeOperators(nodes)
+	return quorum, m.checkCompleteness(&quorum)
+}
+
+func (m *Monitor) updateClusters(quorum *Quorum, nodes []*nodeState) {
+	quorum.summarizeClusters(newFleet(nodes))
+	unlistedCount := 0
 	isUnread := map[string]bool{}
 	for _, node := range nodes {
 		isUnread[node.URL] = !node.hasValidators
 		if node.hasValidators {
 			m.wasListed[node.URL] = true
+		} else if node.canSign() {
+			unlistedCount++
 		}
 	}
-	quorum.addUnreadClusters(m.clusters, isUnread)
+	quorum.addUnreadClusters(m.clusters, isUnread, unlistedCount)
 	m.clusters = quorum.Clusters
-	return quorum, m.checkCompleteness(&quorum)
 }
 
 // formatSummaryInputs identifies everything that summarizeClusters reads.
 func formatSummaryInputs(nodes []*nodeState, epoch duty.Epoch) string {
 	var text strings.Builder
 	for _, node := range nodes {
-		fmt.Fprintf(&text, "%d %d ", node.ReadyTypes, node.status.DisabledTypes)
+		fmt.Fprintf(&text, "%d %d %#v ", node.ReadyTypes, node.status.DisabledTypes, node.signers)
 		fmt.Fprintln(&text, node.hasValidators, node.version, node.hasEvents, node.lastEventSlot,
-			node.getGenesisRoot(), node.DependentRoot, node.findRoot(duty.Proposer, epoch))
+			node.getGenesisRoot(), node.findRoot(duty.Attester, epoch), node.findRoot(duty.Proposer, epoch))
 	}
 	return text.String()
 }
 
 // addUnreadClusters adds those of previous that had duties, and of whose operators none has answered with a list.
-func (q *Quorum) addUnreadClusters(previous []Cluster, isUnread map[string]bool) {
+// unlistedCount counts the operators that can sign, but whose list could not be read.
+func (q *Quorum) addUnreadClusters(previous []Cluster, isUnread map[string]bool, unlistedCount int) {
 	isListed := map[string]bool{}
 	for _, cluster := range q.Clusters {
 		isListed[cluster.ID] = true
@@ -88,31 +96,19 @@ func (q *Quorum) addUnreadClusters(previous []Cluster, isUnread map[string]bool)
 		if isListed[cluster.ID] || cluster.State == ClusterIdle || hasAnswered {
 			continue
 		}
-		lost := Cluster{ID: cluster.ID, State: ClusterQuorumLost, Margin: -q.Threshold, Operators: cluster.Operators}
-		if q.countUnlistedOperators(isUnread) >= q.Threshold {
-			lost.State = ClusterUnknown
-		}
+		lost := Cluster{ID: cluster.ID, Margin: -q.Threshold, Operators: cluster.Operators}
+		lost.State = getClusterState(lost.Margin, unlistedCount)
 		q.Clusters = append(q.Clusters, lost)
 	}
 	slices.SortFunc(q.Clusters, func(a, b Cluster) int { return strings.Compare(a.ID, b.ID) })
 }
 
-// countUnlistedOperators counts the operators that can fire, but whose list could not be read.
-func (q *Quorum) countUnlistedOperators(isUnread map[string]bool) (count int) {
-	for _, operator := range q.Operators {
-		if isUnread[operator.URL] && len(operator.ReadyTypes) > 0 {
-			count++
-		}
-	}
-	return count
-}
-
 func (m *Monitor) checkCompleteness(quorum *Quorum) error {
 	// They can be all operators of a cluster that no other one lists.
-	if count := len(m.targets) - len(m.wasListed); count >= min(m.options.Threshold, len(m.targets)) {
+	if count := len(m.nodes) - len(m.wasListed); count >= min(m.options.Threshold, len(m.nodes)) {
 		return fmt.Errorf("%d operators have never answered with their validators", count)
 	}
-	if err := quorum.checkClusterID(m.options.Cluster, m.nodes); err != nil {
+	if err := quorum.checkClusterIDs(m.options.Clusters, m.nodes); err != nil {
 		return err
 	}
 	if len(quorum.Clusters) == 0 {
@@ -125,6 +121,9 @@ func (m *Monitor) checkCompleteness(quorum *Quorum) error {
 	}
 	return nil
 }
+
+// SetTargets replaces the clients of the same URLs, in the same order.
+func (m *Monitor) SetTargets(targets []Target) { m.targets.Store(&targets) }
 
 // GetInterval returns the time to wait before the next FetchMargins.
 func (m *Monitor) GetInterval() time.Duration {

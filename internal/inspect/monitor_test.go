@@ -22,6 +22,7 @@ type fakeOperator struct {
 	version                      atomic.Uint64
 	listCount, eventCount        atomic.Int64
 	isHung, isNotReady, isOnFork atomic.Bool
+	signerFilter                 atomic.Pointer[duty.SubscriberFilter]
 }
 
 func (o *fakeOperator) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -39,10 +40,11 @@ func (o *fakeOperator) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		if o.isOnFork.Load() {
 			root = duty.Root{2}
 		}
+		signer := duty.SubscriberStatus{Filter: o.signerFilter.Load()}
 		_ = json.NewEncoder(writer).Encode(duty.NodeStatus{
 			Ready: !o.isNotReady.Load(), Epochs: []duty.EpochStatus{{Type: duty.Proposer, DependentRoot: root}},
 			Slot: 5, SnapshotVersion: o.version.Load(), Clock: duty.ClockStatus{Confirmed: true},
-			Chain: &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4},
+			Chain: &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4}, Subscribers: []duty.SubscriberStatus{signer},
 		})
 	case path == "/v1/validators":
 		o.listCount.Add(1)
@@ -157,9 +159,19 @@ func TestMonitorFollowsReadinessAndRootsUnderUnchangedLists(t *testing.T) {
 	}
 }
 
+func TestMonitorFollowsSignersUnderUnchangedLists(t *testing.T) {
+	monitor, operators := startMonitor(t, 4)
+	for _, step := range [][2]string{{"x", "x=1 y=0"}, {"y", "x=0 y=1"}, {"z", "x=0 y=0"}} {
+		operators[3].signerFilter.Store(&duty.SubscriberFilter{Clusters: []string{step[0]}})
+		if actual := describeMargins(t, monitor, operators, "xy,xy,xy,xy"); actual != step[1] {
+			t.Errorf("a signer of cluster %s: report %q, expected %q", step[0], actual, step[1])
+		}
+	}
+}
+
 func TestMonitorNamesAnUnknownCluster(t *testing.T) {
 	monitor, operators := startMonitor(t, 4)
-	monitor.options.Cluster = "z"
+	monitor.options.Clusters = []string{"z"}
 	for _, operator := range operators {
 		operator.state.Store("") // A node filters its list by the cluster.
 	}

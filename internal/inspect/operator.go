@@ -23,6 +23,14 @@ type Operator struct {
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
 	// ReadyTypes lists the duty types for which the operator counts in a margin.
 	ReadyTypes []duty.Type `json:"ready_types,omitempty"`
+	// SignerCount counts the subscribers that can perform duties. ClustersWithoutSigner counts the clusters that have the
+	// operator in Cluster.WithoutSigner.
+	SignerCount           int `json:"signer_count"`
+	ClustersWithoutSigner int `json:"clusters_without_signer"`
+	// IsStopping is the result of QuorumOptions.IsStopping.
+	IsStopping bool `json:"-"`
+	// IsReplica is true if a gateway reads the node, so that the operator's signers are those of the gateway.
+	IsReplica bool `json:"replica,omitempty"`
 	// Fenced is true while the node bars duties of any validator, such as one that has just been added.
 	Fenced      bool      `json:"fenced"`
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
@@ -32,9 +40,21 @@ type Operator struct {
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 }
 
+func (o *Operator) canSign() bool { return len(o.ReadyTypes) > 0 && o.SignerCount > 0 }
+
+// IsReplica reports whether a gateway reads the node of status.
+func IsReplica(status *duty.NodeStatus) bool {
+	return slices.ContainsFunc(status.Subscribers, func(s duty.SubscriberStatus) bool {
+		return s.Name == duty.GatewaySubscriber
+	})
+}
+
 // nodeState holds the responses of one node.
 type nodeState struct {
 	Operator
+	// index is the position of its target.
+	index   int
+	signers signerCoverage
 	client  *client.Client
 	timeout time.Duration
 	status  duty.NodeStatus
@@ -44,7 +64,7 @@ type nodeState struct {
 // listState holds what stays valid while the node's listVersion is unchanged.
 type listState struct {
 	version    listVersion
-	validators []duty.ValidatorStatus
+	validators []listedValidator
 	// hasValidators is false if the node is down or its list could not be read.
 	hasValidators bool
 	eventState
@@ -125,12 +145,17 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	n.Ready, n.NotReadyReasons = status.Ready, status.NotReadyReasons
 	n.ReadyTypes = listReadyTypes(&status)
 	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
+	n.IsReplica = IsReplica(&status)
+	n.IsStopping = options.IsStopping != nil && options.IsStopping(n.URL, &status)
+	if !n.IsStopping {
+		n.signers, n.SignerCount = newSignerCoverage(&status)
+	}
 	n.version = getListVersion(&status)
 	if previous.hasValidators && previous.version == n.version {
 		n.listState = previous
 		return nil
 	}
-	if n.validators, err = n.fetchValidators(ctx, options.Cluster); err != nil {
+	if n.validators, err = n.fetchValidators(ctx, options.Clusters); err != nil {
 		return fmt.Errorf("read its validators: %w", err)
 	}
 	n.hasValidators = true
@@ -138,20 +163,24 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 }
 
 // fetchValidators fails once the node is down, instead of waiting for transferTimeout.
-func (n *nodeState) fetchValidators(ctx context.Context, cluster string) ([]duty.ValidatorStatus, error) {
+func (n *nodeState) fetchValidators(ctx context.Context, clusterIDs []string) ([]listedValidator, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var validators []duty.ValidatorStatus
+	var validators []listedValidator
 	result := make(chan error, 1)
 	go func() {
-		var err error
-		validators, err = n.client.ListValidators(ctx, cluster)
-		result <- err
+		query := client.ValidatorQuery{Clusters: clusterIDs, PrefersMinimal: true}
+		result <- n.client.VisitValidators(ctx, query, func(status *duty.ValidatorStatus) {
+			validators = append(validators, newListedValidator(status))
+		})
 	}()
 	for {
 		select {
 		case err := <-result:
-			return validators, err
+			if err != nil {
+				return nil, err
+			}
+			return validators, nil
 		case <-time.After(n.timeout):
 			if err := n.recheckStatus(ctx); err != nil {
 				return nil, err
@@ -160,9 +189,9 @@ func (n *nodeState) fetchValidators(ctx context.Context, cluster string) ([]duty
 	}
 }
 
-func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, lastSlot duty.Slot) error {
+func (n *nodeState) fetchEvents(ctx context.Context, clusterIDs []string, firstSlot, lastSlot duty.Slot) error {
 	subscription, err := n.client.Subscribe(ctx, duty.SubscribeOptions{
-		Name: "dutyd quorum", FromSlot: &firstSlot, ToSlot: &lastSlot, Cluster: cluster, OmitDefinitions: true,
+		Name: duty.ObserverPrefix + "quorum", FromSlot: &firstSlot, ToSlot: &lastSlot, Clusters: clusterIDs, OmitDefinitions: true,
 	})
 	if err != nil {
 		return err
@@ -209,9 +238,9 @@ func (n *nodeState) getGenesisRoot() duty.Root {
 
 // fetchWindow is fetchEvents with the earlier attestations of firstSlot's epoch. One operator can report a moved attestation
 // as missed after the others have fired it.
-func (n *nodeState) fetchWindow(ctx context.Context, cluster string, firstSlot, lastSlot duty.Slot) error {
+func (n *nodeState) fetchWindow(ctx context.Context, clusterIDs []string, firstSlot, lastSlot duty.Slot) error {
 	spec := n.status.Chain
-	err := n.fetchEvents(ctx, cluster, spec.FirstSlot(spec.EpochOf(firstSlot)), lastSlot)
+	err := n.fetchEvents(ctx, clusterIDs, spec.FirstSlot(spec.EpochOf(firstSlot)), lastSlot)
 	n.events = slices.DeleteFunc(n.events, func(event duty.Event) bool { return event.Slot < firstSlot && event.Type != duty.Attester })
 	return err
 }

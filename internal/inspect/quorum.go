@@ -1,10 +1,10 @@
+// Package inspect derives the reports of "dutyd quorum" from the HTTP API. It only reads.
 package inspect
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,12 +26,14 @@ type Target struct {
 type QuorumOptions struct {
 	// Threshold is the number of operators that must fire a duty.
 	Threshold int
-	// Cluster restricts the report to one cluster, unless it is empty.
-	Cluster string
+	// Clusters restricts the report to these clusters, unless it is empty.
+	Clusters []string
 	// SlotCount is the number of past slots whose duties are checked.
 	SlotCount uint64
 	// Timeout is the time in which a node that is up sends its status.
 	Timeout time.Duration
+	// IsStopping can be nil. An operator for which it is true counts in no margin. It is called concurrently.
+	IsStopping func(url string, status *duty.NodeStatus) bool
 }
 
 // Quorum is the state of the clusters that a set of operators serves.
@@ -40,6 +42,7 @@ type Quorum struct {
 	// Slot and Epoch are the median of the operators', or zero if none knows the chain.
 	Slot      duty.Slot  `json:"slot"`
 	Epoch     duty.Epoch `json:"epoch"`
+	Totals    Totals     `json:"totals"`
 	Operators []Operator `json:"operators"`
 	Clusters  []Cluster  `json:"clusters"`
 	// DutiesWithoutQuorum is ordered by slot.
@@ -67,9 +70,11 @@ type Cluster struct {
 	// Operators holds the URLs of the nodes that are up and list a validator of the cluster. A node that is down cannot say which
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
-	// Available holds those of Operators that are on the most common chain and root, and are ready for the duty type and
-	// active validator for which the fewest of those are. A type that all disable does not count.
+	// Available holds those of Operators that are on the most common chain and root, and are ready and have a signer for
+	// the duty type and active validator for which the fewest do. A type that all disable does not count.
 	Available []string `json:"available"`
+	// WithoutSigner holds those of Operators at which no signer receives some duty that counts.
+	WithoutSigner []string `json:"without_signer,omitempty"`
 	// Dissenting holds those of Operators that can fire, but on another chain or root than the most common one.
 	Dissenting []string `json:"dissenting,omitempty"`
 }
@@ -83,18 +88,22 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	quorum.summarizeNodes(nodes)
 	firstSlot := quorum.getFirstSlot(&options)
 	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool { return s.Slot < firstSlot })
-	if err := quorum.checkClusterID(options.Cluster, nodes); err != nil {
+	if err := quorum.checkClusterIDs(options.Clusters, nodes); err != nil {
 		return Quorum{}, err
 	}
+	quorum.Totals = quorum.computeTotals()
 	return quorum, nil
 }
 
-// checkClusterID returns an error if cluster is set, all nodes have answered, and none lists it.
-func (q *Quorum) checkClusterID(cluster string, nodes []*nodeState) error {
-	if len(q.Clusters) == 0 && cluster != "" && len(listStartedNodes(nodes)) == len(nodes) {
-		return NewUnknownClusterError(cluster)
+// checkClusterIDs returns an error if all nodes have answered, and none lists one of clusterIDs.
+func (q *Quorum) checkClusterIDs(clusterIDs []string, nodes []*nodeState) error {
+	if len(listStartedNodes(nodes)) < len(nodes) {
+		return nil
 	}
-	return nil
+	return CheckClustersAreListed(clusterIDs, func(id string) bool {
+		_, isFound := slices.BinarySearchFunc(q.Clusters, id, func(c Cluster, id string) int { return cmp.Compare(c.ID, id) })
+		return isFound
+	})
 }
 
 func (q *Quorum) getFirstSlot(options *QuorumOptions) duty.Slot {
@@ -115,9 +124,10 @@ func fetchNodes(
 ) (Quorum, []*nodeState, error) {
 	nodes := make([]*nodeState, len(targets))
 	for index, target := range targets {
-		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, client: target.Client, timeout: options.Timeout}
-		if previous != nil {
+		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, index: index, client: target.Client, timeout: options.Timeout}
+		if previous != nil && previous[index].client == target.Client { // Another token can have other clusters.
 			nodes[index].listState = previous[index].listState
+			nodes[index].ClustersWithoutSigner = previous[index].ClustersWithoutSigner
 		}
 	}
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, options) })
@@ -138,7 +148,7 @@ func fetchNodes(
 			if node.status.Slot+1 < quorum.Slot {
 				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
 			}
-			return node.fetchWindow(ctx, options.Cluster, min(firstSlot, quorum.Slot-1), quorum.Slot-1)
+			return node.fetchWindow(ctx, options.Clusters, min(firstSlot, quorum.Slot-1), quorum.Slot-1)
 		})
 	}
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.recheckStatus(ctx) })
@@ -149,6 +159,9 @@ func fetchNodes(
 func checkNodesAreDistinct(nodes []*nodeState) error {
 	indices := map[duty.EventID]int{}
 	for index, node := range nodes {
+		if node.IsStopping {
+			continue
+		}
 		if previous, isRepeated := indices[node.lastEventID]; isRepeated && !node.lastEventID.IsZero() {
 			return fmt.Errorf("URLs %d and %d both serve event %s, which would count one operator twice", previous+1, index+1, node.lastEventID)
 		}
@@ -174,10 +187,13 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
+	joined := newFleet(nodes)
+	q.summarizeClusters(joined)
 	q.summarizeOperators(nodes)
-	q.DutiesWithoutQuorum = listShortfalls(nodes, q.summarizeClusters(nodes), q.Threshold)
+	q.DutiesWithoutQuorum = joined.listShortfalls(q.Threshold)
 }
 
+// summarizeOperators follows summarizeClusters.
 func (q *Quorum) summarizeOperators(nodes []*nodeState) {
 	for _, node := range nodes {
 		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
@@ -185,182 +201,12 @@ func (q *Quorum) summarizeOperators(nodes []*nodeState) {
 	}
 }
 
-// summarizeClusters sets Clusters, and returns the result of listMembers.
-func (q *Quorum) summarizeClusters(nodes []*nodeState) map[string][]*nodeState {
-	members, activeIndices := listMembers(nodes), map[string][]duty.ValidatorIndex{}
-	holders, isSyncMember, unlistedCount := listHolders(nodes), findSyncMembers(nodes), 0
-	for _, node := range nodes {
-		if len(node.ReadyTypes) > 0 && !node.hasValidators {
-			unlistedCount++
+// CheckClustersAreListed returns an error that names the first of clusterIDs for which isListed is false.
+func CheckClustersAreListed(clusterIDs []string, isListed func(id string) bool) error {
+	for _, id := range clusterIDs {
+		if !isListed(id) {
+			return fmt.Errorf("--cluster: no listed validator has cluster ID %.300q", id)
 		}
-		for _, validator := range node.validators {
-			if validator.Index != nil && (validator.State == duty.ValidatorActive || isSyncMember[*validator.Index]) {
-				activeIndices[validator.Cluster] = append(activeIndices[validator.Cluster], *validator.Index)
-			}
-		}
-	}
-	q.Clusters = []Cluster{}
-	for _, id := range slices.Sorted(maps.Keys(members)) {
-		cluster := q.newCluster(id, members[id], activeIndices[id], holders)
-		if cluster.State != ClusterIdle && cluster.Margin <= 0 && unlistedCount > 0 && cluster.Margin+unlistedCount >= 0 {
-			cluster.State = ClusterUnknown
-		}
-		q.Clusters = append(q.Clusters, cluster)
-	}
-	return members
-}
-
-// findSyncMembers returns the validators with a recent sync message. They keep that duty after their exit.
-func findSyncMembers(nodes []*nodeState) map[duty.ValidatorIndex]bool {
-	isMember := map[duty.ValidatorIndex]bool{}
-	for _, node := range nodes {
-		for _, event := range node.events {
-			if event.Type == duty.SyncMessage {
-				for _, index := range event.Validators {
-					isMember[index] = true
-				}
-			}
-		}
-	}
-	return isMember
-}
-
-// listMembers returns the nodes that list a validator of each cluster, also under another cluster ID.
-func listMembers(nodes []*nodeState) map[string][]*nodeState {
-	clusterIDs := map[duty.ValidatorIndex][]string{}
-	for _, node := range nodes {
-		for _, validator := range node.validators {
-			if validator.Index != nil && !slices.Contains(clusterIDs[*validator.Index], validator.Cluster) {
-				clusterIDs[*validator.Index] = append(clusterIDs[*validator.Index], validator.Cluster)
-			}
-		}
-	}
-	members := map[string][]*nodeState{}
-	for _, node := range nodes {
-		for _, validator := range node.validators {
-			ids := []string{validator.Cluster}
-			if validator.Index != nil {
-				ids = clusterIDs[*validator.Index]
-			}
-			for _, id := range ids {
-				if !slices.Contains(members[id], node) {
-					members[id] = append(members[id], node)
-				}
-			}
-		}
-	}
-	return members
-}
-
-// listHolders returns the nodes that know each validator and have not fenced it. One that all have fenced and none has attested for
-// is new to the cluster, and has no attestation that the loss of an operator could cost. Its other duties fire before its fence ends.
-func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
-	holders := map[bool]map[duty.ValidatorIndex][]*nodeState{false: {}, true: {}}
-	for _, node := range nodes {
-		for _, validator := range node.validators {
-			if validator.Index != nil && validator.State != duty.ValidatorUnknown {
-				holders[validator.Fenced][*validator.Index] = append(holders[validator.Fenced][*validator.Index], node)
-			}
-		}
-	}
-	for _, node := range nodes {
-		for _, event := range node.events {
-			if event.Type == duty.Attester && (event.Status == duty.Fired || event.Status == duty.Expired) {
-				for _, index := range event.Validators {
-					delete(holders[true], index)
-				}
-			}
-		}
-	}
-	maps.Copy(holders[true], holders[false])
-	return holders[true]
-}
-
-// newCluster takes from holders the nodes that can fire for each validator.
-func (q *Quorum) newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState) Cluster {
-	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool { return len(node.ReadyTypes) == 0 })
-	dissenting := slices.Clone(ready)
-	ready = deleteDissenters(ready, (*nodeState).getGenesisRoot)
-	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
-		ready = deleteDissenters(ready, func(node *nodeState) duty.Root { return node.findRoot(dutyType, q.Epoch) })
-	}
-	available := findFewestAvailable(ready, activeIndices, holders)
-	cluster := Cluster{ID: id, Operators: listURLs(members), Available: listURLs(available)}
-	dissenting = slices.DeleteFunc(dissenting, func(node *nodeState) bool { return slices.Contains(ready, node) })
-	cluster.Dissenting = listURLs(dissenting)
-	cluster.Margin = len(cluster.Available) - q.Threshold
-	switch {
-	case len(activeIndices) == 0 && len(cluster.Available) > 0:
-		cluster.State = ClusterIdle
-	case cluster.Margin > 0:
-		cluster.State = ClusterHealthy
-	case cluster.Margin == 0:
-		cluster.State = ClusterNoMargin
-	default:
-		cluster.State = ClusterQuorumLost
-	}
-	return cluster
-}
-
-// findFewestAvailable returns those of nodes that can fire the duty type and validator for which the fewest can.
-func findFewestAvailable(
-	nodes []*nodeState, indices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState,
-) []*nodeState {
-	fewest := nodes
-	var able []*nodeState
-	for dutyType := range duty.TypeCount {
-		isEnabled := func(node *nodeState) bool { return !slices.Contains(node.status.DisabledTypes, dutyType) }
-		if !slices.ContainsFunc(nodes, isEnabled) {
-			continue
-		}
-		for _, index := range indices {
-			able = slices.DeleteFunc(append(able[:0], nodes...), func(node *nodeState) bool {
-				return !slices.Contains(node.ReadyTypes, dutyType) || !slices.Contains(holders[index], node)
-			})
-			if len(able) < len(fewest) {
-				fewest = slices.Clone(able)
-			}
-		}
-	}
-	return fewest
-}
-
-func listURLs(nodes []*nodeState) []string {
-	urls := make([]string, len(nodes))
-	for index, node := range nodes {
-		urls[index] = node.URL
-	}
-	return urls
-}
-
-// deleteDissenters deletes the nodes that hold another root than the most common one.
-func deleteDissenters(nodes []*nodeState, getRoot func(*nodeState) duty.Root) []*nodeState {
-	counts, pluralityRoot := map[duty.Root]int{}, duty.Root{}
-	for _, node := range nodes {
-		if root := getRoot(node); !root.IsZero() {
-			counts[root]++
-			if counts[root] > counts[pluralityRoot] {
-				pluralityRoot = root
-			}
-		}
-	}
-	return slices.DeleteFunc(nodes, func(node *nodeState) bool { return !getRoot(node).IsZero() && getRoot(node) != pluralityRoot })
-}
-
-// CheckMargins returns an error if a cluster with duties cannot lose another operator.
-func (q *Quorum) CheckMargins() error {
-	counts := map[ClusterState]int{}
-	for _, cluster := range q.Clusters {
-		counts[cluster.State]++
-	}
-	if counts[ClusterQuorumLost]+counts[ClusterNoMargin] > 0 {
-		return fmt.Errorf("of %d clusters, %d have no quorum and %d have no margin", len(q.Clusters), counts[ClusterQuorumLost], counts[ClusterNoMargin])
-	}
-	if counts[ClusterUnknown] > 0 {
-		return fmt.Errorf("of %d clusters, %d have an unknown margin", len(q.Clusters), counts[ClusterUnknown])
-	}
-	if len(q.Clusters) == 0 {
-		return fmt.Errorf("none of the %d operators has answered with a validator", len(q.Operators))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -19,111 +20,198 @@ type Shortfall struct {
 	Certain bool `json:"certain"`
 }
 
-// dutyKey identifies a duty. An attestation or aggregation has slot 0, because a reorg can move it within its epoch.
-type dutyKey struct {
-	epoch     duty.Epoch
-	slot      duty.Slot
-	dutyType  duty.Type
-	validator duty.ValidatorIndex
+// dutyGroup identifies duties of which a validator has at most one. Attestations and aggregations have slot 0, because a
+// reorg can move them within their epoch.
+type dutyGroup struct {
+	epoch    duty.Epoch
+	slot     duty.Slot
+	dutyType duty.Type
 }
 
-// assignment is a duty with the slot and dependent root of one branch. Only firings of equal assignments form a quorum.
-type assignment struct {
-	dutyKey
-	assignedSlot duty.Slot
-	root         duty.Root
-}
-
-// dutyOutcome is the assignment of a duty that most operators have fired.
-type dutyOutcome struct {
-	slot       duty.Slot
-	firedCount int
-}
-
-// nodeDuty identifies one operator's part in a duty.
-type nodeDuty struct {
+type nodeEvent struct {
 	node *nodeState
-	dutyKey
+	*duty.Event
 }
 
-func listShortfalls(nodes []*nodeState, members map[string][]*nodeState, threshold int) []Shortfall {
-	clusters, downCount := map[duty.ValidatorIndex]string{}, 0
-	for _, node := range nodes {
+// compareAssignments returns 0 for events of the same slot and dependent root. Only their firings form a quorum.
+func compareAssignments(a, b nodeEvent) int {
+	return cmp.Or(cmp.Compare(a.Slot, b.Slot), bytes.Compare(a.DependentRoot[:], b.DependentRoot[:]))
+}
+
+// dutyTally counts the firings of one validator's duty. The zero value means that no event names it.
+type dutyTally struct {
+	// assignment numbers, from 1, the assignment whose firings currentCount counts.
+	assignment, currentCount int32
+	// firedCount and slot are those of the assignment that most operators have fired.
+	firedCount int32
+	slot       duty.Slot
+	// known have fired or missed the duty, and uncertain may have fired it without a record. Both are set only for a
+	// duty without a quorum.
+	known, uncertain *operatorSet
+}
+
+// shortfallFinder handles one dutyGroup at a time, so that one tally per validator serves them all.
+type shortfallFinder struct {
+	*fleet
+	threshold, downCount int
+	unresolved           map[batchKey]map[*nodeState]bool
+	// tallies is parallel to fleet.validators.
+	tallies []dutyTally
+	// counted holds the validators whose tally is not zero.
+	counted []duty.ValidatorIndex
+}
+
+func (f *fleet) listShortfalls(threshold int) []Shortfall {
+	finder := shortfallFinder{fleet: f, threshold: threshold, unresolved: findUnresolvedBatches(f.nodes)}
+	finder.tallies = make([]dutyTally, len(f.validators))
+	for _, node := range f.nodes {
 		if !node.hasValidators {
-			downCount++
-		}
-		for _, validator := range node.validators {
-			if validator.Index != nil {
-				clusters[*validator.Index] = validator.Cluster
-			}
+			finder.downCount++
 		}
 	}
-	type groupKey struct {
-		dutyOutcome
-		dutyType  duty.Type
-		cluster   string
-		isCertain bool
+	shortfalls := append([]Shortfall{}, listUnresolvedBatches(finder.unresolved, f.clusters)...)
+	for group, events := range groupEvents(f.nodes) {
+		shortfalls = finder.appendShortfalls(shortfalls, group.dutyType, events)
 	}
-	groups := map[groupKey][]duty.ValidatorIndex{}
-	outcomes, isKnown := countFirings(nodes)
-	unresolved := findUnresolvedBatches(nodes)
-	for key, outcome := range outcomes {
-		cluster, isListed := clusters[key.validator]
-		if !isListed || outcome.firedCount >= threshold {
-			continue
-		}
-		unknownCount := downCount
-		for _, node := range members[cluster] {
-			// A node without an event for the duty can have taken over the validator from another since.
-			known, hasEvent := isKnown[nodeDuty{node, key}]
-			if !known && (hasEvent || !node.hasHistory(outcome.slot) || !unresolved[batchKey{outcome.slot, key.dutyType}][node]) {
-				unknownCount++
-			}
-		}
-		group := groupKey{outcome, key.dutyType, cluster, outcome.firedCount+unknownCount < threshold}
-		groups[group] = append(groups[group], key.validator)
-	}
-	shortfalls := append([]Shortfall{}, listUnresolvedBatches(unresolved, members)...)
-	for group, validators := range groups {
-		slices.Sort(validators)
-		shortfalls = append(shortfalls, Shortfall{group.slot, group.dutyType, group.cluster, validators, group.firedCount, group.isCertain})
-	}
-	slices.SortFunc(shortfalls, func(a, b Shortfall) int {
-		return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.FiredCount, b.FiredCount),
-			slices.Compare(a.Validators, b.Validators))
-	})
+	slices.SortFunc(shortfalls, compareShortfalls)
 	return shortfalls
 }
 
-// countFirings returns the outcome of each duty that an event names. A replay delivers a fired duty as expired.
-// isKnown has an entry for each duty that a node has fired or missed (true), or may have fired without a record of it (false).
-func countFirings(nodes []*nodeState) (outcomes map[dutyKey]dutyOutcome, isKnown map[nodeDuty]bool) {
-	firedCounts := map[assignment]int{}
-	outcomes, isKnown = map[dutyKey]dutyOutcome{}, map[nodeDuty]bool{}
+func compareShortfalls(a, b Shortfall) int {
+	if order := cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Type, b.Type)); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.FiredCount, b.FiredCount),
+		slices.Compare(a.Validators, b.Validators))
+}
+
+// groupEvents sorts each group by assignment.
+func groupEvents(nodes []*nodeState) map[dutyGroup][]nodeEvent {
+	groups := map[dutyGroup][]nodeEvent{}
 	for _, node := range nodes {
-		for _, event := range node.events {
+		for index := range node.events {
+			event := &node.events[index]
 			// An attestation that a reorg has voided exists on every branch, and its record bars the new one.
 			if event.Reason == duty.ReasonAlreadyFired || event.Reason == duty.ReasonReorg && event.Type != duty.Attester {
 				continue // The duty belongs to another slot, or no longer exists.
 			}
-			for _, validator := range event.Validators {
-				key := dutyKey{event.Epoch, event.Slot, event.Type, validator}
-				if event.Type == duty.Attester || event.Type == duty.Aggregator {
-					key.slot = 0
-				}
-				assigned := assignment{key, event.Slot, event.DependentRoot}
-				if event.Status == duty.Fired || event.Status == duty.Expired {
-					firedCounts[assigned]++
-					isKnown[nodeDuty{node, key}] = true
-				} else if _, hasEvent := isKnown[nodeDuty{node, key}]; !hasEvent {
-					// The operator's standby can have fired in a downtime.
-					isKnown[nodeDuty{node, key}] = event.Status != duty.Unconfirmed && event.Reason != duty.ReasonHistoryUnknown && event.Reason != duty.ReasonDowntime
-				}
-				if firedCounts[assigned] >= outcomes[key].firedCount {
-					outcomes[key] = dutyOutcome{event.Slot, firedCounts[assigned]}
-				}
+			group := dutyGroup{event.Epoch, event.Slot, event.Type}
+			if event.Type == duty.Attester || event.Type == duty.Aggregator {
+				group.slot = 0
+			}
+			groups[group] = append(groups[group], nodeEvent{node, event})
+		}
+	}
+	for _, events := range groups {
+		slices.SortStableFunc(events, compareAssignments)
+	}
+	return groups
+}
+
+func (s *shortfallFinder) appendShortfalls(shortfalls []Shortfall, dutyType duty.Type, events []nodeEvent) []Shortfall {
+	s.countFirings(events)
+	lacksQuorum := func(index duty.ValidatorIndex) bool { return s.lacksQuorum(s.findPosition(index)) }
+	if slices.ContainsFunc(s.counted, lacksQuorum) {
+		s.findKnownOutcomes(events)
+		slices.Sort(s.counted)
+	}
+	type rowKey struct {
+		cluster    *fleetCluster
+		slot       duty.Slot
+		firedCount int
+		isCertain  bool
+	}
+	rowIndices := map[rowKey]int{}
+	for _, index := range s.counted {
+		position := s.findPosition(index)
+		if tally, cluster := &s.tallies[position], s.validators[position].cluster; s.lacksQuorum(position) {
+			key := rowKey{cluster: cluster, slot: tally.slot, firedCount: int(tally.firedCount)}
+			key.isCertain = key.firedCount+s.countUnknownOutcomes(tally, cluster, dutyType) < s.threshold
+			rowIndex, hasRow := rowIndices[key]
+			if !hasRow {
+				rowIndex = len(shortfalls)
+				rowIndices[key] = rowIndex
+				shortfalls = append(shortfalls, Shortfall{key.slot, dutyType, cluster.id, nil, key.firedCount, key.isCertain})
+			}
+			shortfalls[rowIndex].Validators = append(shortfalls[rowIndex].Validators, index)
+		}
+		s.tallies[position] = dutyTally{}
+	}
+	s.counted = s.counted[:0]
+	return shortfalls
+}
+
+func (s *shortfallFinder) lacksQuorum(position int) bool {
+	return position >= 0 && int(s.tallies[position].firedCount) < s.threshold
+}
+
+func (s *shortfallFinder) countFirings(events []nodeEvent) {
+	var assignment int32
+	for eventIndex, event := range events {
+		if eventIndex == 0 || compareAssignments(events[eventIndex-1], event) != 0 {
+			assignment++
+		}
+		var increment int32
+		if hasFired(event.Event) {
+			increment = 1
+		}
+		for _, index := range event.Validators {
+			position := s.findPosition(index)
+			if position < 0 {
+				continue
+			}
+			tally := &s.tallies[position]
+			if tally.assignment == 0 {
+				s.counted = append(s.counted, index)
+			}
+			if tally.assignment != assignment {
+				tally.assignment = assignment
+				tally.currentCount = 0
+			}
+			tally.currentCount += increment
+			if tally.currentCount >= tally.firedCount {
+				tally.firedCount = tally.currentCount
+				tally.slot = event.Slot
 			}
 		}
 	}
-	return outcomes, isKnown
+}
+
+// findKnownOutcomes lets a node's firing, or else its first event, decide whether its outcome is known.
+func (s *shortfallFinder) findKnownOutcomes(events []nodeEvent) {
+	for _, event := range events {
+		// The operator's standby can have fired in a downtime.
+		mayHaveFired := event.Status == duty.Unconfirmed || event.Reason == duty.ReasonHistoryUnknown ||
+			event.Reason == duty.ReasonDowntime
+		for _, index := range event.Validators {
+			position := s.findPosition(index)
+			if !s.lacksQuorum(position) {
+				continue
+			}
+			tally := &s.tallies[position]
+			tally.known = cmp.Or(tally.known, s.empty)
+			tally.uncertain = cmp.Or(tally.uncertain, s.empty)
+			if hasFired(event.Event) || !mayHaveFired && !tally.uncertain.hasNode(event.node) {
+				tally.known = tally.known.addNode(event.node)
+			} else {
+				tally.uncertain = tally.uncertain.addNode(event.node)
+			}
+		}
+	}
+}
+
+// countUnknownOutcomes counts the operators that may have fired the duty.
+func (s *shortfallFinder) countUnknownOutcomes(tally *dutyTally, cluster *fleetCluster, dutyType duty.Type) int {
+	count := s.downCount
+	for _, m := range cluster.members.members {
+		if tally.known.hasNode(m.node) {
+			continue
+		}
+		// A node without an event for the duty can have taken over the validator from another since.
+		hasMissedBatch := m.node.hasHistory(tally.slot) && s.unresolved[batchKey{tally.slot, dutyType}][m.node]
+		if tally.uncertain.hasNode(m.node) || !hasMissedBatch {
+			count++
+		}
+	}
+	return count
 }

@@ -35,18 +35,18 @@ func findUnresolvedBatches(nodes []*nodeState) map[batchKey]map[*nodeState]bool 
 
 // listUnresolvedBatches returns a shortfall without validators for each slot and type whose duties no operator of a
 // cluster can name, because each one missed them as unresolved, lacks its records or is unread.
-func listUnresolvedBatches(unresolved map[batchKey]map[*nodeState]bool, members map[string][]*nodeState) (shortfalls []Shortfall) {
+func listUnresolvedBatches(unresolved map[batchKey]map[*nodeState]bool, clusters []*fleetCluster) (shortfalls []Shortfall) {
 	for key, isUnresolved := range unresolved {
 		clusterCount, shortfall := 0, Shortfall{Slot: key.slot, Type: key.dutyType, Validators: []duty.ValidatorIndex{}}
-		for cluster, operators := range members {
-			if !isBatchUnknown(operators, key.slot, isUnresolved) {
+		for _, cluster := range clusters {
+			if !isBatchUnknown(cluster.members, key.slot, isUnresolved) {
 				continue
 			}
 			if clusterCount++; clusterCount > 1 {
 				shortfall.Cluster = ""
 				break
 			}
-			shortfall.Cluster = cluster
+			shortfall.Cluster = cluster.id
 		}
 		if clusterCount > 0 {
 			shortfalls = append(shortfalls, shortfall)
@@ -55,8 +55,9 @@ func listUnresolvedBatches(unresolved map[batchKey]map[*nodeState]bool, members 
 	return shortfalls
 }
 
-func isBatchUnknown(operators []*nodeState, slot duty.Slot, isUnresolved map[*nodeState]bool) (isUnknown bool) {
-	for _, node := range operators {
+func isBatchUnknown(operators *operatorSet, slot duty.Slot, isUnresolved map[*nodeState]bool) (isUnknown bool) {
+	for _, operator := range operators.members {
+		node := operator.node
 		if !isUnresolved[node] && node.hasHistory(slot) {
 			return false
 		}

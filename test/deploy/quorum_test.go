@@ -49,7 +49,7 @@ func startCluster(t *testing.T, binary string, otherLists ...string) *cluster {
 	}
 	c.operators = scraped[:4]
 	for _, o := range c.operators {
-		harness.StartProcess(t, o.newCommand("watch")).WaitForOutput("slot")
+		harness.StartProcess(t, o.newCommand("watch", "--subscriber", "signer")).WaitForOutput("slot")
 	}
 	c.prometheusServer = startPrometheus(t, scraped...)
 	c.waitForSample(`dutyd_quorum_margin{cluster_id="alpha"} == 1`)

@@ -1,0 +1,148 @@
+package beaconapi
+
+import (
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+const (
+	// clientIdleSlots is how long a client without an event stream counts after its last validator request.
+	clientIdleSlots = 2
+	// clientLearningEpochs is how long a new process assumes that a client serves every cluster. The client has fetched
+	// the duties of up to two epochs from the previous process.
+	clientLearningEpochs = 2
+	// maxClientCount bounds the table, at the number of connections that the daemon accepts.
+	maxClientCount = 4096
+)
+
+// ClientTable describes the validator clients as subscribers, so that "dutyd quorum" counts them as signers. The
+// Beacon API has no client identity, so the clients of one IP address share an entry. It is safe for concurrent use.
+type ClientTable struct {
+	createdAt time.Time
+	mutex     sync.Mutex
+	byHost    map[string]*clientActivity
+}
+
+type clientActivity struct {
+	openRequestCount int
+	lastRequestAt    time.Time
+	// lastEpochs holds, by cluster ID, the last epoch for which the client has requested a validator's attester duty.
+	lastEpochs map[string]duty.Epoch
+	// filter is nil, or lists the clusters of lastEpochs that were current in filterEpoch.
+	filter      *duty.SubscriberFilter
+	filterEpoch duty.Epoch
+}
+
+// NewClientTable returns an empty table.
+func NewClientTable() *ClientTable {
+	return &ClientTable{createdAt: time.Now(), byHost: map[string]*clientActivity{}}
+}
+
+func getHost(request *http.Request) string {
+	host, _, _ := net.SplitHostPort(request.RemoteAddr) // The clients of a listener without addresses share "".
+	return host
+}
+
+// trackRequest ignores the routes that a monitor uses too. The caller must call the result when the request ends.
+func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequest func()) {
+	if resource := target.getResource(); resource != "events" && !strings.HasPrefix(resource, "validator/") {
+		return func() {}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	host := getHost(request)
+	client := t.byHost[host]
+	if client == nil {
+		client = &clientActivity{lastEpochs: map[string]duty.Epoch{}}
+		if len(t.byHost) < maxClientCount {
+			t.byHost[host] = client
+		}
+	}
+	client.openRequestCount++
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		client.openRequestCount--
+		client.lastRequestAt = time.Now()
+	}
+}
+
+// recordAttesters takes about 20 ns per index, so it runs beside the response and at a lower priority.
+func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
+	view, host := h.Node.GetView(), getHost(request)
+	if query.dutyType != duty.Attester || query.epoch > view.GetEpoch()+1 {
+		return
+	}
+	go func() {
+		var ids []string
+		for batch := range slices.Chunk(query.indices, dutyset.BatchLength) {
+			h.work.RunTask(func() {
+				ids = view.Registry.AppendClusterIDs(ids[:0], batch)
+				h.Clients.addClusters(host, ids, query.epoch)
+			})
+		}
+	}()
+}
+
+func (t *ClientTable) addClusters(host string, ids []string, epoch duty.Epoch) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	client := t.byHost[host]
+	if client == nil {
+		return
+	}
+	for _, id := range ids {
+		last, isKnown := client.lastEpochs[id]
+		if !isKnown {
+			client.filter = nil
+			id = strings.Clone(id) // A substring would retain the IDs of a replaced list.
+		}
+		if !isKnown || epoch > last {
+			client.lastEpochs[id] = epoch
+		}
+	}
+}
+
+// ListSubscribers returns an entry for each active client that has requested attester duties of status.Epoch or later.
+func (t *ClientTable) ListSubscribers(status *duty.NodeStatus) (subscribers []duty.SubscriberStatus) {
+	if status.Chain == nil {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slotDuration := status.Chain.SlotDuration
+	learningTime := clientLearningEpochs * time.Duration(status.Chain.SlotsPerEpoch) * slotDuration
+	for _, host := range slices.Sorted(maps.Keys(t.byHost)) {
+		client := t.byHost[host]
+		filter := client.getFilter(status.Epoch)
+		isActive := client.openRequestCount > 0 || time.Since(client.lastRequestAt) < clientIdleSlots*slotDuration
+		subscriber := duty.SubscriberStatus{Name: "Beacon API client " + host, Slot: status.Slot}
+		switch {
+		case !isActive && len(filter.Clusters) == 0:
+			delete(t.byHost, host)
+		case isActive && time.Since(t.createdAt) < learningTime:
+			subscribers = append(subscribers, subscriber)
+		case isActive && len(filter.Clusters) > 0:
+			subscriber.Filter = filter
+			subscribers = append(subscribers, subscriber)
+		}
+	}
+	return subscribers
+}
+
+func (c *clientActivity) getFilter(epoch duty.Epoch) *duty.SubscriberFilter {
+	if c.filter == nil || c.filterEpoch != epoch {
+		maps.DeleteFunc(c.lastEpochs, func(_ string, last duty.Epoch) bool { return last < epoch })
+		c.filter = &duty.SubscriberFilter{Clusters: slices.Sorted(maps.Keys(c.lastEpochs))}
+		c.filterEpoch = epoch
+	}
+	return c.filter
+}

@@ -1,0 +1,169 @@
+package maintenance
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
+)
+
+var seedCount = flag.Uint64("seed-count", 24, "number of random downtimes in each test of the bound")
+
+// downtime is one random case.
+type downtime struct {
+	Options
+	random *rand.Rand
+	// clockErrors are those before and after the stop.
+	clockErrors [2]time.Duration
+	commitLead  time.Duration
+	// chainKind is "fulu", "gloas", "electra" or "unjustified".
+	chainKind string
+}
+
+func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func newDowntime(seed uint64) *downtime {
+	random := rand.New(rand.NewPCG(seed, 1))
+	d := &downtime{random: random, commitLead: choose(random, 0, 0, second, 6*second)}
+	d.IsRestartOnly = random.IntN(2) == 0
+	limit := choose(random, second, 5*second, 30*second, 120*second, 420*second)
+	d.Duration = time.Duration(1+random.Int64N(limit.Milliseconds())) * time.Millisecond
+	d.chainKind = choose(random, "fulu", "fulu", "gloas", "electra", "unjustified")
+	for index := range d.clockErrors {
+		d.clockErrors[index] = choose(random, -490*time.Millisecond, 0, 490*time.Millisecond)
+	}
+	if d.IsRestartOnly {
+		d.clockErrors[1] = d.clockErrors[0]
+	}
+	return d
+}
+
+func (d *downtime) configureChain(config *beacontest.Config) {
+	switch d.chainKind {
+	case "gloas":
+		config.Chain.GloasEpoch = 1
+	case "electra":
+		config.Chain.FuluEpoch = duty.FarFutureEpoch
+	case "unjustified":
+		config.MissingEndpoints = []beacontest.Endpoint{beacontest.EndpointFinality}
+	}
+}
+
+// startFixture returns at a random instant of the first epoch, after the fence of the first start.
+func (d *downtime) startFixture(t *testing.T, seed uint64) *fixture {
+	f := newFixture(t, seed, 16, d.configureChain)
+	f.config.CommitLead = d.commitLead
+	f.setClockError(d.clockErrors[0])
+	f.startProcess()
+	f.sleepUntil(firstSlot+2, time.Duration(d.random.Int64N(int64(30*slotDuration))))
+	return f
+}
+
+// runWindow stops at the window's start, and starts at a time that it permits: in most cases the last one.
+func (d *downtime) runWindow(f *fixture, window *Window) losses {
+	// The window's times are on the node's clock.
+	time.Sleep(time.Until(window.StopAt) - d.clockErrors[0])
+	fromSlot := f.getSpec().SlotAt(window.StopAt)
+	synctest.Wait()
+	f.stopProcess()
+	if !d.IsRestartOnly {
+		require.NoError(f.t, os.RemoveAll(f.config.RuntimeDir))
+	}
+	longest := time.Until(window.RunningBy) - d.clockErrors[0]
+	time.Sleep(choose(d.random, longest, longest, time.Duration(d.random.Int64N(int64(longest)))))
+	f.setClockError(d.clockErrors[1])
+	f.startProcess()
+	return f.measureLosses(fromSlot, window)
+}
+
+func (d *downtime) String() string {
+	return fmt.Sprintf("%+v on chain %s with clock errors %s and commit-lead %s",
+		d.Options, d.chainKind, d.clockErrors, d.commitLead)
+}
+
+func (d *downtime) assertBound(t *testing.T, window *Window, lost losses) {
+	for dutyType, count := range lost.counts {
+		if count > window.LostDuties[dutyType] && window.UnknownSlots[dutyType] == 0 {
+			t.Errorf("%s: %d %s duties are lost or late, expected at most those of %+v", d, count, dutyType, window)
+		}
+	}
+	if !lost.lastDueAt.Before(window.ResumesAt) {
+		t.Errorf("%s: a duty due at %s is lost or late, expected none from %+v on", d, lost.lastDueAt, window)
+	}
+}
+
+// attestationTotals shows that the bound is not met by being loose.
+type attestationTotals struct{ lostCount, predictedCount, fencedEpochCount int }
+
+func runSeeds(t *testing.T, runSeed func(*testing.T, *downtime, *fixture) *Window) (totals attestationTotals) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDowntime(seed)
+				f := d.startFixture(t, seed)
+				window := runSeed(t, d, f)
+				lost := d.runWindow(f, window)
+				d.assertBound(t, window, lost)
+				if window.UnknownSlots[duty.Attester] == 0 {
+					totals.lostCount += lost.counts[duty.Attester]
+					totals.predictedCount += window.LostDuties[duty.Attester]
+				}
+				if window.FencesEpoch {
+					totals.fencedEpochCount++
+				}
+			})
+		})
+	}
+	t.Logf("%+v", totals)
+	if 2*totals.lostCount < totals.predictedCount {
+		t.Errorf("%+v, expected at least half of the predicted attestations to be lost", totals)
+	}
+	return totals
+}
+
+func TestCostOfAnyWindowIsAnUpperBound(t *testing.T) {
+	t.Parallel()
+	totals := runSeeds(t, func(_ *testing.T, d *downtime, f *fixture) *Window {
+		node := f.readNodeState()
+		windows := slices.DeleteFunc(node.listWindows(&d.Options), func(w Window) bool {
+			return w.StopAt.Before(node.status.Clock.Estimate)
+		})
+		return &windows[d.random.IntN(len(windows))]
+	})
+	if totals.fencedEpochCount == 0 {
+		t.Error("no window has fenced an epoch, expected some")
+	}
+}
+
+func TestStopAfterWaitCostsNoProposalAndNoEpoch(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(t *testing.T, d *downtime, f *fixture) *Window {
+		// A longer downtime can have a proposal in each window for hours, and before Fulu an unknown proposer always.
+		d.Duration = min(d.Duration, 150*second)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+		defer cancel()
+		plan, err := f.newPlanner(d.Options).WaitForWindow(ctx)
+		require.NoError(t, err)
+		window, now := plan.Window, time.Now().Add(d.clockErrors[0])
+		if window.FencesEpoch || len(window.UnknownSlots) > 0 || window.LostDuties[duty.Proposer] > 0 {
+			t.Errorf("%s: the wait has returned %+v", d, window)
+		}
+		if now.Before(window.StopAt) || now.Add(d.Duration).After(window.RunningBy) {
+			t.Errorf("%s: the wait has returned %+v at %s", d, window, now)
+		}
+		// An epoch's fence would last longer than the slot that the start's margins reach.
+		if excess := window.ResumesAt.Sub(window.RunningBy); excess > slotDuration+2*second {
+			t.Errorf("%s: firing resumes %s after the start", d, excess)
+		}
+		return window
+	})
+}

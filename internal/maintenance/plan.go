@@ -1,0 +1,130 @@
+// Package maintenance finds the next time at which a node can stop, for "dutyd maintenance". It reads the HTTP API.
+package maintenance
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// MaxDuration bounds Options.Duration. Far shorter downtimes already end beyond the known duties.
+const MaxDuration = 24 * time.Hour
+
+// Options describes the planned downtime.
+type Options struct {
+	// Duration lasts from the stop until the next process has loaded its store.
+	Duration time.Duration
+	// IsRestartOnly is true if the host keeps running and runtime-dir is kept. Otherwise the plan covers a reboot too.
+	IsRestartOnly bool
+	// MaxProposals is the number of proposals, and of slots with an unknown proposer, that a safe window can have.
+	MaxProposals int
+}
+
+// Plan is the next safe window, or else the cheapest one and why it is not safe.
+type Plan struct {
+	IsSafe bool `json:"safe"`
+	// Obstacles is empty if IsSafe is true.
+	Obstacles []string `json:"obstacles"`
+	// Window is nil if the node's duties cannot be predicted.
+	Window *Window `json:"window,omitempty"`
+	// WaitSeconds is the time until Window.StopAt, or 0 if that has come.
+	WaitSeconds float64 `json:"wait_seconds"`
+	// QuorumCheck says what was read to exclude a lost quorum.
+	QuorumCheck QuorumCheck `json:"quorum_check"`
+}
+
+// QuorumCheck names the source of a plan's statement on the quorum.
+type QuorumCheck string
+
+// The values of QuorumCheck.
+const (
+	CheckedNothing   QuorumCheck = "none"
+	CheckedOperators QuorumCheck = "operators"
+	CheckedReplicas  QuorumCheck = "replicas"
+)
+
+// CheckSafety returns an error unless the plan is safe.
+func (p *Plan) CheckSafety() error {
+	if p.IsSafe {
+		return nil
+	}
+	return errors.New("no safe time to stop is known")
+}
+
+func (p *Plan) addObstacles(obstacles ...string) {
+	p.Obstacles = append(p.Obstacles, obstacles...)
+	p.IsSafe = len(p.Obstacles) == 0
+}
+
+func newPlan() Plan { return Plan{IsSafe: true, Obstacles: []string{}, QuorumCheck: CheckedNothing} }
+
+// newNodePlan returns the plan of a node whose duties no replica takes over.
+func newNodePlan(node *nodeState, options *Options) Plan {
+	plan, status := newPlan(), &node.status
+	if !canFireAllTypes(status) {
+		plan.addObstacles("this node is not ready: " + strings.Join(status.NotReadyReasons, "; "))
+	}
+	if status.Clock.Suspect != "" {
+		plan.addObstacles("the next start can reject this node's clock: " + status.Clock.Suspect)
+	}
+	if status.Chain == nil {
+		return plan
+	}
+	windows := node.listWindows(options)
+	if len(windows) == 0 {
+		plan.addObstacles("this node is fenced beyond the next epoch")
+		return plan
+	}
+	// MinFunc returns the first of equal elements, which is the next safe window if there is one.
+	countExcess := func(w *Window) int { return max(w.countPossibleProposals()-options.MaxProposals, 0) }
+	window := slices.MinFunc(windows, func(a, b Window) int {
+		if a.FencesEpoch == b.FencesEpoch {
+			return cmp.Compare(countExcess(&a), countExcess(&b))
+		} else if a.FencesEpoch {
+			return 1
+		}
+		return -1
+	})
+	plan.Window = &window
+	plan.WaitSeconds = max(window.StopAt.Sub(status.Clock.Estimate), 0).Seconds()
+	if window.FencesEpoch {
+		plan.addObstacles("each stop would fence the rest of an epoch's attestations: " +
+			cmp.Or(status.Store.RebootCost, "the downtime would contain the start of an epoch"))
+	}
+	if countExcess(&window) > 0 {
+		plan.addObstacles(node.describeProposals(&window))
+		if cost := status.Store.RebootCost; cost != "" && !options.IsRestartOnly {
+			plan.addObstacles("a reboot must end with its epoch: " + cost)
+		}
+	}
+	return plan
+}
+
+// canFireAllTypes ignores a disabled type and the fence of added validators, which a stop does not make worse.
+func canFireAllTypes(status *duty.NodeStatus) bool {
+	for dutyType := range duty.TypeCount {
+		if !slices.Contains(status.ReadyTypes, dutyType) && !slices.Contains(status.DisabledTypes, dutyType) {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *nodeState) describeProposals(window *Window) string {
+	knownCount, proposalCount := 0, 0
+	for _, duties := range n.upcoming.Slots {
+		if count, isKnown := duties.Counts[duty.Proposer]; isKnown {
+			knownCount++
+			proposalCount += count
+		}
+	}
+	return fmt.Sprintf("this node proposes in %d of the %d slots whose proposer is known; the cheapest stop has %d "+
+		"proposals and %d slots whose proposer is not known yet, so it needs --max-proposals %d",
+		proposalCount, knownCount, window.LostDuties[duty.Proposer], window.UnknownSlots[duty.Proposer],
+		window.countPossibleProposals())
+}

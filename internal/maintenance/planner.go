@@ -1,0 +1,183 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/inspect"
+)
+
+// pollInterval separates the plans of WaitForWindow.
+const pollInterval = time.Second
+
+// Node is the part of client.Client that a planner uses.
+type Node interface {
+	GetStatus(context.Context) (duty.NodeStatus, error)
+	GetUpcoming(ctx context.Context, clusterIDs []string) (duty.Upcoming, error)
+	OpenSubscription(context.Context, duty.SubscribeOptions) (duty.Subscription, error)
+}
+
+// Config configures NewPlanner. Node and Logger are required.
+type Config struct {
+	Options
+	Node Node
+	// Gateway is set if Node is a replica. Operators is then not read, because the gateway keeps running.
+	Gateway Node
+	// Operators is empty, or starts with Node. A later one can be Node again.
+	Operators     []inspect.Target
+	QuorumOptions inspect.QuorumOptions
+	Logger        *slog.Logger
+}
+
+// Planner plans one stop of one node. It is not safe for concurrent use.
+type Planner struct {
+	Config
+	identity      string
+	announcements *announcements
+	// monitor is nil without Operators.
+	monitor *inspect.Monitor
+}
+
+// NewPlanner returns an error if the node does not answer.
+func NewPlanner(ctx context.Context, config Config) (*Planner, error) {
+	status, err := config.Node.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Clusters) > 0 {
+		return nil, errors.New("the token is limited to some clusters, but a stop affects all; use one without clusters")
+	}
+	p := &Planner{Config: config, identity: getIdentity(&status)}
+	p.announcements = newAnnouncements(p.identity)
+	if len(config.Operators) > 0 {
+		config.QuorumOptions.IsStopping = func(url string, status *duty.NodeStatus) bool {
+			identity := getIdentity(status)
+			isOwn := url == config.Operators[0].URL || identity == p.identity
+			return isOwn || p.announcements.isStoppingFirst(status, identity)
+		}
+		p.monitor = inspect.NewMonitor(config.Operators, config.QuorumOptions)
+	}
+	return p, nil
+}
+
+// FetchPlan reads the other operators or the gateway first, so that the plan's times are current.
+func (p *Planner) FetchPlan(ctx context.Context) (Plan, error) {
+	return p.fetchNodePlan(ctx, p.checkQuorum(ctx))
+}
+
+func (p *Planner) checkQuorum(ctx context.Context) Plan {
+	plan := newPlan()
+	if p.Gateway != nil {
+		plan.QuorumCheck = CheckedReplicas
+		plan.addObstacles(p.checkReplicas(ctx)...)
+	} else if p.monitor != nil {
+		plan.QuorumCheck = CheckedOperators
+		plan.addObstacles(p.checkOperators(ctx)...)
+	}
+	return plan
+}
+
+// fetchNodePlan completes the result of checkQuorum.
+func (p *Planner) fetchNodePlan(ctx context.Context, checked Plan) (plan Plan, err error) {
+	if p.Gateway != nil { // The other two replicas fire every duty.
+		checked.Window = new(newWindow(time.Now().Round(0), p.Duration))
+		return checked, nil
+	}
+	// A node without a chain refuses this request, and its status says why. The status comes last for its clock.
+	var node nodeState
+	var upcomingErr error
+	node.upcoming, upcomingErr = p.Node.GetUpcoming(ctx, nil)
+	if node.status, err = p.Node.GetStatus(ctx); err != nil {
+		return Plan{}, err
+	} else if upcomingErr != nil && node.status.Chain != nil {
+		return Plan{}, upcomingErr
+	}
+	plan = newNodePlan(&node, &p.Options)
+	if inspect.IsReplica(&node.status) {
+		plan.addObstacles("a gateway reads this node, so its other replicas decide; set --gateway")
+	}
+	plan.QuorumCheck = checked.QuorumCheck
+	plan.addObstacles(checked.Obstacles...)
+	return plan, nil
+}
+
+// WaitForWindow returns a safe plan at its StopAt. It plans again every second, and once more at that time, so it
+// follows reorgs. When ctx ends, it returns the last plan, marked as not safe, and the error of ctx.
+func (p *Planner) WaitForWindow(ctx context.Context) (last Plan, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	target := p.Node
+	if p.Gateway != nil {
+		target = p.Gateway
+	}
+	if err := p.announcements.announceStop(ctx, target); err != nil {
+		return Plan{}, fmt.Errorf("announce the stop: %w", err)
+	}
+	last = newPlan()
+	for description := ""; ctx.Err() == nil; sleep(ctx, pollInterval) {
+		plan, isDue := p.pollPlan(ctx)
+		if ctx.Err() != nil {
+			break
+		} else if isDue {
+			return plan, nil
+		}
+		if next := describeWait(&plan); next != description {
+			description = next
+			p.Logger.Info("waiting", "for", description)
+		}
+		last = plan
+	}
+	if last.IsSafe {
+		last.addObstacles("the wait has ended before the next window")
+	}
+	return last, ctx.Err()
+}
+
+// pollPlan waits for a window that opens before the next poll could have finished, which takes the quorum's timeout
+// while an operator hangs. It then reads only this node again, because the window is open for just stopTolerance.
+func (p *Planner) pollPlan(ctx context.Context) (plan Plan, isDue bool) {
+	startedAt := time.Now()
+	checked := p.checkQuorum(ctx)
+	isAnnounced := checked.QuorumCheck == CheckedNothing || startedAt.Sub(p.announcements.startedAt) >= announcementDelay
+	plan = p.fetchPlanOrObstacle(ctx, checked)
+	if !plan.IsSafe || !isAnnounced {
+		return plan, false
+	}
+	if wait := convertSeconds(plan.WaitSeconds); wait > 0 && wait < pollInterval+2*time.Since(startedAt) {
+		sleep(ctx, wait+time.Millisecond) // The node's clock can run slightly slower than this one.
+		plan = p.fetchPlanOrObstacle(ctx, checked)
+	}
+	return plan, plan.IsSafe && plan.WaitSeconds == 0 && !plan.Window.AssumesLock
+}
+
+// fetchPlanOrObstacle lets a wait outlast a failed request.
+func (p *Planner) fetchPlanOrObstacle(ctx context.Context, checked Plan) Plan {
+	plan, err := p.fetchNodePlan(ctx, checked)
+	if err != nil {
+		plan = checked
+		plan.addObstacles("this node is unreadable: " + err.Error())
+	}
+	return plan
+}
+
+func describeWait(plan *Plan) string {
+	switch {
+	case !plan.IsSafe:
+		return strings.Join(plan.Obstacles, "; ")
+	case plan.QuorumCheck == CheckedReplicas:
+		return "announcements of the other replicas"
+	}
+	return "the window at " + plan.Window.StopAt.UTC().Format(time.RFC3339)
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
