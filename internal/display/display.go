@@ -60,8 +60,10 @@ func formatBool(value bool) string {
 
 // quoteIfNonGraphic quotes text from subscribers and upstreams if a terminal would interpret it.
 func quoteIfNonGraphic(text string) string {
-	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsGraphic(character) }) {
-		return strconv.Quote(text)
+	for _, character := range text {
+		if isPrintableASCII := character >= ' ' && character <= '~'; !isPrintableASCII && !unicode.IsGraphic(character) {
+			return strconv.Quote(text)
+		}
 	}
 	return text
 }

@@ -28,6 +28,7 @@ func newListedValidator(status *duty.ValidatorStatus) listedValidator {
 
 // fleetValidator joins the operators' entries of one validator index.
 type fleetValidator struct {
+	index duty.ValidatorIndex
 	// listers have it in their list. Of those that know it, fencedHolders have fenced it, and holders have not.
 	listers, holders, fencedHolders *operatorSet
 	// cluster is the one in which the last operator lists it.
@@ -88,7 +89,8 @@ func (f *fleet) addValidator(index duty.ValidatorIndex) *fleetValidator {
 		f.pages[index/pageSize] = page
 	}
 	if page[index%pageSize] == 0 {
-		f.validators = append(f.validators, fleetValidator{listers: f.empty, holders: f.empty, fencedHolders: f.empty})
+		added := fleetValidator{index: index, listers: f.empty, holders: f.empty, fencedHolders: f.empty}
+		f.validators = append(f.validators, added)
 		page[index%pageSize] = int32(len(f.validators))
 	}
 	return &f.validators[page[index%pageSize]-1]

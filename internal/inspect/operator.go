@@ -12,6 +12,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+// maxPreallocatedCount bounds the memory that the validator count in a status can make the command allocate.
+const maxPreallocatedCount = 1 << 20
+
 // Operator describes one node of a quorum report.
 type Operator struct {
 	URL string `json:"url"`
@@ -167,6 +170,9 @@ func (n *nodeState) fetchValidators(ctx context.Context, clusterIDs []string) ([
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var validators []listedValidator
+	if len(clusterIDs) == 0 {
+		validators = slices.Grow(validators, min(max(n.status.Validators.Total, 0), maxPreallocatedCount))
+	}
 	result := make(chan error, 1)
 	go func() {
 		query := client.ValidatorQuery{Clusters: clusterIDs, PrefersMinimal: true}

@@ -38,15 +38,21 @@ func compareAssignments(a, b nodeEvent) int {
 	return cmp.Or(cmp.Compare(a.Slot, b.Slot), bytes.Compare(a.DependentRoot[:], b.DependentRoot[:]))
 }
 
-// dutyTally counts the firings of one validator's duty. The zero value means that no event names it.
+// dutyTally counts the firings of one validator's duty. It is small, because each access is to another cache line. The zero
+// value means that no event names the duty.
 type dutyTally struct {
-	// assignment numbers, from 1, the assignment whose firings currentCount counts.
-	assignment, currentCount int32
-	// firedCount and slot are those of the assignment that most operators have fired.
-	firedCount int32
+	// assignment and best number events from 1. assignment starts the one whose firings currentCount counts, and best the
+	// one that most operators, firedCount, have fired.
+	assignment, best         int32
+	currentCount, firedCount int16
+}
+
+// shortDuty is a duty without a quorum.
+type shortDuty struct {
+	validator  *fleetValidator
 	slot       duty.Slot
-	// known have fired or missed the duty, and uncertain may have fired it without a record. Both are set only for a
-	// duty without a quorum.
+	firedCount int
+	// known have fired or missed the duty, and uncertain may have fired it without a record.
 	known, uncertain *operatorSet
 }
 
@@ -55,15 +61,18 @@ type shortfallFinder struct {
 	*fleet
 	threshold, downCount int
 	unresolved           map[batchKey]map[*nodeState]bool
-	// tallies is parallel to fleet.validators.
-	tallies []dutyTally
-	// counted holds the validators whose tally is not zero.
-	counted []duty.ValidatorIndex
+	// tallies and shortNumbers are parallel to fleet.validators. The latter has an index into short plus 1, or 0.
+	tallies      []dutyTally
+	shortNumbers []int32
+	// counted holds the positions whose tally is not zero.
+	counted []int32
+	short   []shortDuty
 }
 
 func (f *fleet) listShortfalls(threshold int) []Shortfall {
 	finder := shortfallFinder{fleet: f, threshold: threshold, unresolved: findUnresolvedBatches(f.nodes)}
 	finder.tallies = make([]dutyTally, len(f.validators))
+	finder.shortNumbers = make([]int32, len(f.validators))
 	for _, node := range f.nodes {
 		if !node.hasValidators {
 			finder.downCount++
@@ -110,48 +119,44 @@ func groupEvents(nodes []*nodeState) map[dutyGroup][]nodeEvent {
 
 func (s *shortfallFinder) appendShortfalls(shortfalls []Shortfall, dutyType duty.Type, events []nodeEvent) []Shortfall {
 	s.countFirings(events)
-	lacksQuorum := func(index duty.ValidatorIndex) bool { return s.lacksQuorum(s.findPosition(index)) }
-	if slices.ContainsFunc(s.counted, lacksQuorum) {
-		s.findKnownOutcomes(events)
-		slices.Sort(s.counted)
+	s.collectShortDuties(events)
+	if len(s.short) == 0 {
+		return shortfalls
 	}
+	s.findKnownOutcomes(events)
 	type rowKey struct {
 		cluster    *fleetCluster
 		slot       duty.Slot
 		firedCount int
 		isCertain  bool
 	}
-	rowIndices := map[rowKey]int{}
-	for _, index := range s.counted {
-		position := s.findPosition(index)
-		if tally, cluster := &s.tallies[position], s.validators[position].cluster; s.lacksQuorum(position) {
-			key := rowKey{cluster: cluster, slot: tally.slot, firedCount: int(tally.firedCount)}
-			key.isCertain = key.firedCount+s.countUnknownOutcomes(tally, cluster, dutyType) < s.threshold
-			rowIndex, hasRow := rowIndices[key]
-			if !hasRow {
-				rowIndex = len(shortfalls)
-				rowIndices[key] = rowIndex
-				shortfalls = append(shortfalls, Shortfall{key.slot, dutyType, cluster.id, nil, key.firedCount, key.isCertain})
-			}
-			shortfalls[rowIndex].Validators = append(shortfalls[rowIndex].Validators, index)
+	rowIndices, firstRowIndex := make(map[rowKey]int, len(s.short)), len(shortfalls)
+	for index := range s.short {
+		short := &s.short[index]
+		key := rowKey{cluster: short.validator.cluster, slot: short.slot, firedCount: short.firedCount}
+		key.isCertain = short.firedCount+s.countUnknownOutcomes(short, dutyType) < s.threshold
+		rowIndex, hasRow := rowIndices[key]
+		if !hasRow {
+			rowIndex = len(shortfalls)
+			rowIndices[key] = rowIndex
+			shortfalls = append(shortfalls, Shortfall{key.slot, dutyType, key.cluster.id, nil, key.firedCount, key.isCertain})
 		}
-		s.tallies[position] = dutyTally{}
+		shortfalls[rowIndex].Validators = append(shortfalls[rowIndex].Validators, short.validator.index)
+		s.shortNumbers[s.findPosition(short.validator.index)] = 0
 	}
-	s.counted = s.counted[:0]
+	for _, row := range shortfalls[firstRowIndex:] {
+		slices.Sort(row.Validators)
+	}
 	return shortfalls
-}
-
-func (s *shortfallFinder) lacksQuorum(position int) bool {
-	return position >= 0 && int(s.tallies[position].firedCount) < s.threshold
 }
 
 func (s *shortfallFinder) countFirings(events []nodeEvent) {
 	var assignment int32
 	for eventIndex, event := range events {
 		if eventIndex == 0 || compareAssignments(events[eventIndex-1], event) != 0 {
-			assignment++
+			assignment = int32(eventIndex + 1)
 		}
-		var increment int32
+		var increment int16
 		if hasFired(event.Event) {
 			increment = 1
 		}
@@ -162,7 +167,7 @@ func (s *shortfallFinder) countFirings(events []nodeEvent) {
 			}
 			tally := &s.tallies[position]
 			if tally.assignment == 0 {
-				s.counted = append(s.counted, index)
+				s.counted = append(s.counted, int32(position))
 			}
 			if tally.assignment != assignment {
 				tally.assignment = assignment
@@ -171,10 +176,24 @@ func (s *shortfallFinder) countFirings(events []nodeEvent) {
 			tally.currentCount += increment
 			if tally.currentCount >= tally.firedCount {
 				tally.firedCount = tally.currentCount
-				tally.slot = event.Slot
+				tally.best = assignment
 			}
 		}
 	}
+}
+
+// collectShortDuties replaces short, and clears the tallies.
+func (s *shortfallFinder) collectShortDuties(events []nodeEvent) {
+	s.short = s.short[:0]
+	for _, position := range s.counted {
+		if tally := s.tallies[position]; int(tally.firedCount) < s.threshold {
+			slot := events[tally.best-1].Slot
+			s.short = append(s.short, shortDuty{&s.validators[position], slot, int(tally.firedCount), s.empty, s.empty})
+			s.shortNumbers[position] = int32(len(s.short))
+		}
+		s.tallies[position] = dutyTally{}
+	}
+	s.counted = s.counted[:0]
 }
 
 // findKnownOutcomes lets a node's firing, or else its first event, decide whether its outcome is known.
@@ -185,31 +204,29 @@ func (s *shortfallFinder) findKnownOutcomes(events []nodeEvent) {
 			event.Reason == duty.ReasonDowntime
 		for _, index := range event.Validators {
 			position := s.findPosition(index)
-			if !s.lacksQuorum(position) {
+			if position < 0 || s.shortNumbers[position] == 0 {
 				continue
 			}
-			tally := &s.tallies[position]
-			tally.known = cmp.Or(tally.known, s.empty)
-			tally.uncertain = cmp.Or(tally.uncertain, s.empty)
-			if hasFired(event.Event) || !mayHaveFired && !tally.uncertain.hasNode(event.node) {
-				tally.known = tally.known.addNode(event.node)
+			short := &s.short[s.shortNumbers[position]-1]
+			if hasFired(event.Event) || !mayHaveFired && !short.uncertain.hasNode(event.node) {
+				short.known = short.known.addNode(event.node)
 			} else {
-				tally.uncertain = tally.uncertain.addNode(event.node)
+				short.uncertain = short.uncertain.addNode(event.node)
 			}
 		}
 	}
 }
 
 // countUnknownOutcomes counts the operators that may have fired the duty.
-func (s *shortfallFinder) countUnknownOutcomes(tally *dutyTally, cluster *fleetCluster, dutyType duty.Type) int {
+func (s *shortfallFinder) countUnknownOutcomes(short *shortDuty, dutyType duty.Type) int {
 	count := s.downCount
-	for _, m := range cluster.members.members {
-		if tally.known.hasNode(m.node) {
+	for _, m := range short.validator.cluster.members.members {
+		if short.known.hasNode(m.node) {
 			continue
 		}
 		// A node without an event for the duty can have taken over the validator from another since.
-		hasMissedBatch := m.node.hasHistory(tally.slot) && s.unresolved[batchKey{tally.slot, dutyType}][m.node]
-		if tally.uncertain.hasNode(m.node) || !hasMissedBatch {
+		hasMissedBatch := m.node.hasHistory(short.slot) && s.unresolved[batchKey{short.slot, dutyType}][m.node]
+		if short.uncertain.hasNode(m.node) || !hasMissedBatch {
 			count++
 		}
 	}
