@@ -158,6 +158,21 @@ paths:
                 properties:
                   slots: {type: array, items: {$ref: "#/components/schemas/SlotDuties"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/explain/{slot}:
+    get:
+      operationId: explainSlot
+      summary: Say what became of the duties of a slot that has begun. It reads the chain for up to 10 s. See explain.md.
+      parameters:
+        - $ref: "#/components/parameters/slot"
+        - $ref: "#/components/parameters/cluster"
+        - {name: validator, in: query, description: An index or a public key., example: "7", schema: {type: string}}
+      responses:
+        "200":
+          description: One outcome per duty, by type and validator.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reload:
     post:
       operationId: reloadValidators
@@ -313,6 +328,65 @@ components:
         message: {type: string}
         warnings: {$ref: "#/components/schemas/Warnings"}
         reasons: {type: array, items: {type: string}, description: Why the node is not ready.}
+    Block:
+      type: object
+      required: [slot]
+      properties:
+        slot: {$ref: "#/components/schemas/Decimal"}
+        root: {$ref: "#/components/schemas/Root"}
+    Explanation:
+      type: object
+      required: [slot, slot_start, duties]
+      properties:
+        slot: {$ref: "#/components/schemas/Decimal"}
+        slot_start: {$ref: "#/components/schemas/Time"}
+        head: {$ref: "#/components/schemas/Block"}
+        incomplete: {type: string, enum: [no_record, store_error], description: Why duties can be missing.}
+        duties: {type: array, items: {$ref: "#/components/schemas/DutyOutcome"}}
+    DutyOutcome:
+      type: object
+      required: [type, firing, chain]
+      properties:
+        type: {$ref: "#/components/schemas/DutyType"}
+        validator: {$ref: "#/components/schemas/Decimal"}
+        cluster: {type: string}
+        firing:
+          type: object
+          required: [status]
+          properties:
+            status: {type: string, enum: [fired, missed, unconfirmed, pending]}
+            reason: {type: string}
+            fired_at: {$ref: "#/components/schemas/Time"}
+            late: {type: boolean}
+            dependent_root: {$ref: "#/components/schemas/Root"}
+        delivery:
+          description: Absent for a duty that is missed or pending.
+          type: object
+          required: [status]
+          properties:
+            status: {type: string, enum: [in_time, released, late, not_delivered, unknown]}
+            reason: {type: string, enum: [restart, pruned, disconnected], description: Why subscribers can be missing.}
+            subscribers: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/NamedOutcome"}}
+            omitted_count: {type: integer}
+        chain:
+          type: object
+          required: [status]
+          properties:
+            status: {type: string, enum: [included, orphaned, never_seen, not_included, reassigned, pending, unknown]}
+            reason:
+              type: string
+              enum: [empty_slot, orphans_unknown, candidate, unresolved, state_unavailable, block_unavailable, upstream_error, no_quorum]
+            block: {$ref: "#/components/schemas/Block"}
+            last_slot: {$ref: "#/components/schemas/Decimal"}
+            finalized: {type: boolean}
+        replicas: {type: array, description: The firing on each replica of a gateway., items: {$ref: "#/components/schemas/NamedOutcome"}}
+    NamedOutcome:
+      type: object
+      required: [name, status]
+      properties:
+        name: {type: string}
+        status: {type: string}
+        reason: {type: string}
     Definition:
       description: The Beacon API's duty object. An aggregator's is its attester object.
       type: object

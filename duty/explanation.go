@@ -18,11 +18,11 @@ type Explanation struct {
 	// Incomplete is ReasonNoRecord or ReasonStoreError if Duties can lack duties.
 	Incomplete Reason `json:"incomplete,omitempty"`
 	// Duties is sorted by type and validator.
-	Duties []DutyOutcome `json:"duties"`
+	Duties []Outcome `json:"duties"`
 }
 
-// DutyOutcome follows one duty from the scheduler to the chain.
-type DutyOutcome struct {
+// Outcome follows one duty from the scheduler to the chain.
+type Outcome struct {
 	Type Type `json:"type"`
 	// Validator is nil if the outcome stands for duties whose validators the node never learned.
 	Validator *ValidatorIndex `json:"validator,omitempty"`

@@ -25,6 +25,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/replicas"
 	"bifrost.internal/dutyd/internal/telemetry"
 )
@@ -61,6 +62,7 @@ type Gateway struct {
 	requestMutex sync.RWMutex
 	// setQueries and listQueries bound the requests for all validators.
 	setQueries, listQueries *semaphore.Weighted
+	explainWork             lowpriority.Queue
 }
 
 // New validates config and returns a gateway. It starts no goroutine and opens no connection.
@@ -76,6 +78,7 @@ func New(config Config) (*Gateway, error) {
 	g.replicaRegained.Store(new(make(chan struct{})))
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)
+	g.explainWork = lowpriority.NewQueue(1, lowpriority.TimeSlice)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
 		g.replicas[index] = &replica{index: index, baseURL: baseURL}

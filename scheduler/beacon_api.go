@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beaconapi"
 	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/internal/deliveries"
 )
 
 // BeaconAPIOptions configures NewBeaconAPIHandler.
@@ -29,14 +30,19 @@ type BeaconAPIOptions struct {
 // NewBeaconAPIHandler returns a handler of the standard Beacon API, for an unchanged validator client. It serves duties
 // from the scheduler, and forwards the other routes to those of Config.BeaconNodes that are on the winning branch.
 func (s *Scheduler) NewBeaconAPIHandler(options BeaconAPIOptions) (http.Handler, error) {
-	handlerOptions := beaconapi.Options{
+	return beaconapi.NewHandler(beaconapi.Options{
 		Node: beaconAPINode{s}, HasGate: options.Gate, CheckAccess: options.CheckAccess,
 		Logger: s.config.Logger, Registerer: options.Registerer, Clients: s.beaconClients,
+		Transport: s.getHostTransport(), Deliveries: s.log.GetDeliveries(),
+	})
+}
+
+// getHostTransport returns nil unless Config.HTTPClient has a transport.
+func (s *Scheduler) getHostTransport() http.RoundTripper {
+	if s.upstreams.ownsClient {
+		return nil
 	}
-	if !s.upstreams.ownsClient {
-		handlerOptions.Transport = s.upstreams.httpClient.Transport
-	}
-	return beaconapi.NewHandler(handlerOptions)
+	return s.upstreams.httpClient.Transport
 }
 
 // upstreamView holds a pool and the status of the same step, whose upstreams are parallel.
@@ -87,7 +93,7 @@ func (n beaconAPINode) GetView() beaconapi.View {
 // ListFiredValidators returns fewer validators if the store is unreadable or the scheduler has stopped.
 func (n beaconAPINode) ListFiredValidators(dutyType duty.Type, slot duty.Slot) (validators []duty.ValidatorIndex) {
 	cursor, err := n.log.Subscribe(SubscribeOptions{
-		Name: "beacon-api-gate", FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
+		Name: deliveries.GateName, FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
 	})
 	if err != nil {
 		return nil

@@ -59,6 +59,7 @@ func (d *driver) reportObservations() {
 		}
 		d.telemetry.ReportLostProposals(d.QueryDuties)
 		d.telemetry.ObserveStatus(status)
+		d.heads.ObserveStatus(&status)
 		if !registry.IsLookupPending() {
 			d.telemetry.ObserveUnknownValidators(registry.GetValidatorCount() - len(registry.GetIndices()))
 		}

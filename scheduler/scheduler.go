@@ -23,6 +23,8 @@ import (
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/internal/inclusion"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/telemetry"
 )
@@ -38,6 +40,11 @@ type Scheduler struct {
 	telemetry    *telemetry.Telemetry
 	logQueue     *telemetry.LogQueue
 	observations *observationQueue
+	// These serve Explain.
+	heads        inclusion.HeadHistory
+	chainFetcher beaconapi.ChainFetcher
+	inclusion    *inclusion.Reader
+	explainWork  lowpriority.Queue
 
 	actor *actor.Actor
 	// status is stored by the goroutine that steps the actor.
@@ -100,6 +107,11 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.log, s.config.Validators = s.actor.GetLog(), nil
 	s.status.Store(&duty.NodeStatus{NotReadyReasons: []string{"starting: the scheduler is not running yet"}})
+	s.chainFetcher = beaconapi.NewChainFetcher(beaconapi.Options{
+		Node: beaconAPINode{s}, Logger: config.Logger, Transport: s.getHostTransport(),
+	})
+	s.inclusion = inclusion.NewReader(s.chainFetcher.FetchTarget, &s.heads)
+	s.explainWork = lowpriority.NewQueue(1, lowpriority.TimeSlice)
 	s.telemetry = telemetry.New(config.Logger, s.GetStatus)
 	return s, nil
 }

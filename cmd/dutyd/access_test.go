@@ -61,7 +61,7 @@ func newTLSClient(t *testing.T, certificate harness.Certificate, url, token stri
 }
 
 // foreignPattern matches cluster beta and its validators, in every form of the API.
-var foreignPattern = regexp.MustCompile(fmt.Sprintf(`beta|index":"[23]"|"validators":\[[^\]]*"[23]"|%s|%s`,
+var foreignPattern = regexp.MustCompile(fmt.Sprintf(`beta|(index|validator)":"[23]"|"validators":\[[^\]]*"[23]"|%s|%s`,
 	beacontest.GetPublicKey(2), beacontest.GetPublicKey(3)))
 
 // checkTenantIsolation requests an epoch live, and then every route for its slots, with and without the scope.
@@ -87,6 +87,7 @@ func checkTenantIsolation(t *testing.T, certificate harness.Certificate, url str
 	for _, token := range []string{"tenant", "reader"} {
 		fetchTargets(token, events, "/v1/status", "/v1/validators")
 		for offset := range duty.Slot(4) {
+			fetchTargets(token, fmt.Sprint("/v1/explain/", slot-offset-1))
 			fetchTargets(token, fmt.Sprint("/v1/duties/attester/", slot+offset), fmt.Sprint("/v1/duties/proposer/", slot+offset))
 		}
 	}

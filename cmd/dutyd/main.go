@@ -48,7 +48,7 @@ of the YAML file in --config, in that order of precedence.`,
 	root.AddCommand(newInitCommand(), newRunCommand(), newGatewayCommand(),
 		newRecordsCommand(), newBackupCommand(), newVersionCommand(),
 		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(),
-		newMaintenanceCommand(), newWatchCommand(), newReloadCommand(), newHandoverCommand())
+		newExplainCommand(), newMaintenanceCommand(), newWatchCommand(), newReloadCommand(), newHandoverCommand())
 	return root
 }
 

@@ -90,6 +90,7 @@ func (h *handler) partitionAttestations(
 		}
 		if _, hasFired := slices.BinarySearch(firedBySlot[a.slot], a.attester); hasFired && c.hasValidator(&view, a.attester) {
 			accepted = append(accepted, a.encoded)
+			h.Deliveries.RecordGateAttestation(a.slot, a.attester)
 		} else {
 			message := fmt.Sprintf("no attester duty of validator %d has fired in slot %d", a.attester, a.slot)
 			failures = append(failures, indexedError{index, message})

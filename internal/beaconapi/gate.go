@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/deliveries"
 )
 
 // gatedResources maps each route that produces something to sign to its duty, whatever the route's version.
@@ -53,6 +54,9 @@ func (h *handler) waitForFiring(ctx context.Context, c *call, dutyType duty.Type
 	case slot > view.Spec.SlotAt(view.Clock.Estimate)+1:
 		return newRefusal(dutyType, slot, "it is later than the next slot")
 	case slot < view.Spec.SlotAt(view.Clock.Latest):
+		if view.canIncludeAttestation(slot) { // A client must not fill the history with other slots.
+			h.recordRequest(c, dutyType, slot, duty.Late)
+		}
 		return newRefusal(dutyType, slot, "its deadline has passed")
 	case c.queryDuties(&view, dutyType, slot).Status == duty.NotAssigned:
 		return newRefusal(dutyType, slot, "no validator of --validators has that duty")
@@ -60,7 +64,7 @@ func (h *handler) waitForFiring(ctx context.Context, c *call, dutyType duty.Type
 	ctx, cancel := context.WithTimeout(ctx, view.Spec.SlotStart(slot+1).Sub(view.Clock.Earliest))
 	defer cancel()
 	subscription, err := h.Node.OpenSubscription(ctx, duty.SubscribeOptions{
-		Name: "beacon-api-gate", FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
+		Name: deliveries.GateName, FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
 		Clusters: c.clusterIDs,
 	})
 	if err != nil {
@@ -85,6 +89,7 @@ func (h *handler) readOutcome(
 		case event.Kind != duty.DutyEvent:
 			continue
 		case event.Status == duty.Fired:
+			h.recordRequest(c, dutyType, slot, duty.Released)
 			return nil
 		}
 		for _, index := range event.Validators {
@@ -106,4 +111,19 @@ func (h *handler) areAllMissed(c *call, dutyType duty.Type, slot duty.Slot, miss
 		}
 	}
 	return result.Status != duty.Unresolved
+}
+
+// recordRequest counts the request of a scoped token only for its clusters that have the duty.
+func (h *handler) recordRequest(c *call, dutyType duty.Type, slot duty.Slot, status duty.Status) {
+	clusters := []duty.ClusterKey{deliveries.AllClusters}
+	if len(c.clusterIDs) > 0 {
+		view := h.Node.GetView()
+		clusters = nil
+		for definition := range c.queryDuties(&view, dutyType, slot).Definitions.Values() {
+			if cluster, isListed := view.Registry.FindCluster(definition.ValidatorIndex); isListed {
+				clusters = append(clusters, cluster)
+			}
+		}
+	}
+	h.Deliveries.RecordGateRequest(dutyType, slot, clusters, status)
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/internal/deliveries"
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	Clients *ClientTable
 	// HasGate holds each production request until its duty has fired.
 	HasGate bool
+	// Deliveries receives what the gate passes. It is required with HasGate.
+	Deliveries *deliveries.History
 	// CheckAccess returns an error, and the status code of the refusal, for a request that must not be served.
 	// Otherwise it returns the sorted IDs of the clusters to which the request is limited, or none.
 	CheckAccess func(*http.Request) (clusterIDs []string, statusCode int, err error)
@@ -63,10 +66,15 @@ type handler struct {
 
 // NewHandler returns the handler of all routes. It runs goroutines only for requests.
 func NewHandler(options Options) (http.Handler, error) {
+	h := newHandler(options)
+	return h, h.metrics.registerCollectors(options.Registerer)
+}
+
+func newHandler(options Options) *handler {
 	if options.CheckAccess == nil {
 		options.CheckAccess = func(*http.Request) ([]string, int, error) { return nil, http.StatusOK, nil }
 	}
-	h := &handler{
+	return &handler{
 		Options:          options,
 		metrics:          newMetrics(),
 		requestTransport: cmp.Or(options.Transport, newTransport(maxUpstreamConnections)),
@@ -78,7 +86,6 @@ func NewHandler(options Options) (http.Handler, error) {
 		interimRequests: semaphore.NewWeighted(maxInterimRequests),
 		feeds:           feedTable{feeds: map[string]*feed{}},
 	}
-	return h, h.metrics.registerCollectors(options.Registerer)
 }
 
 // ServeHTTP implements http.Handler.

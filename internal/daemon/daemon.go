@@ -109,6 +109,7 @@ func (d *daemon) openAPI() (err error) {
 		Guard: &d.reloader.credentials.Guard, ReadNextPolicy: d.reloader.readNextPolicy,
 		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
 		GetHandoverNode: d.scheduler.getHandoverNode, ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
+		Explain: d.scheduler.explainSlot,
 	}
 	return d.openBeaconAPI()
 }

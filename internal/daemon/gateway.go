@@ -57,7 +57,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	reloads := newReloadQueue(d.reloadFiles)
 	api := httpapi.Options{
 		Scheduler: gatewayAPI{d.gateway, groupContext}, Guard: &d.reloader.credentials.Guard,
-		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true,
+		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true, Explain: d.gateway.Explain,
 		Reload: reloads.requestReload, ReadNextPolicy: options.readPolicy,
 	}
 	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),

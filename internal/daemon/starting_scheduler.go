@@ -102,3 +102,13 @@ func (s *startingScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler
 	}
 	return current.Subscribe(options)
 }
+
+func (s *startingScheduler) explainSlot(
+	ctx context.Context, slot duty.Slot, options duty.ExplainOptions,
+) (duty.Explanation, error) {
+	current, err := s.waitForStart()
+	if err != nil {
+		return duty.Explanation{}, err
+	}
+	return current.Explain(ctx, slot, options)
+}

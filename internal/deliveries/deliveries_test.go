@@ -132,17 +132,19 @@ func TestGatewayClaimsOnlyWholeSlots(t *testing.T) {
 	expectDelivery(t, &h, process, 3, 0, "{unknown disconnected [{signer unknown}] 0}")
 }
 
-func TestGateHistoryIsBounded(t *testing.T) {
+func TestGateRequestsCountForTheirClustersUntilEviction(t *testing.T) {
 	var h History
-	h.RecordLateGateRequest(duty.Attester, 2)
+	h.RecordGateRequest(duty.Attester, 2, []duty.ClusterKey{record.NewClusterKey("b")}, duty.Released)
+	expectDelivery(t, &h, nodeProcess, 2, 1, "{not_delivered  [] 0}")
+	h.RecordGateRequest(duty.Attester, 2, []duty.ClusterKey{AllClusters}, duty.Late)
 	expectDelivery(t, &h, nodeProcess, 2, 1, "{late  [{beacon-api-gate late}] 0}")
-	h.RecordGateRelease(duty.Attester, 2)
+	h.RecordGateRequest(duty.Attester, 2, []duty.ClusterKey{record.NewClusterKey("a")}, duty.Released)
 	h.RecordGateAttestation(2, 6)
 	expectDelivery(t, &h, nodeProcess, 2, 1, "{released  [{beacon-api-gate released}] 0}")
 	h.RecordGateAttestation(2, 5)
 	expectDelivery(t, &h, nodeProcess, 2, 1, "{in_time  [{beacon-api-gate in_time}] 0}")
 	for slot := range duty.Slot(maxGateBytes / gateSlotBytes) {
-		h.RecordGateRelease(duty.Proposer, 3+slot)
+		h.RecordGateRequest(duty.Proposer, 3+slot, nil, duty.Released)
 	}
 	expectDelivery(t, &h, nodeProcess, 2, 1, "{unknown pruned [] 0}")
 }

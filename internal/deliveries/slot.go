@@ -2,6 +2,7 @@ package deliveries
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -49,8 +50,7 @@ func (h *History) ReadSlot(slot duty.Slot, process Process) *Slot {
 	runs := h.listRuns(slot)
 	s.isEvicted = slot < h.firstCompleteSlot
 	if entry := h.gate.slots[slot]; entry != nil {
-		s.gate = *entry
-		s.gate.attesters = slices.Clone(entry.attesters)
+		s.gate = gateSlot{maps.Clone(entry.isReleased), slices.Clone(entry.attesters)}
 	}
 	h.mutex.Unlock()
 	for _, r := range runs {
@@ -77,8 +77,9 @@ func (s *Slot) GetOutcome(fired *record.Record, rowIndex int) duty.DeliveryOutco
 		shared = s.listDeliveries(s.unfilteredRuns, event)
 		s.unfiltered[class] = shared
 	}
-	own := s.listDeliveries(s.clusterRuns[fired.Rows.Clusters[rowIndex]], event)
-	if status := s.gate.getStatus(event.Type, fired.Rows.Validators[rowIndex]); status != "" {
+	cluster := fired.Rows.Clusters[rowIndex]
+	own := s.listDeliveries(s.clusterRuns[cluster], event)
+	if status := s.gate.getStatus(event.Type, fired.Rows.Validators[rowIndex], cluster); status != "" {
 		own = append(own, duty.SubscriberOutcome{Name: GateName, Status: status})
 	}
 	sharedCount := min(len(shared), maxListedSubscribers)

@@ -13,3 +13,6 @@ func (r *Registry) FindClusterID(validator duty.Validator) string {
 	}
 	return ""
 }
+
+// GetClusterID returns "" unless a listed cluster has key.
+func (r *Registry) GetClusterID(key duty.ClusterKey) string { return r.clusterNames.getID(key) }

@@ -93,6 +93,9 @@ func newFixture(t *testing.T) *fixture {
 	options := Options{
 		Scheduler: node,
 		Metrics:   http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
+		Explain: func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error) {
+			return duty.Explanation{}, nil
+		},
 		Reload: func(context.Context) (duty.ValidatorChanges, error) {
 			return duty.ValidatorChanges{Added: []duty.Validator{{Index: 7, Cluster: "a"}, {PublicKey: duty.PublicKey{1}}}}, nil
 		},

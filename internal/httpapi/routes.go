@@ -59,6 +59,9 @@ func (s *server) listRoutes() []route {
 	if s.Metrics != nil {
 		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics, role: access.Read})
 	}
+	if s.Explain != nil {
+		routes = append(routes, newClusterRoute(readMethods, "/v1/explain/{slot}", s.handleExplain))
+	}
 	if s.Reload != nil {
 		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: reloadPath, handle: s.handleReload})
 	}

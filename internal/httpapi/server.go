@@ -65,6 +65,8 @@ type Options struct {
 	Metrics http.Handler
 	// GetHandoverNode serves POST /v1/handover/*, unless it is nil. It can wait for the scheduler's start.
 	GetHandoverNode func() (duty.HandoverNode, error)
+	// Explain serves GET /v1/explain.
+	Explain func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error)
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.
 	Reload func(context.Context) (duty.ValidatorChanges, error)
 	Logger *slog.Logger

@@ -69,6 +69,7 @@ func newFixture(t *testing.T) *fixture {
 	return &fixture{t: t, node: node, Options: httpapi.Options{
 		Scheduler: node, GetHandoverNode: func() (duty.HandoverNode, error) { return fakeHandoverNode{}, nil },
 		Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
+		Explain: explainSlot,
 		Reload: func(context.Context) (duty.ValidatorChanges, error) {
 			return duty.ValidatorChanges{Added: []duty.Validator{{Index: 7, Cluster: "a"}, {PublicKey: duty.PublicKey{1}}}}, nil
 		},
@@ -103,4 +104,26 @@ func (f *fixture) readText(reader io.Reader) string {
 	body, err := io.ReadAll(reader)
 	require.NoError(f.t, err)
 	return string(body)
+}
+
+// explainSlot sets every field.
+func explainSlot(_ context.Context, slot duty.Slot, options duty.ExplainOptions) (duty.Explanation, error) {
+	block := duty.Block{Slot: slot, Root: duty.Root{1}}
+	outcome := duty.Outcome{
+		Validator: &options.Validator.Index, Cluster: options.Clusters[0],
+		Firing: duty.FiringOutcome{
+			Status: duty.Missed, Reason: duty.ReasonDeadline, FiredAt: time.Now(), Late: true, DependentRoot: block.Root,
+		},
+		Delivery: duty.DeliveryOutcome{
+			Status: duty.Unknown, Reason: duty.ReasonRestart, OmittedCount: 1,
+			Subscribers: []duty.SubscriberOutcome{{Name: "signer", Status: duty.Late}},
+		},
+		Chain: duty.ChainOutcome{
+			Status: duty.NotIncluded, Reason: duty.ReasonEmptySlot, Block: block, LastSlot: slot, Finalized: true,
+		},
+		Replicas: []duty.ReplicaOutcome{{Name: "http://a", Status: duty.Missed, Reason: duty.ReasonStoreError}},
+	}
+	return duty.Explanation{
+		Slot: slot, Head: block, Incomplete: duty.ReasonNoRecord, Duties: slices.Repeat([]duty.Outcome{outcome}, 250),
+	}, nil
 }

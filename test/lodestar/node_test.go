@@ -73,10 +73,13 @@ func startBeaconNodeAt(
 	arguments := slices.Concat([]string{
 		"dev", "--dataDir", "node",
 		"--genesisTime", strconv.FormatInt(genesisTime.Unix(), 10), "--genesisValidators", strconv.Itoa(validatorCount),
-		"--rest.address", "127.0.0.1", "--rest.port", port, "--rest.namespace", "all", "--server", node.url,
+		"--rest.address", "127.0.0.1", "--rest.port", port, "--rest.namespace", "all",
 		"--listenAddress", "127.0.0.1", "--port", getPort(harness.FindFreeAddress(t)),
 		"--targetPeers", "1", "--discv5", "false", "--quic", "false",
 	}, listChainArguments(gloasEpoch), extraArguments)
+	if !slices.Contains(arguments, "--server") { // The validator client in the process must not use its default address.
+		arguments = append(arguments, "--server", node.url)
+	}
 	command := newLodestarCommand(t, arguments...)
 	preloadPath, err := filepath.Abs("empty_blobs.js")
 	require.NoError(t, err)

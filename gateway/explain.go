@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
+	"bifrost.internal/dutyd/internal/explain"
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+// explainTimeout exceeds the 10 s for which a replica reads the chain.
+const explainTimeout = 12 * time.Second
+
+// Explain is Scheduler.Explain for a gateway. The firings and deliveries are the gateway's own. Each duty also has its
+// firing on each replica, and the chain's outcome on which most replicas agree.
+func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.ExplainOptions) (duty.Explanation, error) {
+	if err := g.listQueries.Acquire(ctx, 1); err != nil {
+		return duty.Explanation{}, err
+	}
+	defer g.listQueries.Release(1)
+	report, err := g.log.ReadSlot(ctx, slot)
+	if err != nil {
+		return duty.Explanation{}, err
+	}
+	answers, err := g.collectExplanations(ctx, slot, options)
+	if err != nil {
+		return duty.Explanation{}, err
+	}
+	clusters := clusterset.New(options.Clusters)
+	selection := explain.Selection{Clusters: clusters, UnresolvedClusters: clusters}
+	if options.Validator != nil {
+		if len(answers) == 0 && !options.Validator.PublicKey.IsZero() {
+			return duty.Explanation{}, fmt.Errorf("%w: no replica has answered with the key's index", duty.ErrUnavailable)
+		}
+		selection.Validator = new(findIndex(options.Validator, answers))
+	}
+	builder := explain.NewBuilder(&report, selection, func(duty.ClusterKey) string { return "" }, g.explainWork)
+	head := builder.MergeReplicas(answers)
+	explanation := builder.Build(slot)
+	explanation.Head = head
+	return explanation, nil
+}
+
+// collectExplanations returns the answers in the order of the replicas. It fails if the only responses refuse options.
+func (g *Gateway) collectExplanations(
+	ctx context.Context, slot duty.Slot, options duty.ExplainOptions,
+) (answers []explain.ReplicaAnswer, err error) {
+	type response struct {
+		duty.Explanation
+		err error
+	}
+	var responses []replicas.Answer[response]
+	err = askReplicas(ctx, g, request[response]{
+		timeout: explainTimeout,
+		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[response]) error {
+			answer.Value.Explanation, answer.Value.err = replica.Explain(ctx, slot, options)
+			return nil
+		},
+		isSufficient: func(received []replicas.Answer[response]) bool {
+			responses = received
+			return false
+		},
+	})
+	slices.SortFunc(responses, func(a, b replicas.Answer[response]) int { return a.Index - b.Index })
+	var refusal error
+	for _, answer := range responses {
+		failure, hasStatus := errors.AsType[*client.Error](answer.Value.err)
+		if answer.Value.err == nil {
+			name := g.status.Load().Replicas[answer.Index].URL
+			answers = append(answers, explain.ReplicaAnswer{Name: name, Explanation: answer.Value.Explanation})
+		} else if hasStatus && failure.Code == http.StatusBadRequest {
+			refusal = failure
+		}
+	}
+	if len(answers) > 0 {
+		refusal = nil
+	}
+	return answers, cmp.Or(err, refusal)
+}
+
+// findIndex returns an index that no validator has if the replicas know of no duty of a public key.
+func findIndex(validator *duty.Validator, answers []explain.ReplicaAnswer) duty.ValidatorIndex {
+	if validator.PublicKey.IsZero() {
+		return validator.Index
+	}
+	for _, answer := range answers {
+		for _, outcome := range answer.Duties {
+			if outcome.Validator != nil {
+				return *outcome.Validator
+			}
+		}
+	}
+	return ^duty.ValidatorIndex(0)
+}

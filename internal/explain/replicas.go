@@ -1,0 +1,74 @@
+package explain
+
+import (
+	"cmp"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// ReplicaAnswer is one replica's explanation of the same slot and selection.
+type ReplicaAnswer struct {
+	Name string
+	duty.Explanation
+}
+
+// MergeReplicas completes a gateway's outcomes, because a gateway has neither upstreams nor a validator list.
+func (b *Builder) MergeReplicas(answers []ReplicaAnswer) (head duty.Block) {
+	chainOutcomes := map[dutyKey][]duty.ChainOutcome{}
+	for _, answer := range answers {
+		if answer.Head.Slot >= head.Slot && !answer.Head.Root.IsZero() {
+			head = answer.Head
+		}
+		for _, outcome := range answer.Duties {
+			key := getKey(&outcome)
+			if _, exists := b.indices[key]; !exists && b.report.IsInProgress {
+				b.AddOutcome(duty.Outcome{
+					Type: outcome.Type, Validator: outcome.Validator, Firing: duty.FiringOutcome{Status: duty.Pending},
+				})
+			}
+			if index, exists := b.indices[key]; exists {
+				own, firing := &b.outcomes[index], &outcome.Firing
+				own.Cluster = cmp.Or(own.Cluster, outcome.Cluster)
+				own.Replicas = append(own.Replicas,
+					duty.ReplicaOutcome{Name: answer.Name, Status: firing.Status, Reason: firing.Reason})
+				chainOutcomes[key] = append(chainOutcomes[key], outcome.Chain)
+			}
+		}
+	}
+	for key, index := range b.indices {
+		b.outcomes[index].Chain = electChainOutcome(chainOutcomes[key])
+	}
+	return head
+}
+
+// absenceOrder ranks the statuses that all mean "not in the canonical chain", from the one that says most.
+var absenceOrder = []duty.Status{duty.Orphaned, duty.NeverSeen, duty.NotIncluded}
+
+func areCompatible(a, b duty.ChainOutcome) bool {
+	areAbsent := slices.Contains(absenceOrder, a.Status) && slices.Contains(absenceOrder, b.Status)
+	return areAbsent || (a.Status == b.Status && a.Block == b.Block)
+}
+
+// electChainOutcome returns the outcome of most of the replicas that know one, because a replica can follow a fork.
+func electChainOutcome(outcomes []duty.ChainOutcome) duty.ChainOutcome {
+	known := slices.DeleteFunc(slices.Clone(outcomes), func(o duty.ChainOutcome) bool { return o.Status == duty.Unknown })
+	if len(known) == 0 && len(outcomes) > 0 {
+		return outcomes[0]
+	}
+	slices.SortStableFunc(known, func(a, b duty.ChainOutcome) int {
+		return slices.Index(absenceOrder, a.Status) - slices.Index(absenceOrder, b.Status)
+	})
+	for _, candidate := range known {
+		voteCount := 0
+		for _, other := range known {
+			if areCompatible(candidate, other) {
+				voteCount++
+			}
+		}
+		if 2*voteCount > len(known) {
+			return candidate
+		}
+	}
+	return duty.ChainOutcome{Status: duty.Unknown, Reason: duty.ReasonNoQuorum}
+}

@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/validatorfile"
+)
+
+// outcomesPerTask keeps a task of bulkWork near 0.5 ms.
+const outcomesPerTask = 100
+
+func (s *server) handleExplain(writer http.ResponseWriter, request *http.Request) error {
+	var slot duty.Slot
+	if err := slot.UnmarshalText([]byte(request.PathValue("slot"))); err != nil {
+		return err
+	}
+	query, err := parseQuery(request, "cluster", "validator")
+	if err != nil {
+		return err
+	}
+	options, err := parseExplainOptions(request, query)
+	if err != nil {
+		return err
+	}
+	explanation, err := s.Explain(request.Context(), slot, options)
+	if errors.Is(err, duty.ErrUnavailable) {
+		return newError(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	writeBody(writer, http.StatusOK, s.encodeExplanation(explanation))
+	return nil
+}
+
+func parseExplainOptions(request *http.Request, query url.Values) (options duty.ExplainOptions, err error) {
+	if query.Has("validator") {
+		validator, err := validatorfile.ParseValidator(query.Get("validator"))
+		if err != nil {
+			return options, fmt.Errorf("parameter validator: %w", err)
+		}
+		options.Validator = &validator
+	}
+	options.Clusters, err = parseClusters(request, query)
+	return options, err
+}
+
+// encodeExplanation encodes the duties, which are the last member, at a low priority. Every value encodes.
+func (s *server) encodeExplanation(explanation duty.Explanation) []byte {
+	outcomes := explanation.Duties
+	explanation.Duties = []duty.Outcome{}
+	body, _ := json.Marshal(explanation)
+	body = bytes.TrimSuffix(body, []byte("]}"))
+	for batch := range slices.Chunk(outcomes, outcomesPerTask) {
+		s.runBulkTask(func() {
+			array, _ := json.Marshal(batch)
+			body = append(append(body, array[1:len(array)-1]...), ',')
+		})
+	}
+	return append(bytes.TrimSuffix(body, []byte(",")), "]}"...)
+}
