@@ -8,25 +8,11 @@ import (
 )
 
 const (
-	maxRequestBytes = 32 << 20
-	// maxBufferedBytes bounds the request and response bodies that are in memory at once.
-	maxBufferedBytes = 512 << 20
+	maxRequestBytes  = 32 << 20
 	firstBufferBytes = 4 << 10
 	// elementsPerYield is the number of a body's elements that are processed without a chance to yield.
 	elementsPerYield = 256
 )
-
-var errMemoryLimit = newError(http.StatusServiceUnavailable, "the requests in progress have %d MiB of bodies",
-	maxBufferedBytes>>20)
-
-// reserveMemory counts byteCount against maxBufferedBytes until ctx ends.
-func (h *handler) reserveMemory(ctx context.Context, byteCount int) error {
-	if !h.memory.TryAcquire(int64(byteCount)) {
-		return errMemoryLimit
-	}
-	context.AfterFunc(ctx, func() { h.memory.Release(int64(byteCount)) })
-	return nil
-}
 
 // readBody returns the whole body, or its first maxBytes+1 bytes. The buffer grows with the bytes that have arrived, so
 // that a declared length reserves nothing, and counts against maxBufferedBytes until ctx ends.
@@ -34,7 +20,7 @@ func (h *handler) readBody(ctx context.Context, reader io.Reader, maxBytes int) 
 	for len(body) <= maxBytes {
 		if len(body) == cap(body) {
 			capacity := min(max(2*len(body), firstBufferBytes), maxBytes+1)
-			if err := h.reserveMemory(ctx, capacity-len(body)); err != nil {
+			if err := h.memory.reserveBytes(ctx, capacity-len(body)); err != nil {
 				return nil, err
 			}
 			body = append(make([]byte, 0, capacity), body...)
@@ -58,8 +44,8 @@ func (h *handler) readRequestBody(request *http.Request) (body []byte, err error
 		body, err = h.readBody(request.Context(), request.Body, maxRequestBytes)
 	}
 	switch {
-	case errors.Is(err, errMemoryLimit):
-		return nil, err
+	case errors.Is(err, errMemoryLimit), errors.Is(context.Cause(request.Context()), errMemoryLimit):
+		return nil, errMemoryLimit
 	case err != nil:
 		return nil, newError(http.StatusBadRequest, "read the request's body: %v", err)
 	case max(request.ContentLength, int64(len(body))) > maxRequestBytes:

@@ -7,17 +7,15 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"golang.org/x/sync/semaphore"
-
 	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestBodiesCountAgainstTheMemoryLimitUntilTheirRequestEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &handler{work: lowpriority.NewQueue(1, lowpriority.TimeSlice), memory: semaphore.NewWeighted(3 << 20)}
+		h := &handler{work: lowpriority.NewQueue(1, lowpriority.TimeSlice), memory: newMemoryBudget(3 << 20)}
 		readBody := func() (context.CancelFunc, error) {
-			ctx, cancel := context.WithCancel(t.Context())
+			ctx, cancel := h.memory.openAccount(t.Context(), nil)
 			_, err := h.readBody(ctx, strings.NewReader(strings.Repeat(" ", 1<<20+1)), maxRequestBytes)
 			return cancel, err
 		}

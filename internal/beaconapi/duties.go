@@ -107,7 +107,7 @@ func (h *handler) parseDutyQuery(ctx context.Context, c *call, endpoint dutyEndp
 	if indexCount > maxIndexCount {
 		return nil, newError(http.StatusRequestEntityTooLarge, "the body has over %d indices", maxIndexCount)
 	}
-	if err := h.reserveMemory(ctx, indexCount*indexBytes); err != nil {
+	if err := h.memory.reserveBytes(ctx, indexCount*indexBytes); err != nil {
 		return nil, err
 	}
 	query.indices = make([]duty.ValidatorIndex, 0, indexCount)

@@ -116,7 +116,9 @@ func (h *handler) broadcastCall(ctx context.Context, c *call, upstreams []*Upstr
 		go func() {
 			attemptContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 			defer cancel()
-			if err := h.reserveMemory(attemptContext, max(len(c.body), firstBufferBytes)); err != nil {
+			attemptContext, closeAccount := h.memory.openAccount(attemptContext, nil)
+			defer closeAccount()
+			if err := h.memory.reserveBytes(attemptContext, max(len(c.body), firstBufferBytes)); err != nil {
 				results <- attempt{index: index, err: err}
 				return
 			}

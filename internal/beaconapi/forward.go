@@ -179,5 +179,5 @@ func (h *handler) reserveSharedReply(ctx context.Context, r *reply, isShared boo
 	if !isShared {
 		return nil
 	}
-	return h.reserveMemory(ctx, len(r.body))
+	return h.memory.reserveBytes(ctx, len(r.body))
 }

@@ -54,7 +54,7 @@ type handler struct {
 	// only once, because in a burst each pass waits for all others.
 	work lowpriority.Queue
 	// memory counts the bytes of the buffered bodies.
-	memory *semaphore.Weighted
+	memory *memoryBudget
 	// interimRequests admits the forwarded requests for duties that the scheduler is fetching too.
 	interimRequests *semaphore.Weighted
 	forwardLimiter  *rate.Limiter
@@ -82,7 +82,7 @@ func newHandler(options Options) *handler {
 		// One processor stays free for the actor, unless there is no other.
 		work:            lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
 		forwardLimiter:  rate.NewLimiter(forwardsPerSecond, 2*forwardsPerSecond),
-		memory:          semaphore.NewWeighted(maxBufferedBytes),
+		memory:          newMemoryBudget(maxBufferedBytes),
 		interimRequests: semaphore.NewWeighted(maxInterimRequests),
 		feeds:           feedTable{feeds: map[string]*feed{}},
 	}
@@ -91,6 +91,9 @@ func newHandler(options Options) *handler {
 // ServeHTTP implements http.Handler.
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.work.YieldProcessor()
+	ctx, closeAccount := h.memory.openAccount(request.Context(), writer)
+	defer closeAccount()
+	request = request.WithContext(ctx)
 	if err := h.serveRequest(writer, request); err != nil {
 		h.writeError(writer, request, err)
 	}
@@ -159,6 +162,8 @@ func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, 
 	document, isAPIError := errors.AsType[*apiError](err)
 	switch {
 	case isAPIError:
+	case errors.Is(context.Cause(request.Context()), errMemoryLimit):
+		document = errMemoryLimit
 	case errors.Is(request.Context().Err(), context.Canceled):
 		document = newError(http.StatusServiceUnavailable, "the request was cancelled")
 		document.outcome = outcomeCancelled

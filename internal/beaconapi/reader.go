@@ -29,8 +29,8 @@ func (f ChainFetcher) FetchTarget(ctx context.Context, target string) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, closeAccount := f.handler.memory.openAccount(ctx, nil)
+	defer closeAccount()
 	r, err := f.handler.sendWithFailover(ctx, &call{
 		route: route{path: parsed.Path, query: parsed.Query()}, policy: policy{lastRank: rankOnBranch},
 		method: http.MethodGet, header: http.Header{"Accept": {jsonType}},
