@@ -114,10 +114,10 @@ Of the first 3,000, none has a repeat that the design does not give up, and 26 f
 |-|-|-|
 | 35, 265, 439, 1869, 2010, 2555 | A corruption destroyed a firing and the next start's commit, but not that start's assignment. A start in the same slot derived `downtime` for the lost firing. | Fixed: a start on damaged logs truncates later assignments. An entry that hides them was tried first, but can be corrupted too, or not be saved in time. |
 | 1371 | A recovered attestation waited for the confirmation of its root, and the slot's later duties waited behind its ID. | Fixed: only a new record needs that confirmation. |
-| 52, 756, 1101, 2205 | The fence of a history loss was not stored before a standby took over, so the primary set it again. | The checker counts the standby's commit as the primary's. |
+| 52, 756, 1101, 2205, 2868 | The fence of a history loss was not stored before a standby took over, so the primary set it again. | The checker counts the standby's commit as the primary's. |
 | 161, 1344, 1717 | A standby bound another chain, and its backup was restored. | `first-start-binds-a-wrong-chain`, which the checker does not expect of that disk |
-| 2697 | A reorg of the next boundary, 68 ms after a start, looked like a second backend, and revoked the permitted root. Not traced. | Open |
-| 1022 | A corruption followed an abort. | Probably the abort that no reader can decide; not traced to its end |
+| 2697 | A reorg of the next boundary, 68 ms after a start, was followed by the revocation of the permitted root, probably because it looked like a second backend. | Open |
+| 1022, 2496 | After a stalled sync, its duration made the next proposal's commit seem imminent, and the abort waited up to a sixth of a slot for it. A crash in between left the record `fired`. | Fixed: an abort waits for no commit. That lowered no seed's firings among 600 from 50003601. The first guess was an abort that the corruption had destroyed. |
 | 130, 337, 713, 1470 | Incorrect roots or an optimistic fork delay duties or supply wrong ones. | Open, in the vote |
 
 ## Result

@@ -8,3 +8,4 @@
 - **Why it exits:** A slot event needs the store's chain, so that a wrong upstream cannot number the slots, and an incarnation above the stored ones, so that a recovered firing precedes it. Only the fence of a lost history replaces the second, and nothing replaces the first. The error names the file, and a subscriber's cursor receives every slot after the next start.
 - **Cost:** None.
 - **Test:** The expected failure `TestSlotsGoOnAtAStartOnAnUnreadableDisk`, and `TestReadErrorAtAStartCausesNoFence` and `TestSlotsGoOnAtAStartOnAnUnwritableDisk`, in `scheduler`.
+- **Considered again, and not built:** A process that delivers slots without its store must answer a resuming subscriber, and can only report the earlier slots as `no_record`. The cursor then passes records that the next start would have replayed. So it would trade a delay of slot events for a loss of records.

@@ -129,7 +129,9 @@ func (f *Firer) needsCommit() bool {
 		return f.config.Start.ListOrigin == stored.ListNeverUsed && !f.isDurable(f.list.commit)
 	}
 	hasUnsavedRecord := slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !f.isDurable(p.commit) })
-	return hasUnsavedRecord || (f.hasUnsavedState() && !f.isCommitImminent())
+	// Until its abort is durable, a saved record reads as fired after a crash.
+	hasUnsavedAbort := slices.ContainsFunc(f.storage.outcomes.records, func(r record.Record) bool { return r.Header.Voided })
+	return hasUnsavedRecord || hasUnsavedAbort || (f.hasUnsavedState() && !f.isCommitImminent())
 }
 
 // hasUnsavedState reports whether anything but a record waits for a commit.
