@@ -226,7 +226,7 @@ func (m *Machine) reconcileState() {
 	m.updateJustification()
 	m.firer.ProcessDueWork()
 	m.maintainStreams()
-	m.dispatcher.Dispatch(m.now.Elapsed, m.listNeeds(), &m.effects.Changes)
+	m.dispatchNeeds(m.listNeeds())
 	m.saveState()
 	m.effects.Fatal = m.findFatalError()
 }

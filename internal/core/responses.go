@@ -45,9 +45,12 @@ type upstreamState struct {
 	emptyCommittees [2]emptyCommittee
 	// overloadedUntil is one lease duration after the last response with status 429, or that was overdue.
 	overloadedUntil clock.Instant
+	// probeBudgetFullAt is when its budget of probes has been refilled.
+	probeBudgetFullAt clock.Instant
 	// firstClaim is the first of the last lease duration that has needed its root's header, or nil.
 	firstClaim *rootClaim
-	// claimsDoubtedUntil is one lease duration after its headers last refuted the root of a duty response.
+	// claimsDoubtedUntil is one lease duration after its headers last refuted the root of a duty response. It is
+	// zero once a later response has named a tested root.
 	claimsDoubtedUntil clock.Instant
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int

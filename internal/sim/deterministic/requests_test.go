@@ -58,6 +58,23 @@ func isDutyRequest(key requestKey) bool {
 	return key.kind == exchange.FetchDuties || key.kind == exchange.ProbeRoot
 }
 
+// Each upstream is a load balancer with a backend that has frozen on an orphan, so its answers never agree.
+func TestProbesOfInconsistentUpstreamsAreBounded(t *testing.T) {
+	t.Parallel()
+	const secondCount, upstreamCount = 6 * 12, 4
+	rates := measureRequests(t, parseScenario(t, `{first_slot: 282, warmup: 85s, slot_count: 6, queries: {rate: 0},
+		chain: {slot_duration: 12s}, topology: {validator_count: 16, cluster_count: 2},
+		upstreams: {count: 4, per_operator: 4, latency_p50: 5ms, latency_p99: 30ms,
+			nodes: [{missing_endpoints: [header]}, {missing_endpoints: [header_by_root]}, {}, {}]},
+		faults: [{kind: upstream, slot: 0, targets: [0, 1, 2, 3], mode: stream_dropped},
+			{kind: reorg, slot: 277, offset: 5s, depth: 23},
+			{kind: upstream, slot: 278, offset: 6s, targets: [0, 1, 2, 3], mode: frozen, backend: 1},
+			{kind: revert, slot: 280, offset: 6s}]}`), secondCount*upstreamCount)
+	require.NoError(t, rates.checkSum("probes per second and upstream", 10+200.0/secondCount+1, func(key requestKey) bool {
+		return key.kind == exchange.FetchHead || key.kind == exchange.ProbeRoot
+	}))
+}
+
 func TestRequestsPerSteadyEpoch(t *testing.T) {
 	const epochCount = 40
 	// The totals are those of release 0.1.0.
