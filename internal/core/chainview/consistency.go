@@ -23,6 +23,7 @@ func (v *view) returnsToFormerHead(header *exchange.HeadHeader, sentAt clock.Ins
 
 // rootSequence holds the last two roots that an upstream's events and responses have named for one boundary.
 type rootSequence struct {
+	// former is zero after a chain_reorg of any age, which explains a return to it.
 	former, last duty.Root
 	// changedAt is when the first message with last arrived.
 	changedAt clock.Instant
@@ -30,12 +31,12 @@ type rootSequence struct {
 
 // noteNamedRoot records that a message has named root, which the upstream held at heldAt or later. A return to the
 // former root without a chain_reorg shows backends on different branches or at different heights.
-func (s *Views) noteNamedRoot(v *view, e *evidence, root duty.Root, heldAt clock.Instant) {
+func (s *Views) noteNamedRoot(e *evidence, root duty.Root, heldAt clock.Instant) {
 	sequence := &e.namedRoots
 	if root.IsZero() || root == sequence.last || heldAt < sequence.changedAt {
 		return
 	}
-	if root == sequence.former && v.reorg.at < sequence.changedAt {
+	if root == sequence.former {
 		e.inconsistentUntil = s.now.Add(s.GetLeaseDuration())
 	}
 	*sequence = rootSequence{former: sequence.last, last: root, changedAt: s.now}
@@ -44,6 +45,6 @@ func (s *Views) noteNamedRoot(v *view, e *evidence, root duty.Root, heldAt clock
 func (s *Views) noteNamedHead(v *view, head *Head, heldAt clock.Instant) {
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		s.noteNamedRoot(v, e, head.getRoot(s.spec, e.boundary), heldAt)
+		s.noteNamedRoot(e, head.getRoot(s.spec, e.boundary), heldAt)
 	}
 }

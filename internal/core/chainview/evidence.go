@@ -94,6 +94,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	}
 	for index := range v.evidence {
 		e := &v.evidence[index]
+		e.namedRoots.former = duty.Root{}
 		firstSlot := s.spec.FirstSlot(e.boundary)
 		if !isOld && event.Slot < firstSlot && formerSlot >= firstSlot {
 			e.isFinal, e.isReorged = false, true // Also if the new head is the root itself.

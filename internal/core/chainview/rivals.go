@@ -54,10 +54,11 @@ func (e *evidence) hasLastingRival(oldHead duty.Root) bool {
 	return r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root && (r.Root != oldHead || r.firstFinalSlot < r.Slot)
 }
 
-// setRival records that the upstream named root at namedAt, from a head in headSlot. The other views are probed,
-// unless they are a majority: the rival can be of another chain.
+// setRival records that the upstream named root at namedAt, from a head in headSlot. namedAt is zero for an event,
+// whose roots are those of its own block. The other views are probed, unless they are a majority: the rival can be of
+// another chain.
 func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
-	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root), false}
+	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), namedAt != 0 && s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root), false}
 	isLasting := e.rival.followsLastingRival || (rival.wasNamedForBoth && e.hasLastingRival(root))
 	rival.followsLastingRival = !rival.IsProvisional && (isLasting || s.isSiblingOrLater(root, e))
 	if rival.IsProvisional {

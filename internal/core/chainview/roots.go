@@ -44,6 +44,8 @@ type UpstreamRoot struct {
 	IsReorged bool
 	// IsReplacement is true if the view has left a final root for Root.
 	IsReplacement bool
+	// OrphanedHead is the old head of the view's last chain_reorg, or zero.
+	OrphanedHead duty.Root
 	// IsWithdrawn is true if a chain_reorg has put Root within its reach, or the upstream has restarted behind a lasting rival,
 	// and no evidence has confirmed a root since.
 	IsWithdrawn bool
@@ -96,6 +98,7 @@ type UpstreamRoot struct {
 	// WasValidated is true if a head without the optimistic flag has had Root.
 	WasValidated bool
 	// MayBeInvalid is true if the upstream is optimistic, and no validated head is known to have led to Root.
+	// The machine also sets it for a root that needs a test.
 	MayBeInvalid bool
 	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.
 	IsFlagUnchecked bool

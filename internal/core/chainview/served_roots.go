@@ -28,7 +28,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		return
 	}
 	e.noteServedRoot(root, sentAt)
-	s.noteNamedRoot(v, e, root, sentAt)
+	s.noteNamedRoot(e, root, sentAt)
 	if e.agreeingCount++; s.isMisnamed(v, e) {
 		return
 	}

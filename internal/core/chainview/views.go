@@ -298,6 +298,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsLastBlock:        !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
 		EarlyEventSlot:     s.getRecentEarlyEventSlot(v, e),
 		IsReplacement:      e.isReplacement,
+		OrphanedHead:       v.getOrphanedHead(),
 		IsFirstRootAwaited: e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
 		AbandonedRoot:      s.getAbandonedRoot(v, e),
 		IsMisnamed:         s.isMisnamedByOtherView(v),
@@ -307,6 +308,13 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsStallAmbiguous: s.isStallAmbiguous(v, e),
 		IsStallConfirmed: s.isStallConfirmed(v),
 	}
+}
+
+func (v *view) getOrphanedHead() duty.Root {
+	if len(v.replacedHeads) == 0 {
+		return duty.Root{}
+	}
+	return v.replacedHeads[len(v.replacedHeads)-1].block
 }
 
 // getRecentEarlyEventSlot returns zero unless the stream is open, and has announced an early head since the previous slot.
@@ -332,6 +340,13 @@ func (s *Views) IsRootKnown(root duty.Root) bool {
 // HasHead reports whether the upstream has reported a head.
 func (s *Views) HasHead(upstream int) bool { return s.views[upstream].headObservedAt != 0 }
 
+// IsFirstHeadPending reports whether the upstream's first head is under a lease duration old, and another upstream has
+// shown none yet. That one can serve headers by root, and any open stream has an event in that time unless a slot is empty.
+func (s *Views) IsFirstHeadPending(upstream int) bool {
+	return s.now < s.views[upstream].firstHeadAt.Add(s.GetLeaseDuration()) &&
+		slices.ContainsFunc(s.views, func(v view) bool { return v.firstHeadAt == 0 })
+}
+
 // GetHead returns an upstream's head, which is zero until one is known.
 func (s *Views) GetHead(upstream int) Head { return s.views[upstream].head }
 
@@ -342,6 +357,9 @@ func (s *Views) NextDeadline() clock.Instant {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
 		next = next.GetNext(s.now, v.getStableTime())
+		if s.IsFirstHeadPending(index) {
+			next = next.GetNext(s.now, v.firstHeadAt.Add(s.GetLeaseDuration()))
+		}
 		if v.missedBlock.at != 0 {
 			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()), getStallProbeTimeout(v.invalidatedAt))
 		}

@@ -27,7 +27,7 @@ func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 	isOpposed := false
 	for index, b := range ballots {
 		switch r := &e.Reports[index]; {
-		case isImpaired(r):
+		case isImpaired(r), e.silentVoters.Contains(index):
 		case b.rank != rankAbsent && e.isOpponent(index, next):
 			opponents |= 1 << index
 		case b.isCounted && b.root == next.Root:

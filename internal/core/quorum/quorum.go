@@ -261,8 +261,13 @@ func (e *Election) isOldHeadUndecided(next *Choice) bool {
 // isDissenting reports whether r has left the root of next, whose supporters' newest head is in supportedSlot.
 func isDissenting(r *chainview.UpstreamRoot, next *Choice, supportedSlot duty.Slot) bool {
 	hasLeft := !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
-	isMerelyBehind := !r.IsFinal && !r.IsReorged && r.HeadSlot < supportedSlot
-	return hasLeft && !isMerelyBehind
+	return hasLeft && (!mayPrecede(r, next.Root) || r.HeadSlot >= supportedSlot)
+}
+
+// mayPrecede reports whether the root of r can be an ancestor of root: it is provisional, and no chain_reorg has led
+// there from root or from beyond the boundary.
+func mayPrecede(r *chainview.UpstreamRoot, root duty.Root) bool {
+	return !r.IsFinal && !r.IsReorged && (root.IsZero() || r.OrphanedHead != root)
 }
 
 // CheckInvariants returns an error if next, the outcome of this election, has a new root that no leased view holds.

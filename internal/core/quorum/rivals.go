@@ -108,7 +108,7 @@ func (e *Election) isHeldOnlyByStalledViews(next *Choice) bool {
 func (e *Election) isHeldOnlyByFlags(ballots []ballot, next *Choice) (isFlagged bool) {
 	for index := range e.Reports {
 		r := &e.Reports[index]
-		isMerelyBehind := !r.IsFinal && !r.IsReorged && ballots[index].rank != rankLagging
+		isMerelyBehind := mayPrecede(r, next.Root) && ballots[index].rank != rankLagging
 		if r.LeaseState != chainview.Absent && (cmp.Or(r.Root, next.Root) == next.Root || isMerelyBehind) {
 			return false
 		}
@@ -133,7 +133,7 @@ func (e *Election) hasLostAllHolders(next *Choice) (isOpposed bool) {
 		switch r := &e.Reports[index]; {
 		case r.LeaseState == chainview.Absent, r.IsUnreachable:
 		case cmp.Or(r.Root, next.Root) != next.Root:
-			isOpposed = isOpposed || ((r.IsFinal || r.IsReorged) && e.isOpponent(index, next))
+			isOpposed = isOpposed || (!mayPrecede(r, next.Root) && e.isOpponent(index, next))
 		case !getRivalRoot(r, next).IsZero():
 			isOpposed = true
 		default:
@@ -150,7 +150,7 @@ func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot dut
 	for index := 0; index < len(ballots) && !isContested; index++ {
 		r := &e.Reports[index]
 		root := getRivalRoot(r, next)
-		if r.LeaseState == chainview.Leased && isDissenting(r, next, supportedSlot) && (r.IsFinal || r.IsReorged || !next.IsFinal) {
+		if r.LeaseState == chainview.Leased && isDissenting(r, next, supportedSlot) && (!mayPrecede(r, next.Root) || !next.IsFinal) {
 			root = r.Root
 		}
 		isContested = !root.IsZero() && ballots[index].isCounted && e.canAwaitedViewsElect(ballots, root)
@@ -202,7 +202,7 @@ func (e *Election) staysSuspended(next *Choice) bool {
 // hasDeparture reports whether a view has left root for one that no restart behind explains.
 func (e *Election) hasDeparture(root duty.Root) bool {
 	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		isOtherBranch := r.IsFinal || r.IsReorged || r.IsLastBlock
+		isOtherBranch := !mayPrecede(&r, root) || r.IsLastBlock
 		return (r.AbandonedRoot == root && !root.IsZero()) || (isOtherBranch && cmp.Or(r.Root, root) != root)
 	})
 }
