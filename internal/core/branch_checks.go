@@ -150,15 +150,18 @@ func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.R
 }
 
 // admitForkPTCSet admits the PTC set of the Gloas fork epoch e, which depends on R(e). Where the server has named R(e-1),
-// a branch check must show that it still has the R(e) for which the request was sent.
+// a branch check must show that it has the R(e) for which the request was sent while it repeats the set. The set alone
+// can be of a branch on which epoch e-1 is empty.
 func (m *Machine) admitForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	earlierRoot := m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1).Root
 	switch {
 	case set.DependentRoot != earlierRoot:
 		m.addSet(attempt, set)
 	case !attempt.Root.IsZero():
-		question := m.newRootQuestion(attempt.Epoch, attempt.Root)
-		check := new(m.newBranchCheck(attempt.Upstream, question, question))
+		repetition := checkQuestion{request: attempt.Request, isExpected: func(response *exchange.Response) bool {
+			return slices.Equal(response.Set.Encode(), set.Encode())
+		}}
+		check := new(m.newBranchCheck(attempt.Upstream, m.newRootQuestion(attempt.Epoch, attempt.Root), repetition))
 		m.admitInput(heldInput{
 			upstream: attempt.Upstream, attempt: attempt, check: check,
 			isReady: func() bool { return check.hasPassed() || check.hasFailed },

@@ -61,6 +61,7 @@ func (m *Machine) updateChain() {
 	if m.views == nil {
 		m.views = chainview.New(m.spec, &m.blocks, len(m.upstreams), m.random)
 		m.views.RestoreStalledBranches(m.savedState.StalledBranches)
+		m.restoreRefutedClaim()
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
 	m.updateReportedHeads()
@@ -130,7 +131,7 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 	isFirstCall := len(m.votes) == 0
 	if isFirstCall || epoch > m.getEpoch() {
 		m.views.SetEpoch(epoch)
-		m.votes = slices.DeleteFunc(m.votes, func(v rootVote) bool { return v.boundary+1 < epoch })
+		m.endVotes(epoch)
 		for boundary := dutytable.GetPreviousEpoch(epoch) + duty.Epoch(len(m.votes)); boundary <= epoch; boundary++ {
 			m.votes = append(m.votes, newVote(boundary, len(m.upstreams)))
 		}
@@ -153,7 +154,10 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
 		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned && !m.isStoredRootSuperseded(set) {
 			v.choice.Root, v.choice.IsFinal, v.choice.IsRestored = set.Root, set.IsFinal, true
-			m.blocks.SetEndSlot(set.Root, m.spec.FirstSlot(v.boundary))
+		}
+		// A reorg does not change the epoch of a block, but an orphaned set can also be one whose root was incorrect.
+		if !set.IsOrphaned || !m.savedState.HasRefutedClaim {
+			m.blocks.SetEndSlot(set.Root, m.spec.FirstSlot(dependency.Boundary))
 		}
 	}
 	if first, last := &m.votes[0], &m.votes[len(m.votes)-1]; first != last && !last.choice.Root.IsZero() {
@@ -188,8 +192,10 @@ func (m *Machine) saveState() {
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
 	// The clock check of a start uses only the head's epoch.
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)
-	hasNewStall := !slices.Equal(m.views.GetStalledBranches(), m.savedState.StalledBranches)
-	if hasNewSpec || hasNewHeadEpoch || hasNewStall || next.LookupDate != m.savedState.LookupDate || !slices.Equal(sets, m.savedState.Sets) {
+	next.HasRefutedClaim = m.hasRefutedClaim()
+	hasNewEvidence := next.HasRefutedClaim != m.savedState.HasRefutedClaim ||
+		!slices.Equal(m.views.GetStalledBranches(), m.savedState.StalledBranches)
+	if hasNewSpec || hasNewHeadEpoch || hasNewEvidence || next.LookupDate != m.savedState.LookupDate || !slices.Equal(sets, m.savedState.Sets) {
 		next.Sets, next.StalledBranches = append([]stored.Set(nil), sets...), slices.Clone(m.views.GetStalledBranches())
 		m.savedState, m.effects.State = next, new(next)
 	}

@@ -42,6 +42,9 @@ type rootClaim struct {
 func (m *Machine) newClaim(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) *rootClaim {
 	c := &rootClaim{attempt: attempt, boundary: boundary, root: root, receivedAt: m.now.Elapsed, check: &branchCheck{}}
 	upstream, firstSlot := attempt.Upstream, m.spec.FirstSlot(boundary)
+	if cmp.Or(m.upstreams[upstream].eventRoots.getServedRoot(boundary), root) != root {
+		m.upstreams[upstream].firstClaim = nil // Its header says nothing about a root that has changed since.
+	}
 	m.upstreams[upstream].eventRoots.served[boundary%2] = servedRoot{boundary, root}
 	head := m.views.GetHead(upstream)
 	headRoot, _ := m.blocks.FindLastBefore(head.Block, firstSlot, 1<<upstream)
@@ -87,12 +90,16 @@ func (m *Machine) claimsEmptyEpoch(c *rootClaim) bool {
 
 // decideClaim requests what the verdict on c needs, and reports whether c has one.
 func (m *Machine) decideClaim(c *rootClaim) bool {
-	if c.verdict != blocktree.Unknown {
-		return true
+	u := &m.upstreams[c.attempt.Upstream]
+	if c.verdict == blocktree.Unknown {
+		c.verdict = m.checkClaim(c)
+		if c.verdict == blocktree.Refuted && !c.isDropped {
+			m.recordRefutedClaim(c)
+		}
 	}
-	c.verdict = m.checkClaim(c)
-	if c.verdict == blocktree.Refuted && !c.isDropped {
-		m.recordRefutedClaim(c)
+	isConfirmed := c.verdict == blocktree.Confirmed && c.attempt.SentAt >= u.claimsDoubtedUntil
+	if isConfirmed && m.isInEpochBefore(c.boundary, c.root) {
+		u.claimsDoubtedUntil = 0
 	}
 	return c.verdict != blocktree.Unknown
 }
@@ -100,6 +107,9 @@ func (m *Machine) decideClaim(c *rootClaim) bool {
 func (m *Machine) recordRefutedClaim(c *rootClaim) {
 	u := &m.upstreams[c.attempt.Upstream]
 	u.claimsDoubtedUntil = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+	if v := m.findVote(c.boundary - 1); v != nil && v.choice.Root == c.root {
+		m.blocks.SetEndSlot(c.root, m.spec.FirstSlot(v.boundary)) // Of two boundaries for one root, the earlier is right.
+	}
 	m.views.MarkInconsistent(c.attempt.Upstream)
 	m.views.RemoveRival(c.attempt.Upstream, c.boundary, c.root)
 	if c.attempt.Kind == exchange.ProbeRoot { // recordRootMismatch reports a set.
@@ -144,9 +154,9 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 	return m.decideWithoutHeaders(c, false)
 }
 
-// decideWithoutHeaders believes c, unless needsProof is true or another claim of its upstream has just been refuted.
+// decideWithoutHeaders believes c, unless needsProof is true or another claim has been refuted.
 func (m *Machine) decideWithoutHeaders(c *rootClaim, needsProof bool) blocktree.Verdict {
-	c.isDropped = needsProof || m.now.Elapsed < m.upstreams[c.attempt.Upstream].claimsDoubtedUntil
+	c.isDropped = needsProof || m.hasRefutedClaim()
 	if c.isDropped {
 		return blocktree.Refuted
 	}

@@ -17,6 +17,7 @@ func (m *Machine) replaceUpstreams(names []string) {
 	m.config.UpstreamNames, m.upstreams, m.heldInputs = names, make([]upstreamState, len(names)), nil
 	m.dispatcher, m.justification.retries = dispatch.New(len(names), m.random), make([]finalityRetry, len(names))
 	m.headerRequests = nil
+	m.restoreRefutedClaim()
 	m.blocks.RemoveLinks(blocktree.AllUpstreams)
 	m.identity.ResetUpstreams(len(names), m.now.Elapsed)
 	m.clock.ResetUpstreams(len(names))

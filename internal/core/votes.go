@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
@@ -29,6 +31,19 @@ func (m *Machine) findVote(boundary duty.Epoch) *rootVote {
 	return nil
 }
 
+// endVotes removes the votes that epoch does not have. Nothing can confirm a suspended root afterwards, so its sets go
+// out of use first.
+func (m *Machine) endVotes(epoch duty.Epoch) {
+	hasEnded := func(v rootVote) bool { return v.boundary+1 < epoch }
+	for index := range m.votes {
+		if v := &m.votes[index]; hasEnded(*v) && v.choice.State == quorum.Suspended {
+			v.choice.State = quorum.Orphaned
+			m.schedule.ApplyRootsInUse(m.now.Elapsed)
+		}
+	}
+	m.votes = slices.DeleteFunc(m.votes, hasEnded)
+}
+
 // tallyVotes chooses each boundary's root. An upstream on another fork schedule follows another chain, and has no vote.
 func (m *Machine) tallyVotes() {
 	for upstream := 0; upstream < len(m.upstreams) && len(m.votes) > 0; upstream++ {
@@ -42,6 +57,9 @@ func (m *Machine) tallyVotes() {
 			isFirstRoot := index == 0 && e.Reports[upstream].IsFirstRootAwaited
 			e.Reports[upstream] = m.views.GetUpstreamRoot(upstream, v.boundary)
 			root := e.Reports[upstream].Root
+			if m.needsRootTest(upstream, v.boundary, &e.Reports[upstream]) {
+				e.Reports[upstream].MayBeInvalid = true
+			}
 			if isKnown := root == v.choice.Root && v.choice.Supporters == 0; isFirstRoot && !root.IsZero() && !isKnown {
 				m.views.NoteUnknownBranch(upstream)
 			}

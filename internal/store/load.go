@@ -49,6 +49,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	}
 	s.saver.manifest.syncedSets = m.Sets
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.StalledBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
+	start.HasRefutedClaim = m.HasRefutedClaim
 	if start.Spec == nil {
 		if start.LastFiring, err = s.catalog.findLastFiring(); err != nil {
 			return err

@@ -54,6 +54,7 @@ type manifest struct {
 	InvertsParity bool `json:"inverts_parity,omitempty"`
 
 	StalledBranches []stored.StalledBranch `json:"stalled_branches,omitempty"`
+	HasRefutedClaim bool                   `json:"refuted_claim,omitempty"`
 }
 
 // manifestLookup dates the lookup results of one list.

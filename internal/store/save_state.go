@@ -70,6 +70,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	err = errors.Join(err, s.saveList(state))
 	m := manifest{headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed, StalledBranches: state.StalledBranches}
 	m.MaxDrift = state.MaxDrift
+	m.HasRefutedClaim = state.HasRefutedClaim
 	var sets []stored.Set
 	for _, set := range state.Sets {
 		var setErr error

@@ -15,3 +15,11 @@ func TestStalledBranchesAreLoaded(t *testing.T) {
 	n.reopenStore()
 	requireEqual(t, "stalled branches", n.loadStart().StalledBranches, state.StalledBranches)
 }
+
+func TestRefutedClaimIsLoaded(t *testing.T) {
+	n, state := newMemoryNode(t, 1), newState(t, 2)
+	state.HasRefutedClaim = true
+	n.commitState(state)
+	n.reopenStore()
+	requireEqual(t, "HasRefutedClaim", n.loadStart().HasRefutedClaim, true)
+}

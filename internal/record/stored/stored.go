@@ -23,6 +23,8 @@ type State struct {
 	// LookupDate is loaded only with the List that it was saved with.
 	LookupDate      LookupDate
 	StalledBranches []StalledBranch
+	// HasRefutedClaim is true if an upstream has named an incorrect dependent root, and no correct one since.
+	HasRefutedClaim bool
 	// MaxDrift dates the derived misses for a reader of the store. It is not loaded.
 	MaxDrift time.Duration
 }

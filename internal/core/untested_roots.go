@@ -1,0 +1,46 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/chainview"
+)
+
+// A root is opaque, so a duty response cannot show that it names the root of the right boundary. A root is tested once a
+// header, a head event or the store does.
+//
+// Invariant: an untested root is usable only while no evidence is against it, and no test is expected.
+
+// needsRootTest reports whether the root of the upstream's report is unusable until it is tested.
+func (m *Machine) needsRootTest(upstream int, boundary duty.Epoch, report *chainview.UpstreamRoot) bool {
+	isDoubted := report.IsInconsistent || m.views.IsFirstHeadPending(upstream) || m.hasRefutedClaim()
+	if !isDoubted || m.isInEpochBefore(boundary, report.Root) {
+		return false
+	}
+	headRoot, _ := m.blocks.FindLastBefore(m.views.GetHead(upstream).Block, m.spec.FirstSlot(boundary), 1<<upstream)
+	return headRoot != report.Root
+}
+
+// isInEpochBefore reports whether root, which precedes boundary, is known not to precede the previous boundary too.
+func (m *Machine) isInEpochBefore(boundary duty.Epoch, root duty.Root) bool {
+	return boundary == 0 || m.blocks.FindEndSlot(root) > m.spec.FirstSlot(boundary-1)
+}
+
+// hasRefutedClaim reports whether an upstream has named an incorrect root, and no tested one since. That counts against
+// all upstreams, because they often run the same software. It ends after two epochs, when both roots are new: an
+// upstream without events and headers has no other way to recover.
+func (m *Machine) hasRefutedClaim() bool {
+	twoEpochs := 2 * time.Duration(m.spec.SlotsPerEpoch) * m.spec.SlotDuration
+	return slices.ContainsFunc(m.upstreams, func(u upstreamState) bool {
+		return u.claimsDoubtedUntil != 0 && m.now.Elapsed < u.claimsDoubtedUntil.Add(twoEpochs)
+	})
+}
+
+// restoreRefutedClaim follows a start or a reload. The store does not say which upstream had the refuted claim.
+func (m *Machine) restoreRefutedClaim() {
+	for upstream := 0; upstream < len(m.upstreams) && m.savedState.HasRefutedClaim; upstream++ {
+		m.upstreams[upstream].claimsDoubtedUntil = m.now.Elapsed
+	}
+}
