@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/core/schedule"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -27,6 +28,7 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	clear(list.needs)
 	clear(list.fetches)
 	list.needs = list.needs[:0]
+	m.schedule.AnticipateLookup(m.findHeldLookup())
 	list.fetches, list.deadline = m.schedule.AppendFetches(list.fetches[:0], &m.now, m.config.MaxDrift)
 	m.addDepartureNeeds() // A check that ends requests a probe.
 	for upstream := range m.upstreams {
@@ -47,6 +49,16 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	m.addFinalityNeed()
 	m.addHeaderNeeds()
 	return list.needs
+}
+
+// findHeldLookup returns the result of the first lookup that awaits its admission, and is of an upstream of this chain, or nil.
+func (m *Machine) findHeldLookup() *dutyset.Registry {
+	for index := range m.heldInputs {
+		if h := &m.heldInputs[index]; h.omissions != nil && m.identity.GetState(h.upstream) == identity.Matching {
+			return h.omissions.registry
+		}
+	}
+	return nil
 }
 
 func (m *Machine) addNeed(need dispatch.Need) {

@@ -77,8 +77,10 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 
 // isSetNeeded reports whether duties lacks rows that a request can supply.
 func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
-	registry, previous := s.validators.registry, s.findReusableDuties(duties)
+	registry, previous := s.getRequestRegistry(), s.findReusableDuties(duties)
 	switch {
+	case s.validators.anticipated != nil && (duties.sets != nil || duties.epoch > s.epoch):
+		return false
 	case duties.epoch < s.epoch || len(registry.GetIndices()) == 0 || s.sharesEarlierVote(duties):
 		return false
 	case duties.activeSet != nil:
@@ -123,7 +125,7 @@ func (s *Schedule) getFetchTime(duties *epochDuties, maxDrift time.Duration) (fe
 }
 
 func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
-	registry := s.validators.registry
+	registry := s.getRequestRegistry()
 	fetch := Fetch{Request: exchange.Request{Kind: exchange.FetchDuties, Spec: s.spec, Registry: registry, Endpoint: duties.endpoint, Epoch: duties.epoch}}
 	switch {
 	case duties.epoch == s.epoch:

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"math/bits"
-	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -66,11 +65,5 @@ func (s *Schedule) ApplyRenewal(result *dutyset.Registry, upstream int, epoch, s
 	v := &s.validators
 	v.registry, v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.recheck = result, epoch, sourceEpoch, true, nil
 	v.renewal, v.isRestored = lookupRenewal{answered: v.renewal.answered | 1<<upstream}, false
-	hasKeyMismatch := func(set *dutyset.Set) bool { return set != nil && set.HasKeyMismatch(result) }
-	for _, duties := range s.duties {
-		isSyncSetStale := duties.syncVotes != nil && slices.ContainsFunc(duties.syncVotes.sets, hasKeyMismatch)
-		if isSyncSetStale || slices.ContainsFunc(duties.sets, func(k *keyedSet) bool { return hasKeyMismatch(k.Set) }) {
-			duties.sets, duties.activeSet, duties.syncVotes = nil, nil, newSyncVotes(duties.endpoint)
-		}
-	}
+	s.dropSetsWithOtherKeys()
 }

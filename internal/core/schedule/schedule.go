@@ -167,6 +167,7 @@ func (s *Schedule) keySet(duties *epochDuties, k *keyedSet) {
 
 // ApplyRootsInUse applies the roots in use to each entry.
 func (s *Schedule) ApplyRootsInUse(now clock.Instant) {
+	s.endAnticipation()
 	for _, duties := range s.duties {
 		s.reuseSyncSet(duties)
 		for _, k := range duties.sets {

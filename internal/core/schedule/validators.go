@@ -29,6 +29,10 @@ type validatorState struct {
 	// isLookupRestarted is true if a change of the list has cancelled the lookup of added validators, and none has been applied since.
 	isLookupRestarted bool
 	renewal           lookupRenewal
+	// anticipated is the argument of AnticipateLookup while registry has no confirmed validator. hasAnticipated stays true
+	// until it has one.
+	anticipated    *dutyset.Registry
+	hasAnticipated bool
 }
 
 // GetRegistry returns the validator list with its lookup results.

@@ -37,6 +37,8 @@ type fleetConfig struct {
 	latencyP50, latencyP99 time.Duration
 	// queueLength 0 is the same share per process as in that scenario.
 	queueLength int
+	// upstreamCount 0 is two.
+	upstreamCount int
 }
 
 var defaultFleet = fleetConfig{capacityPercent: 100, latencyP50: 150 * time.Millisecond, latencyP99: 3 * time.Second}
@@ -62,13 +64,16 @@ func newFleet(t *testing.T, config fleetConfig, seed int) *simulation {
 	scenario := parseScenario(t, `{seed: %d, first_slot: %d, slot_count: 80, warmup: 1s, queries: {rate: 0},
 		chain: {sync_committee_size: 16, empty_slot_probability: 0.03, late_block_probability: 0.05},
 		topology: {layout: per_seat, cluster_size_skew: 0, validator_count: %d, cluster_count: %d},
-		upstreams: {count: 2, per_operator: 2, latency_p50: %s, latency_p99: %s}, faults: [{kind: reorg, slot: %d, offset: 1900ms, depth: 54}]}`,
-		seed, fleetFirstSlot, fleetProcessCount, fleetProcessCount/4, config.latencyP50, config.latencyP99, fleetReorgSlot)
+		upstreams: {count: %[5]d, per_operator: %[5]d, latency_p50: %s, latency_p99: %s}, faults: [{kind: reorg, slot: %d, offset: 1900ms, depth: 54}]}`,
+		seed, fleetFirstSlot, fleetProcessCount, fleetProcessCount/4, max(config.upstreamCount, 2), config.latencyP50, config.latencyP99, fleetReorgSlot)
 	capacity := beacontest.Capacity{
 		RequestsPerSecond: float64(config.capacityPercent) / 100 * fleetProcessCount / 2 / fleetRoundTime.Seconds(),
 		QueueLength:       max(config.queueLength, 1024*fleetProcessCount/2/1250),
 	}
 	scenario.Upstreams.Nodes = []beacontest.NodeConfig{{Capacity: capacity, ClockOffset: -300 * time.Millisecond}, {Capacity: capacity, ClockOffset: 300 * time.Millisecond}}
+	for len(scenario.Upstreams.Nodes) < config.upstreamCount {
+		scenario.Upstreams.Nodes = append(scenario.Upstreams.Nodes, beacontest.NodeConfig{Capacity: capacity})
+	}
 	return startSimulation(t, scenario)
 }
 
@@ -258,4 +263,15 @@ func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
 	}
 	t.Logf("requests per second: maximum %d, mean %d", maximum, total/secondCount)
 	require.NoError(t, err)
+}
+
+// The round trips are the identity with the lookup, the probes with the sets, and two proofs of the chain.
+func TestStartTakesFourRoundTrips(t *testing.T) {
+	t.Parallel()
+	const latency = 200 * time.Millisecond
+	config := fleetConfig{latencyP50: latency, latencyP99: latency, upstreamCount: 3}
+	start := newFleet(t, config, 1).measureResolveCost(t)
+	if limit := 4*latency + samplingInterval; start.getPercentile(0, 100) > limit {
+		t.Errorf("%s; expected the current epoch after at most %s", start, limit)
+	}
 }
