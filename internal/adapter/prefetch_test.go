@@ -83,12 +83,12 @@ func newLongLookup(t *testing.T) exchange.Request {
 	return exchange.Request{Kind: exchange.LookUpValidators, Registry: registry}
 }
 
-// executeLookup runs in virtual time, and fails if a request outlasts the attempt.
+// executeLookup runs for at most a minute of virtual time, and fails if a request outlasts the attempt.
 func executeLookup(
-	t *testing.T, client *batchClient, request exchange.Request, timeout time.Duration,
+	t *testing.T, client *batchClient, request exchange.Request,
 ) (response exchange.Response, duration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		start := time.Now()
 		response = adapter.ExecuteConcurrently(ctx, client, request, func() {})
@@ -126,7 +126,7 @@ func TestBatchesOfALookupAreConcurrentWhereThatIsFaster(t *testing.T) {
 		client := &batchClient{delayResponse: func(ctx context.Context, batch, repetition int) error {
 			return sleepUntilCancelled(ctx, test.getLatency(batch, repetition))
 		}}
-		response, duration := executeLookup(t, client, newLongLookup(t), time.Minute)
+		response, duration := executeLookup(t, client, newLongLookup(t))
 		require.NoError(t, response.Err)
 		if count := len(response.Registry.GetIndices()); count != batchSize*batchCount || duration != test.duration {
 			t.Errorf("%s: %d validators after %s, expected all after %s", name, count, duration, test.duration)
@@ -147,12 +147,12 @@ func TestRateLimitedLookupResumesOneBatchAtATime(t *testing.T) {
 		}
 		return sleepUntilCancelled(ctx, usualLatency)
 	}
-	failure, _ := executeLookup(t, client, request, time.Minute)
+	failure, _ := executeLookup(t, client, request)
 	if failure.StatusCode != exchange.StatusTooManyRequests || failure.Progress == nil || failure.Progress.IDCount != 2*batchSize {
 		t.Fatalf("the failure is %+v, expected status 429 after two batches", failure)
 	}
 	request.Progress, client.peakInFlightCount = failure.Progress, 0
-	response, _ := executeLookup(t, client, request, time.Minute)
+	response, _ := executeLookup(t, client, request)
 	require.NoError(t, response.Err)
 	if count := len(response.Registry.GetIndices()); count != batchSize*batchCount || client.peakInFlightCount != 1 {
 		t.Errorf("%d validators with %d requests in flight, expected all with 1", count, client.peakInFlightCount)
@@ -163,7 +163,7 @@ func TestRejectedValidatorOfAPrefetchedBatchIsIsolated(t *testing.T) {
 	const rejected = 2*batchSize + 7
 	client := &batchClient{rejected: []duty.ValidatorIndex{rejected}}
 	client.delayResponse = func(ctx context.Context, _, _ int) error { return sleepUntilCancelled(ctx, usualLatency) }
-	response, _ := executeLookup(t, client, newLongLookup(t), time.Minute)
+	response, _ := executeLookup(t, client, newLongLookup(t))
 	require.NoError(t, response.Err)
 	count := len(response.Registry.GetIndices())
 	if count != batchSize*batchCount-1 || !response.Registry.IsUnconfirmed(duty.Validator{Index: rejected}) {
@@ -175,7 +175,7 @@ func TestCancellationEndsPrefetchedBatches(t *testing.T) {
 	client := &batchClient{delayResponse: func(ctx context.Context, batch, _ int) error {
 		return sleepUntilCancelled(ctx, time.Duration(batch)*time.Hour)
 	}}
-	response, duration := executeLookup(t, client, newLongLookup(t), time.Minute)
+	response, duration := executeLookup(t, client, newLongLookup(t))
 	if !errors.Is(response.Err, context.DeadlineExceeded) || duration != time.Minute || client.requestCount >= 2*batchCount {
 		t.Errorf("error %v after %s and %d requests, expected the timeout and one hedge per batch", response.Err, duration, client.requestCount)
 	}
