@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
 )
 
 // maxProcessorCount bounds the default of GOMAXPROCS. A burst of queries collects the small heap many times a second,
@@ -16,10 +18,36 @@ func limitProcessors() {
 	}
 }
 
+const (
+	// The heap is mostly columns without pointers, so twice as many collections as by default cost little.
+	maxHeadroomPercent = 50
+	// minHeadroomBytes applies to a heap of over twice that size.
+	minHeadroomBytes = 24 << 20
+)
+
 // tuneGarbageCollector changes a process-wide setting, which the library leaves to its host. See journal/daemon-footprint.md.
 func tuneGarbageCollector() {
-	// The heap is mostly columns without pointers, so twice as many collections cost little.
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
+		updateHeadroom(struct{}{})
 	}
+}
+
+// updateHeadroom sets the growth of the heap between two collections, and runs again after the next one.
+func updateHeadroom(struct{}) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(samples)
+	percent := getHeadroomPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+	if percent != headroomPercent.Swap(percent) { // SetGCPercent stops every processor.
+		debug.SetGCPercent(int(percent))
+	}
+	runtime.AddCleanup(new(*byte), updateHeadroom, struct{}{})
+}
+
+var headroomPercent atomic.Uint64
+
+// getHeadroomPercent gives headroom only to the scannable bytes of a large heap, because a collection's cost follows
+// those. The result is a multiple of 5, so that it seldom changes.
+func getHeadroomPercent(liveBytes, scannableBytes uint64) uint64 {
+	percent := max(maxHeadroomPercent*scannableBytes, 100*minHeadroomBytes) / max(liveBytes, 1)
+	return min(max(percent/5*5, 5), maxHeadroomPercent)
 }
