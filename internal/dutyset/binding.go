@@ -13,7 +13,8 @@ import (
 // binding is what follows from a set and a registry together. It is computed once per pair, so that a change of the
 // validator list does not change the cost of a query.
 type binding struct {
-	registry *Registry
+	// registryToken does not keep the registry in memory, which a set can outlast by two epochs.
+	registryToken *byte
 	// uncovered holds the confirmed validators whose duties the set does not determine, in increasing index.
 	uncovered         []duty.ValidatorIndex
 	uncoveredClusters map[record.ClusterKey]bool
@@ -43,7 +44,7 @@ func (s *Set) Prepare(registry *Registry) { s.getBinding(registry) }
 func (s *Set) getBinding(registry *Registry) *binding {
 	latest := s.bindings.latest.Load()
 	for _, cached := range [...]*binding{latest, s.bindings.previous.Load()} {
-		if cached != nil && cached.registry == registry {
+		if cached != nil && cached.registryToken == registry.token {
 			return cached
 		}
 	}
@@ -55,7 +56,7 @@ func (s *Set) getBinding(registry *Registry) *binding {
 
 func (s *Set) newBinding(registry *Registry) *binding {
 	omitted := slices.DeleteFunc(slices.Clone(s.omitted), func(index duty.ValidatorIndex) bool { return !registry.IsActive(index, s.Epoch) })
-	b := &binding{registry: registry, omitted: omitted, uncovered: slices.Clone(omitted), slots: make([]boundSlot, len(s.slots))}
+	b := &binding{registryToken: registry.token, omitted: omitted, uncovered: slices.Clone(omitted), slots: make([]boundSlot, len(s.slots))}
 	b.omittedExits = s.findOmittedExits(registry)
 	for position := range registry.findPositionsNotIn(s.members) {
 		// A validator has no duty before its activation. A sync committee also serves the epoch after its own.

@@ -15,15 +15,29 @@ import (
 
 // The methods in this file modify a registry, and run only before it is published.
 
-// allocateColumns sets the confirmed validators to none, with capacity for count.
+// allocateColumns sets the confirmed validators to none, with capacity for count in each column but the public keys.
 func (r *Registry) allocateColumns(count int) {
 	r.lifetimes, r.listedNames = make([]lifetime, 0, count), make([]nameKinds, 0, count)
-	r.members = &members{indices: make([]duty.ValidatorIndex, 0, count), publicKeys: make([]duty.PublicKey, 0, count), clusters: make([]record.ClusterKey, 0, count)}
+	r.members = &members{indices: make([]duty.ValidatorIndex, 0, count), clusters: make([]record.ClusterKey, 0, count)}
+}
+
+// newAddedRegistry returns a registry for count calls of appendRow.
+func newAddedRegistry(count int) *Registry {
+	added := &Registry{}
+	added.allocateColumns(count)
+	added.publicKeys.first = make([]duty.PublicKey, 0, count)
+	return added
 }
 
 func (r *Registry) appendRow(row LookupRow, cluster record.ClusterKey, names nameKinds) {
-	r.indices, r.publicKeys, r.clusters = append(r.indices, row.Index), append(r.publicKeys, row.PublicKey), append(r.clusters, cluster)
-	r.lifetimes, r.listedNames = append(r.lifetimes, lifetime{row.ActivationEpoch, row.ExitEpoch}), append(r.listedNames, names)
+	r.publicKeys.Append(row.PublicKey)
+	r.appendMember(row.Index, lifetime{row.ActivationEpoch, row.ExitEpoch}, cluster, names)
+}
+
+// appendMember appends to each column but the public keys.
+func (r *Registry) appendMember(index duty.ValidatorIndex, l lifetime, cluster record.ClusterKey, names nameKinds) {
+	r.indices, r.clusters = append(r.indices, index), append(r.clusters, cluster)
+	r.lifetimes, r.listedNames = append(r.lifetimes, l), append(r.listedNames, names)
 }
 
 // copyMembers sets the confirmed validators to those of previous that have names, in clusters. Both slices are parallel
@@ -42,11 +56,14 @@ func (r *Registry) copyMembers(previous *Registry, names []nameKinds, clusters [
 		}
 	}
 	r.allocateColumns(keptCount)
+	var keys keyColumnBuilder
 	for position := range names {
 		if names[position] != 0 {
-			r.appendRow(previous.getRow(position), clusters[position], names[position])
+			r.appendMember(previous.indices[position], previous.lifetimes[position], clusters[position], names[position])
+			keys.addKey(&previous.publicKeys, position)
 		}
 	}
+	r.publicKeys = keys.buildColumn(&previous.publicKeys)
 	r.positionsByKey = make([]uint32, 0, keptCount)
 	for _, position := range previous.positionsByKey {
 		if names[position] != 0 {
@@ -56,7 +73,7 @@ func (r *Registry) copyMembers(previous *Registry, names []nameKinds, clusters [
 }
 
 // mergeMembers adds the confirmed validators of added, whose columns are sorted and have none of r's indices.
-// Beyond one copy of the columns, its cost follows the number of added validators.
+// Beyond one copy of the narrow columns, its cost follows the number of added validators.
 func (r *Registry) mergeMembers(added *Registry) error {
 	if len(r.indices) == 0 {
 		r.members, r.lifetimes, r.listedNames = added.members, added.lifetimes, added.listedNames
@@ -66,6 +83,7 @@ func (r *Registry) mergeMembers(added *Registry) error {
 	// newPositions[n][p] is the merged position of position p of sources[n].
 	newPositions := [...][]uint32{make([]uint32, 0, len(r.indices)), make([]uint32, 0, len(added.indices))}
 	count := len(r.indices) + len(added.indices)
+	var keys keyColumnBuilder
 	for r.allocateColumns(count); len(r.indices) < count; {
 		first, second, next := len(newPositions[0]), len(newPositions[1]), 0
 		if first == len(sources[0].indices) || second < len(added.indices) && added.indices[second] < sources[0].indices[first] {
@@ -73,8 +91,10 @@ func (r *Registry) mergeMembers(added *Registry) error {
 		}
 		source, position := sources[next], len(newPositions[next])
 		newPositions[next] = append(newPositions[next], uint32(len(r.indices)))
-		r.appendRow(source.getRow(position), source.clusters[position], source.listedNames[position])
+		r.appendMember(source.indices[position], source.lifetimes[position], source.clusters[position], source.listedNames[position])
+		keys.addKey(&source.publicKeys, position)
 	}
+	r.publicKeys = keys.buildColumn(&sources[0].publicKeys, &added.publicKeys)
 	r.positionsByKey = make([]uint32, 0, count)
 	kept, keptRank := sources[0].members, 0
 	appendKept := func(endRank int) {
@@ -83,7 +103,7 @@ func (r *Registry) mergeMembers(added *Registry) error {
 		}
 	}
 	for _, position := range added.positionsByKey {
-		rank, found := kept.findKeyRank(added.publicKeys[position])
+		rank, found := kept.findKeyRank(added.publicKeys.first[position])
 		if found {
 			return fmt.Errorf("%w: %w", r.newConflictError(newPositions[0][kept.positionsByKey[rank]], newPositions[1][position]), ErrKeyMismatch)
 		}
@@ -95,11 +115,12 @@ func (r *Registry) mergeMembers(added *Registry) error {
 }
 
 func (r *Registry) getRow(position int) LookupRow {
-	return LookupRow{r.indices[position], r.publicKeys[position], r.lifetimes[position].activationEpoch, r.lifetimes[position].exitEpoch}
+	return LookupRow{r.indices[position], *r.publicKeys.At(position), r.lifetimes[position].activationEpoch, r.lifetimes[position].exitEpoch}
 }
 
 // computeSummary sets the fields that follow from lifetimes, unconfirmed and notFound.
 func (r *Registry) computeSummary() {
+	r.token = new(byte)
 	r.unscheduledCount, r.isLookupPending, r.unconfirmedClusters = 0, false, map[record.ClusterKey]bool{}
 	for _, lifetime := range r.lifetimes {
 		if lifetime.activationEpoch == duty.FarFutureEpoch {
@@ -126,10 +147,11 @@ func (r *Registry) sortColumns(ctx context.Context) error {
 	if err := applyOrder(ctx, order, r.swapRows); err != nil {
 		return err
 	}
-	for position := range r.publicKeys {
-		order[position] = sortEntry{binary.BigEndian.Uint32(r.publicKeys[position][:]), uint32(position)}
+	keys := r.publicKeys.first
+	for position := range keys {
+		order[position] = sortEntry{binary.BigEndian.Uint32(keys[position][:]), uint32(position)}
 	}
-	if err := r.sortUnique(ctx, order, func(a, b uint32) int { return bytes.Compare(r.publicKeys[a][:], r.publicKeys[b][:]) }); err != nil {
+	if err := r.sortUnique(ctx, order, func(a, b uint32) int { return bytes.Compare(keys[a][:], keys[b][:]) }); err != nil {
 		return err
 	}
 	r.positionsByKey = make([]uint32, len(order))
@@ -151,12 +173,13 @@ func (m *members) sortUnique(ctx context.Context, order []sortEntry, comparePosi
 }
 
 func (m *members) newConflictError(a, b uint32) error {
-	return fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s", m.indices[a], m.publicKeys[a], m.indices[b], m.publicKeys[b])
+	return fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s", m.indices[a], m.publicKeys.At(int(a)), m.indices[b], m.publicKeys.At(int(b)))
 }
 
 func (r *Registry) swapRows(a, b uint32) {
 	r.indices[a], r.indices[b] = r.indices[b], r.indices[a]
-	r.publicKeys[a], r.publicKeys[b] = r.publicKeys[b], r.publicKeys[a]
+	keys := r.publicKeys.first
+	keys[a], keys[b] = keys[b], keys[a]
 	r.clusters[a], r.clusters[b] = r.clusters[b], r.clusters[a]
 	r.lifetimes[a], r.lifetimes[b] = r.lifetimes[b], r.lifetimes[a]
 	r.listedNames[a], r.listedNames[b] = r.listedNames[b], r.listedNames[a]

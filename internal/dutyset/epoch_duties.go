@@ -56,7 +56,7 @@ func (s *Set) AppendDuties(definitions []duty.Definition, batch []duty.Validator
 	definitions = append(definitions, make([]duty.Definition, rowCount)...)
 	added := definitions[len(definitions)-rowCount:]
 	for number := range added {
-		added[number].PublicKey = s.members.publicKeys[positions[number]]
+		added[number].PublicKey = *s.members.publicKeys.At(positions[number])
 	}
 	for number, r := range rows[:rowCount] {
 		view := &s.slots[r.position-1]

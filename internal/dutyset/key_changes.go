@@ -15,8 +15,8 @@ var ErrKeyMismatch = errors.New("the row contradicts an earlier lookup")
 // by its public key, and by its former index, which another key can take.
 func (r *Registry) ListReassignedKeys(previous *Registry) (validators []duty.Validator) {
 	for position, index := range previous.indices {
-		if own, found := slices.BinarySearch(r.indices, index); !found || r.publicKeys[own] != previous.publicKeys[position] {
-			validators = append(validators, duty.Validator{PublicKey: previous.publicKeys[position]}, duty.Validator{Index: index})
+		if own, found := slices.BinarySearch(r.indices, index); !found || *r.publicKeys.At(own) != *previous.publicKeys.At(position) {
+			validators = append(validators, duty.Validator{PublicKey: *previous.publicKeys.At(position)}, duty.Validator{Index: index})
 		}
 	}
 	return validators
@@ -26,7 +26,7 @@ func (r *Registry) ListReassignedKeys(previous *Registry) (validators []duty.Val
 func (r *Registry) ListUnmatchedKeys(definitions []duty.Definition) (validators []duty.Validator) {
 	for index := range definitions {
 		definition := &definitions[index]
-		if position, found := slices.BinarySearch(r.indices, definition.ValidatorIndex); !found || r.publicKeys[position] != definition.PublicKey {
+		if position, found := slices.BinarySearch(r.indices, definition.ValidatorIndex); !found || *r.publicKeys.At(position) != definition.PublicKey {
 			validators = append(validators, duty.Validator{PublicKey: definition.PublicKey})
 		}
 	}
@@ -41,7 +41,7 @@ func (s *Set) HasKeyMismatch(registry *Registry) bool {
 	position := 0
 	for own, index := range s.members.indices {
 		position = registry.seekIndex(position, index)
-		if position < len(registry.indices) && registry.indices[position] == index && registry.publicKeys[position] != s.members.publicKeys[own] {
+		if position < len(registry.indices) && registry.indices[position] == index && *registry.publicKeys.At(position) != *s.members.publicKeys.At(own) {
 			return true
 		}
 	}

@@ -109,8 +109,7 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 	}
 	if newNames != 0 {
 		if b.added == nil {
-			b.added = &Registry{}
-			b.added.allocateColumns(len(b.previous.unconfirmed))
+			b.added = newAddedRegistry(len(b.previous.unconfirmed))
 		}
 		b.added.appendRow(row, cluster, newNames)
 	}
@@ -171,7 +170,7 @@ func (r *Registry) MergeLookups(other *Registry) (*Registry, error) {
 	for _, entry := range r.unconfirmed {
 		if position, found := other.findPosition(entry.validatorName); found {
 			lifetime := other.lifetimes[position]
-			rows = append(rows, LookupRow{other.indices[position], other.publicKeys[position], lifetime.activationEpoch, lifetime.exitEpoch})
+			rows = append(rows, LookupRow{other.indices[position], *other.publicKeys.At(position), lifetime.activationEpoch, lifetime.exitEpoch})
 		}
 	}
 	return r.applyRows(context.Background(), rows, r.notFound)

@@ -10,22 +10,25 @@ import (
 // findPositions returns the position plus 1 of each validator that is confirmed, and 0 for the others.
 func (m *members) findPositions(validators []duty.Validator) []uint32 {
 	positions := make([]uint32, len(validators))
-	findInColumn(m.publicKeys, positions, func(listIndex int) (*duty.PublicKey, bool) {
+	findInColumn(len(m.indices), m.publicKeys.At, positions, func(listIndex int) (*duty.PublicKey, bool) {
 		return &validators[listIndex].PublicKey, !validators[listIndex].PublicKey.IsZero()
 	})
-	findInColumn(m.indices, positions, func(listIndex int) (*duty.ValidatorIndex, bool) {
+	getIndex := func(position int) *duty.ValidatorIndex { return &m.indices[position] }
+	findInColumn(len(m.indices), getIndex, positions, func(listIndex int) (*duty.ValidatorIndex, bool) {
 		return &validators[listIndex].Index, validators[listIndex].PublicKey.IsZero()
 	})
 	return positions
 }
 
-// findInColumn sets the elements of positions for which getName returns true. The values of column are unique.
+// findInColumn sets the elements of positions for which getName returns true. The count values of the column are unique.
 //
 // It joins through an open-addressing hash table, whose buckets hold the upper half of a hash and a position plus 1.
 // Hashing, probing and comparing are separate passes, so that the processor overlaps each pass's cache misses.
 // A binary search per public key took twice as long as parsing the list. See journal/list-changes.md.
-func findInColumn[T comparable](column []T, positions []uint32, getName func(listIndex int) (*T, bool)) {
-	if len(column) == 0 {
+func findInColumn[T comparable](
+	count int, getValue func(position int) *T, positions []uint32, getName func(listIndex int) (*T, bool),
+) {
+	if count == 0 {
 		return
 	}
 	seed, entries := maphash.MakeSeed(), []uint64(nil)
@@ -41,10 +44,10 @@ func findInColumn[T comparable](column []T, positions []uint32, getName func(lis
 	if len(entries) == 0 {
 		return
 	}
-	table := make([]uint64, 1<<bits.Len(uint(len(column)+len(column)/4)))
+	table := make([]uint64, 1<<bits.Len(uint(count+count/4)))
 	mask := uint64(len(table) - 1)
-	for position := range column {
-		entry := newEntry(&column[position], position+1)
+	for position := range count {
+		entry := newEntry(getValue(position), position+1)
 		bucket := entry >> 32
 		for table[bucket&mask] != 0 {
 			bucket++
@@ -64,7 +67,7 @@ func findInColumn[T comparable](column []T, positions []uint32, getName func(lis
 	for _, entry := range entries {
 		name, _ := getName(int(uint32(entry)))
 		// The body runs only if two values have the same hash.
-		for position, bucket := &positions[uint32(entry)], entry>>32; *position != 0 && column[*position-1] != *name; bucket++ {
+		for position, bucket := &positions[uint32(entry)], entry>>32; *position != 0 && *getValue(int(*position) - 1) != *name; bucket++ {
 			bucket = findBucket(entry, bucket)
 			*position = uint32(table[bucket])
 		}

@@ -31,6 +31,8 @@ type Registry struct {
 
 	// computeSummary derives the remaining fields.
 
+	// token is a pointer that no other registry has.
+	token *byte
 	// isLookupPending is true if some unconfirmed validator has not been looked up yet.
 	isLookupPending bool
 	// unconfirmedClusters has the clusters of the unconfirmed validators, and isLookupPending for each.
@@ -46,7 +48,7 @@ type clusterConflict [2]record.ClusterKey
 // share one value, so that a pointer comparison tells whether a duty set matches a registry.
 type members struct {
 	indices    []duty.ValidatorIndex
-	publicKeys []duty.PublicKey
+	publicKeys KeyColumn
 	clusters   []record.ClusterKey
 	// positionsByKey holds the positions in increasing public key.
 	positionsByKey []uint32
@@ -206,7 +208,7 @@ func (m *members) findPosition(name validatorName) (int, bool) {
 // findKeyRank searches positionsByKey.
 func (m *members) findKeyRank(publicKey duty.PublicKey) (int, bool) {
 	return slices.BinarySearchFunc(m.positionsByKey, publicKey, func(position uint32, key duty.PublicKey) int {
-		return bytes.Compare(m.publicKeys[position][:], key[:])
+		return bytes.Compare(m.publicKeys.At(int(position))[:], key[:])
 	})
 }
 
@@ -240,8 +242,8 @@ func (m *members) findPositionsNotIn(other *members) iter.Seq[int] {
 }
 
 func (m *members) checkPublicKey(position int, publicKey duty.PublicKey) error {
-	if publicKey != m.publicKeys[position] {
-		return fmt.Errorf("validator %d: public key is %s, expected %s: %w", m.indices[position], publicKey, m.publicKeys[position], ErrKeyMismatch)
+	if publicKey != *m.publicKeys.At(position) {
+		return fmt.Errorf("validator %d: public key is %s, expected %s: %w", m.indices[position], publicKey, *m.publicKeys.At(position), ErrKeyMismatch)
 	}
 	return nil
 }

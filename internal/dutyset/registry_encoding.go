@@ -13,7 +13,7 @@ import (
 const publicKeySize = len(duty.PublicKey{})
 
 // GetColumns returns the confirmed validators in increasing index. The caller must not modify the slices.
-func (r *Registry) GetColumns() ([]duty.ValidatorIndex, []record.ClusterKey, []duty.PublicKey) {
+func (r *Registry) GetColumns() ([]duty.ValidatorIndex, []record.ClusterKey, KeyColumn) {
 	return r.indices, r.clusters, r.publicKeys
 }
 
@@ -26,7 +26,7 @@ func WriteRegistry(s *codec.Stream, r *Registry) {
 	})
 	s.WriteChecked(func() {
 		codec.WriteIntegers(s, r.indices, 8)
-		codec.WriteArray(s, r.publicKeys, publicKeySize, func(target []byte, key *duty.PublicKey) { copy(target, key[:]) })
+		WriteKeys(s, &r.publicKeys)
 		codec.WriteIntegers(s, r.clusters, 8)
 		codec.WriteIntegers(s, r.positionsByKey, 4)
 		codec.WriteArray(s, r.lifetimes, 16, func(target []byte, l *lifetime) {
@@ -48,6 +48,13 @@ func WriteRegistry(s *codec.Stream, r *Registry) {
 	})
 }
 
+// WriteKeys writes keys as one array.
+func WriteKeys(s *codec.Stream, keys *KeyColumn) {
+	for run := range keys.ListRuns() {
+		codec.WriteArray(s, run, publicKeySize, func(target []byte, key *duty.PublicKey) { copy(target, key[:]) })
+	}
+}
+
 // ReadRegistry reads the result of WriteRegistry. It returns nil if s.Err is set.
 func ReadRegistry(s *codec.Stream) *Registry {
 	var counts []uint32
@@ -59,7 +66,7 @@ func ReadRegistry(s *codec.Stream) *Registry {
 	r := &Registry{members: &members{}, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	s.ReadChecked(func() {
 		r.indices = codec.ReadIntegers[duty.ValidatorIndex](s, memberCount, 8)
-		r.publicKeys = codec.ReadArray(s, memberCount, publicKeySize, func(source []byte, key *duty.PublicKey) { *key = duty.PublicKey(source) })
+		r.publicKeys.first = codec.ReadArray(s, memberCount, publicKeySize, func(source []byte, key *duty.PublicKey) { *key = duty.PublicKey(source) })
 		r.clusters, r.positionsByKey = codec.ReadIntegers[record.ClusterKey](s, memberCount, 8), codec.ReadIntegers[uint32](s, memberCount, 4)
 		r.lifetimes = codec.ReadArray(s, memberCount, 16, func(source []byte, l *lifetime) {
 			l.activationEpoch, l.exitEpoch = decodePair[duty.Epoch, duty.Epoch](source)

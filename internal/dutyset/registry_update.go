@@ -20,7 +20,7 @@ const (
 
 // NewRegistry returns a registry in which no validator is confirmed.
 func NewRegistry(validators []duty.Validator) (*Registry, error) {
-	return (&Registry{members: &members{}}).ReplaceValidators(validators)
+	return (&Registry{members: &members{}, token: new(byte)}).ReplaceValidators(validators)
 }
 
 // ReplaceValidators returns a registry of validators that keeps what r has confirmed about them, or r itself if
@@ -79,7 +79,7 @@ func (r *Registry) ForgetLookups() *Registry {
 			clusters = clusterConflict{r.clusters[position], r.clusters[position]}
 		}
 		if r.listedNames[position]&listedByKey != 0 {
-			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{publicKey: r.publicKeys[position]}, clusters[0]})
+			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{publicKey: *r.publicKeys.At(position)}, clusters[0]})
 		}
 		if r.listedNames[position]&listedByIndex != 0 {
 			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{index: index}, clusters[1]})

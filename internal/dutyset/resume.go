@@ -18,7 +18,7 @@ func (r *Registry) SelectValidators(indices []duty.ValidatorIndex) *Registry {
 			names[position] = r.listedNames[position]
 		}
 	}
-	selection := &Registry{}
+	selection := &Registry{token: new(byte)}
 	selection.copyMembers(r, names, r.clusters)
 	return selection
 }
@@ -58,8 +58,7 @@ func (b *LookupBuilder) Clone() *LookupBuilder {
 	clone.next, clone.isConfirmed = &next, slices.Clone(b.isConfirmed)
 	next.conflicts, next.lifetimes = maps.Clone(next.conflicts), slices.Clone(next.lifetimes)
 	if b.added != nil {
-		clone.added = &Registry{}
-		clone.added.allocateColumns(len(b.previous.unconfirmed))
+		clone.added = newAddedRegistry(len(b.previous.unconfirmed))
 		for position, cluster := range b.added.clusters {
 			clone.added.appendRow(b.added.getRow(position), cluster, b.added.listedNames[position])
 		}

@@ -157,7 +157,7 @@ func (v *View) Len() int { return len(v.rows) }
 
 // At returns the duty at rowIndex.
 func (v *View) At(rowIndex int) duty.Definition {
-	definition := duty.Definition{PublicKey: v.set.members.publicKeys[v.rows[rowIndex].position]}
+	definition := duty.Definition{PublicKey: *v.set.members.publicKeys.At(int(v.rows[rowIndex].position))}
 	v.fillDefinition(&definition, &v.rows[rowIndex])
 	return definition
 }
@@ -230,7 +230,7 @@ func (v *View) BuildRows(registry *Registry) *record.Rows {
 		rows.Validators[rowIndex], rows.Clusters[rowIndex] = members.indices[r.position], v.GetCluster(registry, rowIndex)
 	}
 	for rowIndex, r := range v.rows {
-		rows.Definitions[rowIndex].PublicKey = members.publicKeys[r.position]
+		rows.Definitions[rowIndex].PublicKey = *members.publicKeys.At(int(r.position))
 	}
 	for rowIndex := range v.rows {
 		v.fillDefinition(&rows.Definitions[rowIndex], &v.rows[rowIndex])

@@ -118,18 +118,21 @@ func (m *members) hasIndices(column *codec.Column) bool {
 // indices.
 func (r *Registry) selectMembers(indices []duty.ValidatorIndex) (selected *members, positions []uint32, dropped []duty.ValidatorIndex) {
 	count := min(len(indices), len(r.indices))
-	selected = &members{indices: make([]duty.ValidatorIndex, 0, count), publicKeys: make([]duty.PublicKey, 0, count), clusters: r.clusters[:0:0]}
+	selected = &members{indices: make([]duty.ValidatorIndex, 0, count), clusters: r.clusters[:0:0]}
 	positions = make([]uint32, len(indices))
 	position := 0
+	var keys keyColumnBuilder
 	for storedPosition, index := range indices {
 		if position = r.seekIndex(position, index); position == len(r.indices) || r.indices[position] != index {
 			positions[storedPosition], dropped = droppedPosition, append(dropped, index)
 			continue
 		}
 		positions[storedPosition] = uint32(len(selected.indices))
-		selected.indices, selected.publicKeys = append(selected.indices, index), append(selected.publicKeys, r.publicKeys[position])
+		selected.indices = append(selected.indices, index)
+		keys.addKey(&r.publicKeys, position)
 		selected.clusters = append(selected.clusters, r.clusters[position])
 	}
+	selected.publicKeys = keys.buildColumn(&r.publicKeys)
 	if len(selected.indices) == len(r.indices) {
 		selected = r.members
 	}

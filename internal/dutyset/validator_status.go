@@ -17,7 +17,7 @@ func (r *Registry) ListValidators(epoch duty.Epoch, clusters *clusterset.Set) it
 			}
 			lifetime := r.lifetimes[position]
 			if !yield(duty.ValidatorStatus{
-				Index: new(r.indices[position]), PublicKey: r.publicKeys[position], Cluster: r.clusterNames.getID(cluster), State: lifetime.getState(epoch),
+				Index: new(r.indices[position]), PublicKey: *r.publicKeys.At(position), Cluster: r.clusterNames.getID(cluster), State: lifetime.getState(epoch),
 				ActivationEpoch: omitFarFuture(lifetime.activationEpoch), ExitEpoch: omitFarFuture(lifetime.exitEpoch),
 			}) {
 				return

@@ -154,8 +154,8 @@ func (r *recordReader) newKeyReader() *keyReader {
 func (k *keyReader) readKey(table *keytable.Table, position int) (publicKey duty.PublicKey, err error) {
 	listed := k.listed
 	isListed := position < len(listed.Indices) && listed.Indices[position] == table.Indices[position]
-	if isListed && table.MatchesKey(position, listed.PublicKeys[position][:]) {
-		return listed.PublicKeys[position], nil
+	if isListed && table.MatchesKey(position, listed.PublicKeys.At(position)[:]) {
+		return *listed.PublicKeys.At(position), nil
 	}
 	if k.table != table {
 		if k.file, err = k.reader.ensureOpen(getKeyTableName(table.ID)); err != nil {

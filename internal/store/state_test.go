@@ -70,7 +70,8 @@ func requireSameState(t *testing.T, actual, expected stored.State) {
 	t.Helper()
 	describeState := func(state stored.State) []any {
 		indices, clusters, publicKeys := state.List.Registry.GetColumns()
-		values := []any{state.Spec, state.IsSpecConfirmed, state.HeadSlot, state.List.SourceDigest, indices, clusters, publicKeys}
+		values := []any{state.Spec, state.IsSpecConfirmed, state.HeadSlot, state.List.SourceDigest, indices, clusters}
+		values = append(values, slices.Concat(slices.Collect(publicKeys.ListRuns())...))
 		for _, set := range state.Sets {
 			values = append(values, set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.IsOfDowntime, set.Duties.Encode())
 		}

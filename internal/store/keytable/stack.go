@@ -31,10 +31,11 @@ func (s Stack) PlanUpdate(names Names) (kept Stack, added Names) {
 	whole, base, isComplete := s.NewSearch(), s[:1].NewSearch(), true
 	limit := len(names.Indices) / maxOverlayFraction
 	for position, index := range names.Indices {
-		cluster, publicKey := names.Clusters[position], &names.PublicKeys[position]
+		cluster, publicKey := names.Clusters[position], names.PublicKeys.At(position)
 		isComplete = isComplete && whole.HasName(index, cluster, publicKey)
 		if len(added.Indices) <= limit && !base.HasName(index, cluster, publicKey) {
-			added = Names{append(added.Indices, index), append(added.Clusters, cluster), append(added.PublicKeys, *publicKey)}
+			added.Indices, added.Clusters = append(added.Indices, index), append(added.Clusters, cluster)
+			added.PublicKeys.Append(*publicKey)
 		}
 	}
 	switch {

@@ -22,7 +22,7 @@ const (
 type Names struct {
 	Indices    []duty.ValidatorIndex
 	Clusters   []record.ClusterKey
-	PublicKeys []duty.PublicKey
+	PublicKeys dutyset.KeyColumn
 }
 
 // Table is a key table without its public keys, which stay in the file.
@@ -37,8 +37,8 @@ type Table struct {
 // Write writes the file of a table. The result shares the slices of names.
 func Write(writer io.Writer, id uint64, names Names) (*Table, error) {
 	t := &Table{id, names.Indices, names.Clusters, make([]uint32, len(names.Indices))}
-	for position := range names.PublicKeys {
-		t.keyChecksums[position] = codec.ComputeChecksum(names.PublicKeys[position][:])
+	for position := range names.Indices {
+		t.keyChecksums[position] = codec.ComputeChecksum(names.PublicKeys.At(position)[:])
 	}
 	s := &codec.Stream{Writer: writer}
 	s.WriteChecked(func() {
@@ -47,7 +47,7 @@ func Write(writer io.Writer, id uint64, names Names) (*Table, error) {
 		codec.WriteIntegers(s, t.Clusters, 8)
 		codec.WriteIntegers(s, t.keyChecksums, codec.ChecksumSize)
 	})
-	codec.WriteArray(s, names.PublicKeys, KeySize, func(target []byte, key *duty.PublicKey) { copy(target, key[:]) })
+	dutyset.WriteKeys(s, &names.PublicKeys)
 	return t, s.Err
 }
 
