@@ -179,9 +179,14 @@ func (d Duties) GetCommittee(index duty.ValidatorIndex) (duty.Definition, bool) 
 	slotIndex, rank := position%slotsPerEpoch, position/slotsPerEpoch
 	if definition.Slot = d.chain.GetFirstSlot(d.epoch) + duty.Slot(slotIndex); d.domain == domainAttester {
 		slotMemberCount := (d.positionCount - slotIndex + slotsPerEpoch - 1) / slotsPerEpoch
-		committeeCount := min(max(d.positionCount/slotsPerEpoch/targetCommitteeSize, 1), maxCommitteesPerSlot)
+		committeeCount := d.getCommitteeCount()
 		definition.CommitteesAtSlot, definition.CommitteeIndex, definition.ValidatorCommitteeIndex = committeeCount, rank%committeeCount, rank/committeeCount
 		definition.CommitteeLength = (slotMemberCount - rank%committeeCount + committeeCount - 1) / committeeCount
 	}
 	return definition, true
+}
+
+// getCommitteeCount returns the number of attestation committees in each slot.
+func (d Duties) getCommitteeCount() uint64 {
+	return min(max(d.positionCount/d.chain.config.SlotsPerEpoch/targetCommitteeSize, 1), maxCommitteesPerSlot)
 }

@@ -52,6 +52,7 @@ func (n *Node) buildMux() *http.ServeMux {
 	addRoute("GET /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)
 	addRoute("POST /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)
 	addRoute("POST /eth/v1/beacon/states/{root}/validators", EndpointValidators, n.parseStateLookup)
+	addRoute("GET /eth/v1/beacon/states/head/committees", EndpointAttester, n.parseCommitteesRequest)
 	for _, endpoint := range []Endpoint{EndpointAttester, EndpointSync, EndpointPTC} {
 		addRoute("POST /eth/v1/validator/duties/"+string(endpoint)+"/{epoch}", endpoint, n.newDutyParser(dutyRequest{endpoint: endpoint}))
 	}

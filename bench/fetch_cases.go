@@ -9,6 +9,12 @@ func listFetchCases() []benchmarkCase {
 	newReorgCase := func(name string, config networkConfig, latency latencyModel) benchmarkCase {
 		return benchmarkCase{name, 40_000, 1, func(w *worker) { measureLinkReorgs(w, config, latency) }}
 	}
+	newRouteCase := func(name string, validatorCount int, config networkConfig) benchmarkCase {
+		return benchmarkCase{name, 1_000_000, 1, func(w *worker) {
+			w.ValidatorCount = validatorCount / w.Divisor
+			measureLinkReorgs(w, config, noLatency)
+		}}
+	}
 	newStartCase := func(name string, validatorCount int, latency latencyModel) benchmarkCase {
 		return benchmarkCase{name, validatorCount, 1, func(w *worker) { measureColdStarts(w, latency) }}
 	}
@@ -18,6 +24,10 @@ func listFetchCases() []benchmarkCase {
 		newReorgCase("link-plain-slow", slowLink, tailLatency),
 		newReorgCase("link-gzip-slow", compressedLink, tailLatency),
 		newReorgCase("link-unlimited", networkConfig{ServesGzip: true}, noLatency),
+		newRouteCase("route-committees-120k", 120_000, networkConfig{}),
+		newRouteCase("route-attesters-120k", 120_000, networkConfig{RefusesCommittees: true}),
+		newRouteCase("route-committees-400k", 400_000, networkConfig{}),
+		newRouteCase("route-attesters-400k", 400_000, networkConfig{RefusesCommittees: true}),
 		newStartCase("cold-400k", 400_000, noLatency),
 		newStartCase("cold-400k-slow", 400_000, tailLatency),
 		newStartCase("cold-1m-slow", 1_000_000, tailLatency),

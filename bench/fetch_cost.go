@@ -119,7 +119,7 @@ func measureUpload(w *worker) {
 	var totalBytes, attesterBytes int64
 	for _, r := range n.takeRequests() {
 		totalBytes += r.UploadBytes
-		if strings.Contains(r.Path, "/attester/") {
+		if strings.Contains(r.Path, attesterRoute) {
 			attesterBytes = max(attesterBytes, r.UploadBytes)
 		}
 	}

@@ -54,7 +54,9 @@ func measureLinkReorgs(w *worker, config networkConfig, latency latencyModel) {
 			continue
 		}
 		time.Sleep(time.Until(start))
+		initialCPUTime := readCPUTime(d.process.GetID())
 		end, samples := w.waitForAttesters(d)
+		w.addDuration("reorg_cpu", readCPUTime(d.process.GetID())-initialCPUTime)
 		time.Sleep(slotDuration / 4) // A cancelled request is traced when it ends.
 		w.addDuration("reorg", end.Sub(start))
 		w.recordTimeShares("reorg", start, end, samples, n.takeRequests())

@@ -25,13 +25,17 @@ import (
 // linkChunkBytes is what a connection sends before the next one has its turn on the link.
 const linkChunkBytes = 16 << 10
 
+const attesterRoute, committeesRoute = "/attester/", "/committees"
+
 // networkConfig describes beacon nodes that a daemon reaches over one link.
 type networkConfig struct {
 	Nodes []beacontest.Config
 	// BitsPerSecond is the link's rate in each direction. Zero is unlimited.
 	BitsPerSecond float64
-	// ServesGzip compresses the responses to POST requests that accept it, as a reverse proxy can.
+	// ServesGzip compresses large responses to requests that accept it, as a reverse proxy can.
 	ServesGzip bool
+	// RefusesCommittees answers the committees route with status 404.
+	RefusesCommittees bool
 }
 
 // tracedRequest is one request as its beacon node saw it. The sizes are those of the bodies on the link.
@@ -116,6 +120,10 @@ func (s *networkServer) newNodeHandler(index int, node *beacontest.Node) http.Ha
 			node.ServeHTTP(writer, request)
 			return
 		}
+		if s.config.RefusesCommittees && strings.HasSuffix(request.URL.Path, committeesRoute) {
+			http.NotFound(writer, request)
+			return
+		}
 		ctx, now := request.Context(), time.Now()
 		trace := &tracedRequest{Node: index, Path: request.URL.Path, ReceivedAt: now, UploadedAt: now}
 		defer func() {
@@ -128,7 +136,8 @@ func (s *networkServer) newNodeHandler(index int, node *beacontest.Node) http.Ha
 		forwarded.Body = io.NopCloser(&linkReader{ctx, s.uplink, request.Body, trace})
 		response := &encodedResponse{writer, &linkWriter{ctx, s.downlink, writer, trace}}
 		acceptsGzip := strings.Contains(request.Header.Get("Accept-Encoding"), "gzip")
-		if s.config.ServesGzip && acceptsGzip && request.Method == http.MethodPost {
+		isLarge := request.Method == http.MethodPost || strings.HasSuffix(request.URL.Path, committeesRoute)
+		if s.config.ServesGzip && acceptsGzip && isLarge {
 			writer.Header().Set("Content-Encoding", "gzip")
 			// The default level of nginx.
 			compressor := fatal.RequireValue(gzip.NewWriterLevel(response.body, gzip.BestSpeed))

@@ -51,7 +51,12 @@ func (w *worker) hasCanonicalAnswer(d *daemon) bool {
 	now := time.Now()
 	slot := w.chain.GetSlot(w.chain.GetElapsed(now))
 	root := w.chain.GetCanonicalRoot(duty.Attester, w.chain.GetEpoch(slot), w.chain.GetElapsed(now))
-	index := listAssigned(w.chain, duty.Attester, slot, root)[0]
+	var index duty.ValidatorIndex
+	for index = range w.chain.GetDuties(duty.Attester, w.chain.GetEpoch(slot), root).GetValidators(slot) {
+		if int(index) < w.ValidatorCount {
+			break
+		}
+	}
 	result := fatal.RequireValue(d.newClient().QueryDuty(context.Background(), duty.Attester, slot, index))
 	fatal.ExitOnError(checkResult(w.chain, slot, index, &result, now))
 	return result.Status == duty.Assigned && result.DependentRoot == root

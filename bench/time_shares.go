@@ -82,7 +82,7 @@ func (w *worker) recordTimeShares(job string, start, end time.Time, samples []th
 		w.addValues(job+"_percent_"+activity, 100*float64(count)/float64(max(len(samples), 1)))
 	}
 	w.recordPhase(job+"_phase_lookup", start, end, requests, "/validators")
-	resolvedAt := w.recordPhase(job+"_phase_attesters", start, end, requests, "/attester/")
+	resolvedAt := w.recordPhase(job+"_phase_attesters", start, end, requests, attesterRoute)
 	var downloadBytes int64
 	for _, r := range requests {
 		if r.ReceivedAt.Before(resolvedAt) { // The request for the next epoch follows.
@@ -103,7 +103,8 @@ func (w *worker) recordTimeShares(job string, start, end time.Time, samples []th
 func (w *worker) recordPhase(metric string, start, end time.Time, requests []tracedRequest, route string) time.Time {
 	var first, last time.Time
 	for _, r := range requests {
-		if !strings.Contains(r.Path, route) || r.UploadBytes <= maxProbeBodySize {
+		isOfRoute := strings.Contains(r.Path, route) && r.UploadBytes > maxProbeBodySize
+		if !isOfRoute && (route != attesterRoute || !strings.HasSuffix(r.Path, committeesRoute)) {
 			continue
 		}
 		if first.IsZero() {

@@ -76,6 +76,13 @@ type StateLookupProvider interface {
 	PostStateValidators(ctx context.Context, stateRoot duty.Root, ids []ValidatorID, addRow func(*Validator) error) error
 }
 
+// CommitteeProvider is an optional extension of Client, under the same rules. With it, the attester duties of a long list
+// take a fraction of the bytes.
+type CommitteeProvider interface {
+	// GetCommittees is GET /beacon/states/head/committees?epoch={epoch}.
+	GetCommittees(ctx context.Context, epoch duty.Epoch, addRow func(*Committee) error) error
+}
+
 // SlotDurationScheduleKey is the key of GetSpec whose value is a JSON array of objects with EPOCH and SLOT_DURATION_MS.
 const SlotDurationScheduleKey = "SLOT_DURATION_SCHEDULE"
 

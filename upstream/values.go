@@ -26,6 +26,14 @@ type Header struct {
 	Date time.Time
 }
 
+// Committee is one attestation committee.
+type Committee struct {
+	Slot  duty.Slot
+	Index uint64
+	// Validators is in the order of their positions.
+	Validators []duty.ValidatorIndex
+}
+
 // SyncStatus is the node's own report of its progress.
 type SyncStatus struct {
 	HeadSlot duty.Slot

@@ -20,8 +20,8 @@ type attempt struct {
 	request   exchange.Request
 	onStarted func()
 	response  exchange.Response
-	// canPrefetch lets a lookup have several requests in flight.
-	canPrefetch bool
+	// isConcurrent lets the attempt have several requests in flight.
+	isConcurrent bool
 	// hasRows is true once the current batch has delivered a row. rowErr is the first error of its callback.
 	hasRows bool
 	rowErr  error
@@ -37,12 +37,12 @@ func Execute(ctx context.Context, client upstream.Client, request exchange.Reque
 	return (&attempt{client: client, request: request, onStarted: onStarted}).executeRequest(ctx)
 }
 
-// ExecuteConcurrently is Execute, but sends the batches of a long lookup concurrently. onStarted must not be nil. It is
-// called on the caller's goroutine, or from the client's callbacks.
+// ExecuteConcurrently is Execute, but has several requests in flight for a long list: the batches of a lookup, or the
+// committees and their sample. onStarted must not be nil.
 func ExecuteConcurrently(
 	ctx context.Context, client upstream.Client, request exchange.Request, onStarted func(),
 ) exchange.Response {
-	return (&attempt{client: client, request: request, onStarted: onStarted, canPrefetch: true}).executeRequest(ctx)
+	return (&attempt{client: client, request: request, onStarted: onStarted, isConcurrent: true}).executeRequest(ctx)
 }
 
 func (a *attempt) executeRequest(ctx context.Context) exchange.Response {

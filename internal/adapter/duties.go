@@ -22,6 +22,11 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 	if a.canConfirmCommittee() {
 		return a.confirmCommittee(ctx)
 	}
+	if a.canReadCommittees() {
+		if a.response.Set = a.readCommittees(ctx); a.response.Set != nil {
+			return nil
+		}
+	}
 	request, progress := &a.request, a.getProgress()
 	registry := request.Registry
 	if request.Indices != nil {

@@ -34,7 +34,7 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	}
 	batches, fetchBatchRows := a.listLookupBatches(progress.IDCount, maxIDCount), fetchRows
 	// An upstream that has refused a batch, for its size or for a rate limit, gets one at a time.
-	if a.canPrefetch && a.request.MaxIDCount == 0 && a.request.Progress == nil {
+	if a.isConcurrent && a.request.MaxIDCount == 0 && a.request.Progress == nil {
 		prefetcher, stop := newPrefetcher(ctx, fetchRows, batches, a.onStarted)
 		defer stop()
 		batches, fetchBatchRows = prefetcher.listBatches, prefetcher.fetchRows

@@ -22,6 +22,8 @@ type httpCall struct {
 	query string
 	// body is the JSON of a POST. Without it the method is GET.
 	body *idList
+	// maxRowCount is zero for a response without rows.
+	maxRowCount int
 	// accept is the expected media type. The default is JSON.
 	accept string
 	// date, if set, receives the Date header of a response with status 200, unless it is missing or malformed.
@@ -37,13 +39,15 @@ func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request 
 	if call.body != nil {
 		request.Method, request.ContentLength = http.MethodPost, call.body.getLength()
 		request.Header.Set("Content-Type", "application/json")
-		c.link.offerCompression(request.Header)
 		// This header is not sent. It lets the transport resend a POST that met a closed idle connection.
 		request.Header["Idempotency-Key"] = nil
 		request.GetBody = func() (io.ReadCloser, error) {
 			return io.NopCloser(monitorBody(ctx, call.body.newReader(), request.ContentLength)), nil
 		}
 		request.Body, _ = request.GetBody()
+	}
+	if call.maxRowCount > 0 {
+		c.link.offerCompression(request.Header)
 	}
 	return request.WithContext(ctx)
 }
@@ -58,7 +62,7 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 		// Do wraps every cause in a url.Error, which quotes the URL.
 		return fmt.Errorf("%s: %w", call.path, c.redactError(ctx, errors.Unwrap(err)))
 	}
-	if call.body != nil { // Only the responses to a list of validators are large.
+	if call.maxRowCount > 0 {
 		response.Body = &meteredBody{ReadCloser: response.Body, meter: &c.link}
 	}
 	defer response.Body.Close()
@@ -67,8 +71,10 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	}
 	if call.body != nil {
 		call.body.release()
+	}
+	if call.maxRowCount > 0 {
 		// The status of a rejection is its result, even if the body is invalid.
-		if err := decodeContent(response, getMaxBodySize(call.body.count)); err != nil && response.StatusCode == http.StatusOK {
+		if err := decodeContent(response, getMaxBodySize(call.maxRowCount)); err != nil && response.StatusCode == http.StatusOK {
 			return fmt.Errorf("%s: %w: %w", call.path, upstream.ErrInvalidResponse, c.redactError(ctx, err))
 		}
 	}
@@ -91,6 +97,7 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 
 // fetchJSON performs call, and reads the members of its response. The body can have at most maxRowCount rows.
 func (c *Client) fetchJSON(ctx context.Context, call httpCall, maxRowCount int, listMembers func(*responseBody) []member) error {
+	call.maxRowCount = maxRowCount
 	return c.sendRequest(ctx, call, func(response *http.Response) error {
 		body := &responseBody{reader: response.Body, maxRowCount: maxRowCount}
 		return body.readDocument(listMembers(body))

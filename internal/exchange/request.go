@@ -71,6 +71,9 @@ type Request struct {
 	// StateRoot is the state of LookUpInState.
 	StateRoot duty.Root
 
+	// IsFirstAttempt is true if no other request has been sent for the same need.
+	IsFirstAttempt bool
+
 	// Negotiation.PrepareRequest sets the remaining fields.
 
 	// IsFallback selects the second variant of the request:
