@@ -16,6 +16,8 @@ const (
 	transferSampleInterval = time.Second
 	// A part is about 512 validators of a lookup, as when its rows are counted: their keys, or their rows.
 	uploadPartBytes, downloadPartBytes = 48 << 10, 256 << 10
+	// maxBodyReadBytes is what HTTP/1.1 reads at a time. HTTP/2 would read 512 KiB, which a slow link sends for minutes.
+	maxBodyReadBytes = 32 << 10
 )
 
 // TransferMonitor reports the progress of a slow request that has no rows yet: its body is being sent, or a host's client reads
@@ -41,7 +43,7 @@ type countedBody struct {
 }
 
 func (b countedBody) Read(buffer []byte) (int, error) {
-	count, err := b.Reader.Read(buffer)
+	count, err := b.Reader.Read(buffer[:min(len(buffer), maxBodyReadBytes)])
 	b.monitor.bodyByteCount.Add(uint64(count))
 	return count, err
 }

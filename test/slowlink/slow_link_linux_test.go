@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/scheduler"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // slowLookups serves lookups that progress, and do not finish within a test.
@@ -153,9 +152,7 @@ func TestSlowUploadOverHTTP2OutlastsTheRequestTimeout(t *testing.T) {
 	checkFirstUploadSurvives(t, true)
 }
 
-// The transport reads the body in parts that take longer than the 3 s after which a request counts as lost.
 func TestSlowUploadOverHTTP2IsNotRepeated(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "slow-upload-is-repeated", "[2-9] lookups share the link")
 	f := newFixture(t)
 	var lookups slowLookups
 	lookups.checkOneRemains(t, f, f.serveLookups(t, true, lookups.newHandler(readSlowly)))
