@@ -165,7 +165,8 @@ func (s *Schedule) findExpectedCommittee(duties *epochDuties) *dutyset.Set {
 func (s *Schedule) getPrefetchTime() time.Time {
 	start := s.getEpochTime(minPrefetchPhase)
 	window := min(s.getEpochTime(maxPrefetchPhase).Sub(start), maxPrefetchWindow)
-	return start.Add(time.Duration(s.prefetchPhase * float64(window)))
+	share := maxSpreadListLength / float64(max(s.validators.registry.GetValidatorCount(), maxSpreadListLength))
+	return start.Add(time.Duration(s.prefetchPhase * share * float64(window)))
 }
 
 // getEpochTime returns the time at a fraction of the current epoch.

@@ -27,6 +27,10 @@ const minPrefetchPhase, maxPrefetchPhase = 0.03, 0.45
 // the next epoch. 900 processes then use half of an upstream that serves 120 requests/s (journal/bugs/late-prefetch.md).
 const maxPrefetchWindow = 45 * time.Second
 
+// maxSpreadListLength is the longest list that uses the whole window. Fewer processes of a longer one share an upstream,
+// and each has more to lose, so its window shrinks in proportion.
+const maxSpreadListLength = 64
+
 // Chain is what the upstreams have shown about the canonical chain. Its methods have no side effect.
 type Chain interface {
 	// GetChoice returns the vote on boundary, or nil unless that is the current or the previous epoch's.
