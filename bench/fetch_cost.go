@@ -113,17 +113,20 @@ func measureUpload(w *worker) {
 	d.arguments = slices.Delete(d.arguments, offsetsIndex, offsetsIndex+2)
 	d.startUntilReady()
 	time.Sleep(uploadSlotsPerEpoch * uploadSlotDuration)
-	n.takeRequests()
+	w.addValues("requests_at_start", float64(len(n.takeRequests())))
 	time.Sleep(time.Duration(w.SlotCount) * uploadSlotsPerEpoch * uploadSlotDuration)
 	w.waitForAttesters(d)
 	var totalBytes, attesterBytes int64
-	for _, r := range n.takeRequests() {
+	requests := n.takeRequests()
+	for _, r := range requests {
+		logRequest("upload", requests[0].ReceivedAt, r)
 		totalBytes += r.UploadBytes
 		if strings.Contains(r.Path, attesterRoute) {
 			attesterBytes = max(attesterBytes, r.UploadBytes)
 		}
 	}
 	w.addValues("upload_per_epoch_mb", float64(totalBytes)/1e6/float64(w.SlotCount))
+	w.addValues("requests_per_epoch", float64(len(requests))/float64(w.SlotCount))
 	w.addValues("floor_upload_per_epoch_mb", float64(attesterBytes)/1e6)
 	d.terminateProcess()
 }

@@ -88,14 +88,19 @@ func (w *worker) recordTimeShares(job string, start, end time.Time, samples []th
 		if r.ReceivedAt.Before(resolvedAt) { // The request for the next epoch follows.
 			downloadBytes += r.DownloadBytes
 		}
-		if os.Getenv(traceVariable) != "" {
-			getMilliseconds := func(at time.Time) int64 { return max(at.Sub(start).Milliseconds(), -1) }
-			log.Printf("%s of %d ms: node %d %s: received %d, uploaded %d, answered %d, done %d; %d up, %d down, cancelled %t",
-				job, getMilliseconds(end), r.Node, r.Path, getMilliseconds(r.ReceivedAt), getMilliseconds(r.UploadedAt),
-				getMilliseconds(r.AnsweredAt), getMilliseconds(r.DoneAt), r.UploadBytes, r.DownloadBytes, r.IsCancelled)
-		}
+		logRequest(fmt.Sprint(job, " of ", end.Sub(start).Round(time.Millisecond)), start, r)
 	}
 	w.addValues(job+"_download_mb", float64(downloadBytes)/1e6)
+}
+
+// logRequest logs r with its times in milliseconds since start, if traceVariable is set.
+func logRequest(job string, start time.Time, r tracedRequest) {
+	if os.Getenv(traceVariable) == "" {
+		return
+	}
+	getOffset := func(at time.Time) int64 { return max(at.Sub(start).Milliseconds(), -1) }
+	log.Printf("%s: node %d %s: received %d, uploaded %d, answered %d, done %d; %d up, %d down, cancelled %t", job, r.Node, r.Path,
+		getOffset(r.ReceivedAt), getOffset(r.UploadedAt), getOffset(r.AnsweredAt), getOffset(r.DoneAt), r.UploadBytes, r.DownloadBytes, r.IsCancelled)
 }
 
 // recordPhase adds when the first request of a route that names many validators was received, and when the last was done.
