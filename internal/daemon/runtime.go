@@ -45,9 +45,9 @@ func updateHeadroom(struct{}) {
 
 var headroomPercent atomic.Uint64
 
-// getHeadroomPercent gives headroom only to the scannable bytes of a large heap, because a collection's cost follows
+// getHeadroomPercent lets a large heap grow by its scannable bytes, because a collection's cost follows
 // those. The result is a multiple of 5, so that it seldom changes.
 func getHeadroomPercent(liveBytes, scannableBytes uint64) uint64 {
-	percent := max(maxHeadroomPercent*scannableBytes, 100*minHeadroomBytes) / max(liveBytes, 1)
+	percent := 100 * max(scannableBytes, minHeadroomBytes) / max(liveBytes, 1)
 	return min(max(percent/5*5, 5), maxHeadroomPercent)
 }
