@@ -16,8 +16,12 @@ const (
 	dueInNextEpoch
 )
 
-// priorityDuration is how long a missing set of the current epoch delays the request for the next epoch.
-const priorityDuration = 2 * time.Second
+const (
+	// priorityDuration is how long a missing set of the current epoch delays the request for the next epoch.
+	priorityDuration = 2 * time.Second
+	// priorityPerValidator extends that by the transfer of an attester row at 20 Mbit/s.
+	priorityPerValidator = 100 * time.Microsecond
+)
 
 // renewalScope is the Fetch.Upstream that tells a renewal apart from another lookup.
 const renewalScope = 1
@@ -63,7 +67,7 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 		if !s.isSetNeeded(duties) {
 			continue
 		}
-		switch readyAt := max(getInstant(now, s.getFetchTime(duties, maxDrift)), s.getPriorityEnd(duties)); {
+		switch readyAt := max(getInstant(now, s.getFetchTime(duties, maxDrift)), s.getPriorityEnd(duties, now)); {
 		case readyAt > now.Elapsed:
 			nextDeadline = min(nextDeadline, readyAt)
 		case duties.IsRootless:
@@ -96,11 +100,18 @@ func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 
 // getPriorityEnd returns until when the request for duties waits for the set of the current epoch, or zero. After a start or a reorg
 // all processes fetch at once, so the duties that are due sooner go first.
-func (s *Schedule) getPriorityEnd(duties *epochDuties) clock.Instant {
-	if current := s.findEpochDuties(duties.endpoint, s.epoch); duties.epoch > s.epoch && current != nil && current.activeSet == nil {
-		return current.missingSince.Add(priorityDuration)
+// The extension for a long list ends while that transfer still fits before the next epoch.
+func (s *Schedule) getPriorityEnd(duties *epochDuties, now *clock.Reading) clock.Instant {
+	current := s.findEpochDuties(duties.endpoint, s.epoch)
+	if duties.epoch <= s.epoch || current == nil || current.activeSet != nil {
+		return 0
 	}
-	return 0
+	end := current.missingSince.Add(priorityDuration)
+	if duties.endpoint != dutyset.AttesterEndpoint {
+		return end
+	}
+	transferTime := time.Duration(len(s.validators.registry.GetIndices())) * priorityPerValidator
+	return max(end, min(end.Add(transferTime), now.GetInstant(now.Estimate, s.getEpochTime(1).Add(-transferTime))))
 }
 
 // getFetchTime returns the earliest time at which duties is requested.

@@ -1,6 +1,7 @@
 package schedule_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,27 +13,54 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestLongListIsPrefetchedEarly(t *testing.T) {
-	const epoch, lastPhase = 10, 0.999
-	spec := &duty.ChainSpec{
-		GenesisTime: time.Unix(0, 0), SlotDuration: 12 * time.Second, SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 256,
-		GloasForkEpoch: duty.FarFutureEpoch,
+const testEpoch = 10
+
+var testSpec = &duty.ChainSpec{
+	GenesisTime: time.Unix(0, 0), SlotDuration: 12 * time.Second, SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 256,
+	GloasForkEpoch: duty.FarFutureEpoch,
+}
+
+// newScheduleWithoutSets returns a schedule whose prefetch is at the end of its window.
+func newScheduleWithoutSets(t *testing.T, validatorCount duty.ValidatorIndex) *schedule.Schedule {
+	var validators []duty.Validator
+	var rows []dutyset.LookupRow
+	for index := range validatorCount {
+		validators = append(validators, duty.Validator{Index: index})
+		rows = append(rows, dutyset.LookupRow{Index: index, PublicKey: duty.PublicKey{1, byte(index), byte(index >> 8)}})
 	}
-	for validatorCount, expected := range map[duty.ValidatorIndex]time.Duration{4: 56 * time.Second, 640: 16 * time.Second, 40_000: 12 * time.Second} {
-		var validators []duty.Validator
-		var rows []dutyset.LookupRow
-		for index := range validatorCount {
-			validators = append(validators, duty.Validator{Index: index})
-			rows = append(rows, dutyset.LookupRow{Index: index, PublicKey: duty.PublicKey{1, byte(index), byte(index >> 8)}})
+	listed, err := dutyset.NewRegistry(validators)
+	require.NoError(t, err)
+	s := schedule.New(verifiedChain{}, dutysettest.ApplyLookup(listed, rows), 0.999)
+	s.SetEpoch(testSpec, testEpoch, testEpoch)
+	return s
+}
+
+// measurePrefetchDelay returns how long after offset into the epoch the next attesters are requested, if all sets are
+// missing from then on.
+func measurePrefetchDelay(s *schedule.Schedule, offset time.Duration) (delay time.Duration) {
+	isPrefetch := func(fetch schedule.Fetch) bool {
+		return fetch.Request.Endpoint == dutyset.AttesterEndpoint && fetch.Request.Epoch > testEpoch
+	}
+	for ; ; delay += time.Second {
+		now := clock.Reading{Estimate: testSpec.EpochStart(testEpoch).Add(offset + delay), Elapsed: clock.Instant(1).Add(delay)}
+		s.ApplyRootsInUse(now.Elapsed)
+		if fetches, _ := s.AppendFetches(nil, &now, 0); slices.ContainsFunc(fetches, isPrefetch) {
+			return delay
 		}
-		listed, err := dutyset.NewRegistry(validators)
-		require.NoError(t, err)
-		s := schedule.New(verifiedChain{}, dutysettest.ApplyLookup(listed, rows), lastPhase)
-		s.SetEpoch(spec, epoch, epoch)
-		now := clock.NewEstimator(clock.Config{}).Read(clock.Sample{Wall: spec.EpochStart(epoch)})
-		_, deadline := s.AppendFetches(nil, &now, 0)
-		if actual := deadline.Sub(now.Elapsed).Round(time.Second); actual != expected {
-			t.Errorf("%d validators: the prefetch is due after %s, expected %s", validatorCount, actual, expected)
+	}
+}
+
+func TestPrefetchOfALongListIsEarlyAndFollowsTheCurrentEpoch(t *testing.T) {
+	for _, test := range []struct {
+		validatorCount   duty.ValidatorIndex
+		offset, expected time.Duration
+	}{
+		{4, 0, 57 * time.Second}, {640, 0, 17 * time.Second}, {40_000, 0, 12 * time.Second},
+		{4, time.Minute, 3 * time.Second}, {40_000, time.Minute, 6 * time.Second},
+		{40_000, 377 * time.Second, 3 * time.Second}, {40_000, 381 * time.Second, 2 * time.Second},
+	} {
+		if actual := measurePrefetchDelay(newScheduleWithoutSets(t, test.validatorCount), test.offset); actual != test.expected {
+			t.Errorf("%+v: the next attesters are requested after %s", test, actual)
 		}
 	}
 }
