@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
@@ -51,10 +52,16 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	return list.needs
 }
 
+// maxAnticipatedLatency is the latency of a lookup beyond which either the probes have finished too, or they wait in a
+// queue that further requests would lengthen.
+const maxAnticipatedLatency = time.Second
+
 // findHeldLookup returns the result of the first lookup that awaits its admission, and is of an upstream of this chain, or nil.
 func (m *Machine) findHeldLookup() *dutyset.Registry {
 	for index := range m.heldInputs {
-		if h := &m.heldInputs[index]; h.omissions != nil && m.identity.GetState(h.upstream) == identity.Matching {
+		h := &m.heldInputs[index]
+		isPromptLookup := h.omissions != nil && h.receivedAt.Sub(h.attempt.SentAt) <= maxAnticipatedLatency
+		if isPromptLookup && m.identity.GetState(h.upstream) == identity.Matching {
 			return h.omissions.registry
 		}
 	}
