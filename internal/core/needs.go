@@ -56,8 +56,12 @@ func (m *Machine) listNeeds() []dispatch.Need {
 // queue that further requests would lengthen.
 const maxAnticipatedLatency = time.Second
 
-// findHeldLookup returns the result of the first lookup that awaits its admission, and is of an upstream of this chain, or nil.
+// findHeldLookup returns the result of the first lookup that awaits the vote, and is of an upstream of this chain, or nil.
+// A sole upstream's lookup awaits no vote.
 func (m *Machine) findHeldLookup() *dutyset.Registry {
+	if len(m.upstreams) == 1 {
+		return nil
+	}
 	for index := range m.heldInputs {
 		h := &m.heldInputs[index]
 		isPromptLookup := h.omissions != nil && h.receivedAt.Sub(h.attempt.SentAt) <= maxAnticipatedLatency
