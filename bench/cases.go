@@ -48,6 +48,7 @@ func listExclusiveCases() []benchmarkCase {
 	return []benchmarkCase{
 		{"peak-120k", 120_000, 1, measurePeak},
 		{"peak-400k", 400_000, 1, measurePeak},
+		{"peak-400k-tls", 400_000, 1, measurePeakWithTLS},
 		{"peak-1m", 1_000_000, 1, measurePeak},
 		{"overload-40k", 40_000, 1, measureOverload},
 		{"overload-400k", 400_000, 1, measureOverload},

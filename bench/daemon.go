@@ -65,6 +65,7 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 		"run", dataFlag, runtimeFlag, "--validators", listPath, "--beacon-nodes", config.BeaconNodes[0], "--listen", "127.0.0.1:0",
 		"--max-drift", config.MaxDrift.String(), "--duty-offsets", strings.Join(offsets, ","),
 	}}
+	d.arguments = append(d.arguments, w.writeCredentials()...)
 	if w.CommitLead > 0 {
 		d.arguments = append(d.arguments, "--commit-lead", w.CommitLead.String())
 	}
@@ -107,7 +108,7 @@ func (d *daemon) startProcess() {
 // startUntilListening sets d.address to the one that the daemon logs.
 func (d *daemon) startUntilListening() {
 	d.startProcess()
-	pattern := regexp.MustCompile(`dutyd started.*http://([0-9.:]+)\W`)
+	pattern := regexp.MustCompile(`dutyd started.*https?://([0-9.:]+)\W`)
 	waitUntil("the daemon logs its address", func() bool {
 		match := pattern.FindSubmatch(fatal.RequireValue(os.ReadFile(d.getLogPath())))
 		if match != nil {
@@ -137,7 +138,7 @@ func (d *daemon) waitUntilReady(interval time.Duration) {
 	})
 }
 
-func (d *daemon) getURL() string { return "http://" + d.address }
+func (d *daemon) getURL() string { return d.instance.getScheme() + "://" + d.address }
 
 // terminateProcess requires exit status 0 after SIGTERM, and returns the time until the exit.
 func (d *daemon) terminateProcess() time.Duration {

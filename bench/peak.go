@@ -27,9 +27,15 @@ const (
 	// The measured slots start at peakFirstSlot, 10 slots before an epoch's end. The reorg is in peakReorgSlot.
 	peakFirstSlot = (startSlot/slotsPerEpoch+2)*slotsPerEpoch - 10
 	peakReorgSlot = peakFirstSlot + 3
-	// connectionLead is how long before the measured slots the streams connect.
-	connectionLead = 2 * slotDuration
 )
+
+// getConnectionLead returns how long before the measured slots the streams connect.
+func (i *instance) getConnectionLead() time.Duration {
+	if i.Certificate != nil {
+		return 5 * slotDuration
+	}
+	return 2 * slotDuration
+}
 
 // peakConfig describes one application of the peak load, to the daemon or to the floor.
 type peakConfig struct {
@@ -58,11 +64,17 @@ func measurePeak(w *worker) {
 	}
 }
 
-// restartChain moves the genesis so that peakFirstSlot starts after startDuration and connectionLead.
+// measurePeakWithTLS gives every stream and query a scoped token.
+func measurePeakWithTLS(w *worker) {
+	w.enableTLS()
+	measurePeak(w)
+}
+
+// restartChain moves the genesis so that peakFirstSlot starts after startDuration and the connection lead.
 func (w *worker) restartChain(startDuration time.Duration) {
 	config := w.chain.GetConfig()
 	config.Reorgs = nil
-	config.GenesisTime = time.Now().Add(startDuration + connectionLead - peakFirstSlot*slotDuration).Truncate(slotDuration)
+	config.GenesisTime = time.Now().Add(startDuration + w.getConnectionLead() - peakFirstSlot*slotDuration).Truncate(slotDuration)
 	w.chain = fatal.RequireValue(beacontest.NewChain(config))
 }
 
@@ -144,7 +156,11 @@ func (w *worker) repeatScrapes(d *daemon, config *peakConfig) {
 // timeRequest adds the duration of a successful request, and returns false after status 400.
 func (w *worker) timeRequest(metric, url string) bool {
 	start := time.Now()
-	response, err := http.Get(url)
+	request := fatal.RequireValue(http.NewRequest(http.MethodGet, url, nil))
+	if w.Certificate != nil {
+		request.Header.Set("Authorization", "Bearer "+monitorToken)
+	}
+	response, err := http.DefaultClient.Do(request)
 	fatal.ExitOnError(err)
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusBadRequest {

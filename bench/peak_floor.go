@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -63,13 +64,16 @@ func runPeakFloor(config peakConfig) {
 		selectReno(connection)
 		return ctx
 	}}
-	go func() { fatal.ExitOnError(server.Serve(openInheritedListener())) }()
+	go func() { fatal.ExitOnError(server.Serve(f.wrapListener(openInheritedListener()))) }()
 	f.sendBroadcasts(f.listBroadcasts(config.getLastSlot()))
 	select {}
 }
 
 // selectReno avoids the pacing of BBR, as the daemon does on a loopback address.
 func selectReno(connection net.Conn) {
+	if encrypted, hasTLS := connection.(*tls.Conn); hasTLS {
+		connection = encrypted.NetConn()
+	}
 	fatal.ExitOnError(fatal.RequireValue(connection.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
 		fatal.ExitOnError(unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
 	}))

@@ -20,10 +20,10 @@ import (
 
 // recordedStream holds a response and the arrival times of its bytes. It is decoded after the measurement.
 type recordedStream struct {
-	cluster  string
-	members  []duty.ValidatorIndex
-	data     []byte
-	receipts []receipt
+	cluster, token string
+	members        []duty.ValidatorIndex
+	data           []byte
+	receipts       []receipt
 }
 
 // receipt is one read of a stream, which ended at offset.
@@ -40,7 +40,7 @@ func (w *worker) listPeakStreams() []recordedStream {
 	}
 	streams := make([]recordedStream, min(maxClusterStreamCount/w.Divisor, len(members)))
 	for index := range streams {
-		streams[index] = recordedStream{cluster: getClusterID(index), members: members[getClusterID(index)]}
+		streams[index] = recordedStream{cluster: getClusterID(index), token: getTenantToken(index), members: members[getClusterID(index)]}
 	}
 	return streams
 }
@@ -53,7 +53,7 @@ func runPeakStreams(config peakConfig) {
 	}
 	gcPercent := debug.SetGCPercent(-1)
 	start := w.chain.GetSpec().SlotStart(peakFirstSlot)
-	time.Sleep(time.Until(start.Add(-connectionLead)))
+	time.Sleep(time.Until(start.Add(-w.getConnectionLead())))
 	var dialers errgroup.Group
 	var readers sync.WaitGroup
 	dialers.SetLimit(queryConnectionCount)
@@ -82,10 +82,11 @@ func (s *recordedStream) reserveMemory(slotCount int) {
 
 // openConnection returns once the response has begun. HTTP/1.0 has no chunk framing.
 func (s *recordedStream) openConnection(config *peakConfig) net.Conn {
-	connection := fatal.RequireValue(net.Dial("tcp", config.Address))
+	connection := config.Instance.dialServer(config.Address)
 	end := config.Chain.GenesisTime.Add(config.Chain.GetSlotStart(config.getLastSlot() + 1))
 	fatal.ExitOnError(connection.SetDeadline(end.Add(waitTimeout)))
-	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s&from_slot=%d&to_slot=%d HTTP/1.0\r\n\r\n", s.cluster, peakFirstSlot, config.getLastSlot()))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s&from_slot=%d&to_slot=%d HTTP/1.0\r\n%s\r\n",
+		s.cluster, peakFirstSlot, config.getLastSlot(), config.Instance.formatAuthorization(s.token)))
 	fatal.ExitOnError(s.recordRead(connection))
 	return connection
 }

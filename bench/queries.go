@@ -55,7 +55,7 @@ func (q *queryLoad) sendQueries(ctx context.Context) float64 {
 	// Connecting is not timed: the socket that grows this process's descriptor table waits for an RCU grace period.
 	var connections [queryConnectionCount]net.Conn
 	for index := range connections {
-		connections[index] = fatal.RequireValue(net.Dial("tcp", q.address))
+		connections[index] = q.dialServer(q.address)
 	}
 	start, initialCount := time.Now(), q.total.Load()
 	var group sync.WaitGroup
@@ -87,7 +87,7 @@ func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, star
 // sendQuery checks the answer, and returns the time from scheduledAt until it arrived.
 func (q *queryLoad) sendQuery(connection net.Conn, reader *bufio.Reader, index duty.ValidatorIndex, scheduledAt time.Time) time.Duration {
 	slot := q.getCurrentSlot() + rand.N[duty.Slot](slotsPerEpoch)
-	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n\r\n", slot, index, q.address))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n%s\r\n", slot, index, q.address, q.formatAuthorization(queryToken)))
 	var line []byte
 	for !bytes.HasPrefix(line, []byte("{")) {
 		line = fatal.RequireValue(reader.ReadSlice('\n'))

@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/harness"
 )
 
 const (
@@ -46,6 +47,8 @@ type instance struct {
 	// CommitLead and NeighborCgroup are for the host cases. RuntimeDirectory replaces Directory for the marker unless empty.
 	CommitLead                       time.Duration
 	NeighborCgroup, RuntimeDirectory string
+	// Certificate is nil unless the case has TLS and tokens.
+	Certificate *harness.Certificate
 }
 
 // worker runs one instance of a case on a chain with a new seed. The node manages every validator of that chain.
