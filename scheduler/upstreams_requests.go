@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/internal/adapter"
@@ -43,6 +44,7 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 	reportUpload := func() { reportProgress(core.UploadProgressed{RequestID: request.ID}) }
 	reportPart := func() { reportProgress(core.ResponseStarted{RequestID: request.ID}) }
 	var monitor beaconhttp.TransferMonitor
+	var partCount atomic.Int64
 	requestCtx := timedCtx
 	if request.Kind == exchange.LookUpValidators || request.Kind == exchange.FetchDuties {
 		requestCtx = monitor.TraceRequests(timedCtx)
@@ -51,6 +53,10 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 	response := adapter.ExecuteConcurrently(requestCtx, pool.clients[request.Upstream], request, func() {
 		monitor.SkipRequest() // Its rows show its progress from here on.
 		reportPart()
+		// Decoding a large set would take a processor from the deliveries. A short response never waits.
+		if partCount.Add(1) > 1 {
+			d.log.WaitForBroadcast()
+		}
 	})
 	duration := time.Since(startedAt)
 	if ctx.Err() == nil {

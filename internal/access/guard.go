@@ -47,5 +47,7 @@ func (g *Guard) NewTLSConfig() *tls.Config {
 	return &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.GetCertificate(), nil },
 		NextProtos:     []string{"http/1.1"},
+		// A stream's event then takes one record and one system call, from its first on.
+		DynamicRecordSizingDisabled: true,
 	}
 }
