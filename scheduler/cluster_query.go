@@ -31,7 +31,7 @@ func (s *Scheduler) QueryFilteredDuty(
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
 	snapshot, elapsed := s.actor.BeginQuery()
-	if id := snapshot.Registry.FindClusterID(validator); id != "" && slices.Contains(clusterIDs, id) {
+	if id := snapshot.Registry.FindClusterID(validator); id != "" && containsCluster(clusterIDs, id) {
 		return snapshot.QueryDuty(elapsed, dutyType, slot, validator)
 	}
 	// Until its lookup, a validator of clusterIDs is known under only one of its names.
@@ -43,4 +43,10 @@ func (s *Scheduler) QueryFilteredDuty(
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonFetching}
 	}
 	return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
+}
+
+// containsCluster finds id in logarithmic time if clusterIDs is sorted, as those of a token are.
+func containsCluster(clusterIDs []string, id string) bool {
+	_, isFound := slices.BinarySearch(clusterIDs, id)
+	return isFound || slices.Contains(clusterIDs, id)
 }
