@@ -116,6 +116,7 @@ paths:
     get:
       operationId: getStatus
       summary: Describe the node.
+      description: "With the header `Prefer: return=minimal`, the response can hold only `wall`, `earliest`, `latest` and `confirmed` of `clock`."
       responses:
         "200":
           description: The node's state at one instant.

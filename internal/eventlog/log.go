@@ -23,7 +23,7 @@ var (
 	ErrClosed  = duty.ErrSubscriptionClosed
 )
 
-// ErrParked is returned to a cursor with a resume function, which now owns it. See Cursor.SetResumeFunc.
+// ErrParked is returned to a cursor with a resume function, which now owns it. See Cursor.SetResumeFuncs.
 var ErrParked = errors.New("the cursor is parked")
 
 // Log is the event log. One goroutine calls Start and Publish. The other methods are safe for concurrent use.
