@@ -2,7 +2,6 @@ package duty
 
 import (
 	"fmt"
-	"io"
 
 	"github.com/go-faster/jx"
 )
@@ -56,19 +55,6 @@ func (s *ValidatorStatus) UnmarshalJSON(data []byte) error {
 	err := validator.decodeObject(decoder)
 	*s = validator.status
 	return err
-}
-
-// DecodeValidators reads a JSON array, and calls visit for each element. visit must clone its argument to retain it.
-func DecodeValidators(reader io.Reader, visit func(*ValidatorStatus)) error {
-	const bufferBytes = 64 << 10
-	var validator validatorDecoder
-	return jx.Decode(reader, bufferBytes).Arr(func(decoder *jx.Decoder) error {
-		if err := validator.decodeObject(decoder); err != nil {
-			return err
-		}
-		visit(&validator.status)
-		return nil
-	})
 }
 
 // validatorDecoder holds the targets of the pointers in status, and reuses the strings of the previous element.

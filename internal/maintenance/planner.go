@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -41,6 +42,8 @@ type Planner struct {
 	announcements *announcements
 	// monitor is nil without Operators.
 	monitor *inspect.Monitor
+	// ownURLs has a key for each of Operators that is Node.
+	ownURLs sync.Map
 }
 
 // NewPlanner returns an error if the node does not answer.
@@ -57,8 +60,11 @@ func NewPlanner(ctx context.Context, config Config) (*Planner, error) {
 	if len(config.Operators) > 0 {
 		config.QuorumOptions.IsStopping = func(url string, status *duty.NodeStatus) bool {
 			identity := getIdentity(status)
-			isOwn := url == config.Operators[0].URL || identity == p.identity
-			return isOwn || p.announcements.isStoppingFirst(status, identity)
+			if url == config.Operators[0].URL || identity == p.identity {
+				p.ownURLs.Store(url, true)
+				return true
+			}
+			return p.announcements.isStoppingFirst(status, identity)
 		}
 		p.monitor = inspect.NewMonitor(config.Operators, config.QuorumOptions)
 	}

@@ -11,6 +11,9 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
+// maxAbsenceCount bounds the operators that an obstacle names.
+const maxAbsenceCount = 4
+
 // checkOperators returns why a cluster of this node, which is the monitor's first target, can lose its quorum.
 func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 	quorum, err := p.monitor.FetchMargins(ctx) // With a report, an error can concern only other nodes' clusters.
@@ -34,7 +37,14 @@ func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 	example := endangered[0]
 	obstacle := fmt.Sprintf("%d clusters would have no quorum, such as %q with %d of the %d operators that it needs",
 		len(endangered), example.ID, len(example.Available), quorum.Threshold)
-	if absences := describeAbsences(quorum.Operators[1:], example); len(absences) > 0 {
+	others := slices.DeleteFunc(quorum.Operators, func(operator inspect.Operator) bool {
+		_, isOwn := p.ownURLs.Load(operator.URL)
+		return isOwn
+	})
+	if absences := describeAbsences(others, example); len(absences) > maxAbsenceCount {
+		obstacle += fmt.Sprintf(" (%s, and %d more)", strings.Join(absences[:maxAbsenceCount], ", "),
+			len(absences)-maxAbsenceCount)
+	} else if len(absences) > 0 {
 		obstacle += " (" + strings.Join(absences, ", ") + ")"
 	}
 	return []string{obstacle}
