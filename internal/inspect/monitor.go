@@ -35,6 +35,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor that has not read any target.
 func NewMonitor(targets []Target, options QuorumOptions) *Monitor {
+	options.omitsShortfalls = true
 	m := &Monitor{options: options, wasListed: map[string]bool{}}
 	m.SetTargets(targets)
 	return m
@@ -77,7 +78,7 @@ func (m *Monitor) updateClusters(quorum *Quorum, nodes []*nodeState) {
 func formatSummaryInputs(nodes []*nodeState, epoch duty.Epoch) string {
 	var text strings.Builder
 	for _, node := range nodes {
-		fmt.Fprintf(&text, "%d %d %#v ", node.ReadyTypes, node.status.DisabledTypes, node.signers)
+		fmt.Fprintf(&text, "%d %d %d %#v ", node.ReadyTypes, node.status.DisabledTypes, node.eventTypes, node.signers)
 		fmt.Fprintln(&text, node.hasValidators, node.version, node.hasEvents, node.lastEventSlot,
 			node.getGenesisRoot(), node.findRoot(duty.Attester, epoch), node.findRoot(duty.Proposer, epoch))
 	}

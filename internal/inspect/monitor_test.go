@@ -22,6 +22,8 @@ type fakeOperator struct {
 	version                      atomic.Uint64
 	listCount, eventCount        atomic.Int64
 	isHung, isNotReady, isOnFork atomic.Bool
+	isFenced                     atomic.Bool
+	lastEventTypes               atomic.Value
 	signerFilter                 atomic.Pointer[duty.SubscriberFilter]
 }
 
@@ -40,11 +42,16 @@ func (o *fakeOperator) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		if o.isOnFork.Load() {
 			root = duty.Root{2}
 		}
+		var store duty.StoreStatus
+		if o.isFenced.Load() {
+			store.FencedUntil = time.Unix(1, 0)
+		}
 		signer := duty.SubscriberStatus{Filter: o.signerFilter.Load()}
 		_ = json.NewEncoder(writer).Encode(duty.NodeStatus{
 			Ready: !o.isNotReady.Load(), Epochs: []duty.EpochStatus{{Type: duty.Proposer, DependentRoot: root}},
 			Slot: 5, SnapshotVersion: o.version.Load(), Clock: duty.ClockStatus{Confirmed: true},
 			Chain: &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4}, Subscribers: []duty.SubscriberStatus{signer},
+			Store: store,
 		})
 	case path == "/v1/validators":
 		o.listCount.Add(1)
@@ -60,6 +67,7 @@ func (o *fakeOperator) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		fmt.Fprintf(writer, "[%s]", strings.Join(rows, ","))
 	default:
 		o.eventCount.Add(1)
+		o.lastEventTypes.Store(strings.Join(request.URL.Query()["types"], ","))
 		writer.WriteHeader(http.StatusNoContent)
 	}
 }
@@ -166,6 +174,17 @@ func TestMonitorFollowsSignersUnderUnchangedLists(t *testing.T) {
 		if actual := describeMargins(t, monitor, operators, "xy,xy,xy,xy"); actual != step[1] {
 			t.Errorf("a signer of cluster %s: report %q, expected %q", step[0], actual, step[1])
 		}
+	}
+}
+
+func TestMonitorReadsAttestationsOnlyDuringAFence(t *testing.T) {
+	monitor, operators := startMonitor(t, 2)
+	for _, expected := range []string{"sync_message", "attester,sync_message"} {
+		describeMargins(t, monitor, operators, "x,x")
+		if actual := operators[0].lastEventTypes.Load(); actual != expected {
+			t.Errorf("the monitor has requested the types %q, expected %q", actual, expected)
+		}
+		operators[1].isFenced.Store(true)
 	}
 }
 

@@ -74,8 +74,9 @@ type listState struct {
 }
 
 type eventState struct {
-	// lastEventSlot is the last slot that was requested.
+	// lastEventSlot is the last slot that was requested, and eventTypes the types, or nil for all.
 	lastEventSlot duty.Slot
+	eventTypes    []duty.Type
 	// events holds the duty events of the report's slots. hasEvents is false if they could not be read.
 	events    []duty.Event
 	hasEvents bool
@@ -198,6 +199,7 @@ func (n *nodeState) fetchValidators(ctx context.Context, clusterIDs []string) ([
 func (n *nodeState) fetchEvents(ctx context.Context, clusterIDs []string, firstSlot, lastSlot duty.Slot) error {
 	subscription, err := n.client.Subscribe(ctx, duty.SubscribeOptions{
 		Name: duty.ObserverPrefix + "quorum", FromSlot: &firstSlot, ToSlot: &lastSlot, Clusters: clusterIDs, OmitDefinitions: true,
+		Types: n.eventTypes,
 	})
 	if err != nil {
 		return err
@@ -214,7 +216,7 @@ func (n *nodeState) fetchEvents(ctx context.Context, clusterIDs []string, firstS
 			return err
 		}
 		if event.Kind == duty.DutyEvent {
-			events = append(events, event)
+			events = appendEvent(events, &event)
 			continue
 		}
 		n.lastEventID = event.ID
@@ -222,6 +224,21 @@ func (n *nodeState) fetchEvents(ctx context.Context, clusterIDs []string, firstS
 			n.incompleteSlots[event.Slot] = true
 		}
 	}
+}
+
+// appendEvent merges a gateway's events, which have one validator each, if they have the same outcome.
+func appendEvent(events []duty.Event, event *duty.Event) []duty.Event {
+	if len(events) > 0 && len(event.Validators) > 0 {
+		last := &events[len(events)-1]
+		isSameBatch := last.Slot == event.Slot && last.Type == event.Type && last.DependentRoot == event.DependentRoot
+		isSameOutcome := last.Status == event.Status && last.Reason == event.Reason && len(last.Validators) > 0
+		if isSameBatch && isSameOutcome {
+			last.Validators = append(last.Validators, event.Validators...)
+			return events
+		}
+	}
+	event.Validators = slices.Clip(event.Validators) // Other events can share the array.
+	return append(events, *event)
 }
 
 // findRoot returns the root on which the node's duties of dutyType and epoch depend, or zero.

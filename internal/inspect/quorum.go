@@ -34,6 +34,8 @@ type QuorumOptions struct {
 	Timeout time.Duration
 	// IsStopping can be nil. An operator for which it is true counts in no margin. It is called concurrently.
 	IsStopping func(url string, status *duty.NodeStatus) bool
+
+	omitsShortfalls bool
 }
 
 // Quorum is the state of the clusters that a set of operators serves.
@@ -138,13 +140,13 @@ func fetchNodes(
 		median := &started[(len(started)-1)/2].status
 		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
 	}
-	firstSlot := quorum.getFirstSlot(options)
+	firstSlot, eventTypes := quorum.getFirstSlot(options), listEventTypes(nodes, options)
 	if quorum.Slot > 0 { // The margin needs recent events also if SlotCount is 0.
 		fetchConcurrently(ctx, started, func(ctx context.Context, node *nodeState) error {
-			if node.hasEvents && node.lastEventSlot == quorum.Slot-1 {
+			if node.hasEvents && node.lastEventSlot == quorum.Slot-1 && slices.Equal(node.eventTypes, eventTypes) {
 				return nil
 			}
-			node.eventState = eventState{lastEventSlot: quorum.Slot - 1}
+			node.eventState = eventState{lastEventSlot: quorum.Slot - 1, eventTypes: eventTypes}
 			if node.status.Slot+1 < quorum.Slot {
 				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
 			}
@@ -153,6 +155,16 @@ func fetchNodes(
 	}
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.recheckStatus(ctx) })
 	return quorum, nodes, checkNodesAreDistinct(nodes)
+}
+
+// listEventTypes returns nil for all types. A margin needs only those that fleet.applyEvents reads.
+func listEventTypes(nodes []*nodeState, options *QuorumOptions) []duty.Type {
+	if !options.omitsShortfalls {
+		return nil
+	} else if slices.ContainsFunc(nodes, func(node *nodeState) bool { return node.Fenced }) {
+		return []duty.Type{duty.Attester, duty.SyncMessage}
+	}
+	return []duty.Type{duty.SyncMessage}
 }
 
 // checkNodesAreDistinct returns an error if two URLs serve the same slot event. Its ID identifies the process that created it.
