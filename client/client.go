@@ -4,7 +4,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/directjson"
 )
 
 // DefaultMaxDrift is the default of Options.MaxDrift.
@@ -107,12 +107,7 @@ func fetchJSON[T any](ctx context.Context, client *Client, method, target string
 	if err != nil {
 		return zero, err
 	}
-	if unmarshaler, hasDecoder := any(&value).(json.Unmarshaler); hasDecoder {
-		err = unmarshaler.UnmarshalJSON(body) // json.Unmarshal would scan the body twice before this call.
-	} else {
-		err = json.Unmarshal(body, &value)
-	}
-	if err != nil {
+	if err := directjson.Unmarshal(body, &value); err != nil {
 		return zero, fmt.Errorf("decode response to %s %s: %w", method, target, err)
 	}
 	return value, nil

@@ -3,12 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/directjson"
 )
 
 var _ duty.HandoverNode = (*Client)(nil)
@@ -18,7 +18,8 @@ func (c *Client) IssueHandoverTicket(ctx context.Context, key string) (duty.Hand
 	return postJSON[duty.HandoverTicket](ctx, c, "/v1/handover/ticket", map[string]string{"key": key})
 }
 
-// ReleaseValidators implements [duty.HandoverNode]. The Timeout of Options.HTTPClient must cover the wait and eight slots.
+// ReleaseValidators implements [duty.HandoverNode]. The Timeout of Options.HTTPClient must cover the wait and eight
+// slots.
 func (c *Client) ReleaseValidators(ctx context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
 	return postJSON[duty.HandoverReceipt](ctx, c, "/v1/handover/release", request)
 }
@@ -29,7 +30,7 @@ func (c *Client) AcceptValidators(ctx context.Context, receipt duty.HandoverRece
 }
 
 func postJSON[T any](ctx context.Context, client *Client, path string, argument any) (result T, err error) {
-	body, err := json.Marshal(argument)
+	body, err := directjson.Marshal(argument)
 	if err != nil {
 		return result, fmt.Errorf("encode request to %s: %w", path, err)
 	}
@@ -47,7 +48,10 @@ func postJSON[T any](ctx context.Context, client *Client, path string, argument 
 	if err := checkStatus(response); err != nil {
 		return result, err
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxMessageBytes)).Decode(&result); err != nil {
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxMessageBytes)); err == nil {
+		err = directjson.Unmarshal(body, &result)
+	}
+	if err != nil {
 		return result, fmt.Errorf("decode response to POST %s: %w", path, err)
 	}
 	return result, nil

@@ -9,13 +9,14 @@ import (
 // node, has the old one release the validators for it, and passes the receipt to the new one. Nodes never call each
 // other. Each call can be repeated. A scheduler and the HTTP client implement it.
 type HandoverNode interface {
-	// IssueHandoverTicket returns the unused ticket of key, which names the move, or a new one. A restart invalidates it.
+	// IssueHandoverTicket returns the unused ticket of key, which names the move, or a new one. A restart invalidates
+	// it.
 	IssueHandoverTicket(ctx context.Context, key string) (HandoverTicket, error)
 	// ReleaseValidators stops firing the selected validators after a slot's last duty, and returns once that is stored.
 	// The node's list must no longer name them. A repeated call for the ticket returns a receipt that starts later.
 	ReleaseValidators(ctx context.Context, request ReleaseRequest) (HandoverReceipt, error)
-	// AcceptValidators adds the receipt's validators without the fence of an addition, and uses up its ticket. They stay
-	// in use until a reload or a start reads a list that lacks them. A repeated call changes nothing.
+	// AcceptValidators adds the receipt's validators without the fence of an addition, and uses up its ticket. They
+	// stay in use until a reload or a start reads a list that lacks them. A repeated call changes nothing.
 	AcceptValidators(ctx context.Context, receipt HandoverReceipt) (HandoverAcceptance, error)
 }
 
@@ -53,8 +54,8 @@ type HandoverReceipt struct {
 	FirstSlot Slot `json:"first_slot"`
 	// Unfenced holds the validators that can attest in the epoch of FirstSlot, but only under DependentRoot. One that
 	// has attested is among them if that root assigns it an earlier slot.
-	Unfenced      []ValidatorIndex `json:"unfenced,omitempty"`
-	DependentRoot Root             `json:"dependent_root,omitzero"`
+	Unfenced      []ValidatorIndex `json:"unfenced"`
+	DependentRoot Root             `json:"dependent_root"`
 }
 
 // HandoverAcceptance is the result of HandoverNode.AcceptValidators.

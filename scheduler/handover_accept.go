@@ -55,12 +55,13 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	s.handovers.mutex.Lock()
 	defer s.handovers.mutex.Unlock()
 	ticket.acceptance = &acceptance
-	s.config.Logger.Info("validators accepted from a handover", "count", len(receipt.Validators), "first_slot", receipt.FirstSlot,
-		"fenced", acceptance.FencedCount, "unlisted", acceptance.UnlistedCount)
+	s.config.Logger.Info("validators accepted from a handover", "count", len(receipt.Validators), "first_slot",
+		receipt.FirstSlot, "fenced", acceptance.FencedCount, "unlisted", acceptance.UnlistedCount)
 	return acceptance, nil
 }
 
-// tryLoadNames returns no name if the list cannot be read now. A release can hold loadMutex for longer than a receipt is valid.
+// tryLoadNames returns no name if the list cannot be read now. A release can hold loadMutex for longer than a receipt
+// is valid.
 func (s *Scheduler) tryLoadNames() selection.Names {
 	if !s.loadMutex.TryLock() {
 		return selection.Names{}
@@ -79,19 +80,22 @@ func (s *Scheduler) checkReceipt(receipt *duty.HandoverReceipt, spec *duty.Chain
 	}
 	inUse := selection.CollectNames(s.actor.GetSnapshot().Registry.ListValidators(0, nil))
 	if shared := inUse.ListContained(receipt.Validators); len(shared) > 0 {
-		return fmt.Errorf("a reload or a start has already added %s, with the fence of an addition", selection.DescribeValidators(shared))
+		return fmt.Errorf("a reload or a start has already added %s, with the fence of an addition",
+			selection.DescribeValidators(shared))
 	}
 	switch slot := spec.SlotAt(s.actor.ReadClock().Latest); {
 	case receipt.FirstSlot < slot:
-		return fmt.Errorf("%w: the receipt has expired: its first_slot is %d, expected at least %d", duty.ErrHandoverIncomplete, receipt.FirstSlot, slot)
+		return fmt.Errorf("%w: the receipt has expired: its first_slot is %d, expected at least %d",
+			duty.ErrHandoverIncomplete, receipt.FirstSlot, slot)
 	case receipt.FirstSlot > slot+duty.Slot(spec.SlotsPerEpoch):
-		return fmt.Errorf("the receipt's first_slot is %d, which is over an epoch after this node's slot %d", receipt.FirstSlot, slot)
+		return fmt.Errorf("the receipt's first_slot is %d, which is over an epoch after this node's slot %d",
+			receipt.FirstSlot, slot)
 	}
 	return nil
 }
 
-// splitValidators returns the receipt's validators as list entries. An unfenced one is named by its index, which a beacon
-// node looks up faster.
+// splitValidators returns the receipt's validators as list entries. An unfenced one is named by its index, which a
+// beacon node looks up faster.
 func splitValidators(receipt *duty.HandoverReceipt) (unfenced, fenced []duty.Validator) {
 	isUnfenced := make(map[duty.ValidatorIndex]bool, len(receipt.Unfenced))
 	for _, index := range receipt.Unfenced {
@@ -108,7 +112,9 @@ func splitValidators(receipt *duty.HandoverReceipt) (unfenced, fenced []duty.Val
 }
 
 // appendHandoverFence appends nothing without validators, because that fence would be global.
-func appendHandoverFence(fences []record.Fence, validators []duty.Validator, root duty.Root, firstSlot duty.Slot, spec *duty.ChainSpec) []record.Fence {
+func appendHandoverFence(
+	fences []record.Fence, validators []duty.Validator, root duty.Root, firstSlot duty.Slot, spec *duty.ChainSpec,
+) []record.Fence {
 	if len(validators) == 0 {
 		return fences
 	}

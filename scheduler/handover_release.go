@@ -25,9 +25,11 @@ var (
 )
 
 var errNoIdleInstant = fmt.Errorf("no instant without outstanding duties came in %d slots; "+
-	"the node's store, clock or duties are failing, or its commit-lead reaches back to the previous slot's last duty", idleTimeoutSlots)
+	"the node's store, clock or duties are failing, "+
+	"or its commit-lead reaches back to the previous slot's last duty", idleTimeoutSlots)
 
-// ReleaseValidators implements [duty.HandoverNode]. It needs Config.LoadValidators, and applies no other change of that list.
+// ReleaseValidators implements [duty.HandoverNode]. It needs Config.LoadValidators, and applies no other change of that
+// list.
 func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
 	spec, err := s.checkHandoverTicket(request.Ticket)
 	if err != nil {
@@ -42,13 +44,15 @@ func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseR
 	case <-ctx.Done():
 		return duty.HandoverReceipt{}, fmt.Errorf("%w: %w", duty.ErrHandoverIncomplete, ctx.Err())
 	case <-time.After(idleTimeoutSlots * spec.SlotDuration):
-		return duty.HandoverReceipt{}, fmt.Errorf("%w: the removal is not stored: %s", duty.ErrHandoverIncomplete, s.getMachineStatus().Store.Error)
+		return duty.HandoverReceipt{}, fmt.Errorf("%w: the removal is not stored: %s", duty.ErrHandoverIncomplete,
+			s.getMachineStatus().Store.Error)
 	case <-s.stopped:
 		return duty.HandoverReceipt{}, ErrStopped
 	}
 	receipt := release.receipt
 	if isRepeated {
-		// A node that was given the validators by hand can have fired since, but has not attested in the release's epoch.
+		// A node that was given the validators by hand can have fired since, but has not attested in the release's
+		// epoch.
 		receipt.FirstSlot = max(receipt.FirstSlot, spec.SlotAt(s.actor.ReadClock().Latest)+1)
 		if spec.EpochOf(receipt.FirstSlot) != spec.EpochOf(release.receipt.FirstSlot) {
 			receipt.Unfenced, receipt.DependentRoot = nil, duty.Root{}
@@ -57,9 +61,11 @@ func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseR
 	return receipt, nil
 }
 
-// waitForRelease repeats ensureRelease while the list names the selection, or a lookup is pending. It holds loadMutex, so that no reload removes
-// the validators in the middle of a slot.
-func (s *Scheduler) waitForRelease(ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec) (*finishedRelease, bool, error) {
+// waitForRelease repeats ensureRelease while the list names the selection, or a lookup is pending. It holds loadMutex,
+// so that no reload removes the validators in the middle of a slot.
+func (s *Scheduler) waitForRelease(
+	ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec,
+) (*finishedRelease, bool, error) {
 	wait := time.Duration(request.WaitSeconds) * time.Second
 	if wait > maxListWait {
 		return nil, false, fmt.Errorf("the wait for the list is %s, expected at most %s", wait, maxListWait)
@@ -90,11 +96,14 @@ func (s *Scheduler) waitForRelease(ctx context.Context, request *duty.ReleaseReq
 }
 
 // ensureRelease returns the release of the request's ticket, and performs it unless an earlier call has.
-func (s *Scheduler) ensureRelease(ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec) (_ *finishedRelease, isRepeated bool, _ error) {
+func (s *Scheduler) ensureRelease(
+	ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec,
+) (_ *finishedRelease, isRepeated bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	h := &s.handovers
-	if index := slices.IndexFunc(h.releases, func(r *finishedRelease) bool { return r.receipt.Ticket == request.Ticket }); index >= 0 {
+	if index := slices.IndexFunc(h.releases,
+		func(r *finishedRelease) bool { return r.receipt.Ticket == request.Ticket }); index >= 0 {
 		_, err := s.loadListWithout(h.releases[index].receipt.Validators)
 		return h.releases[index], true, err
 	}
@@ -133,8 +142,12 @@ func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorSt
 	}
 	selected, err := selection.SelectValidators(registry.ListValidators(s.getMachineStatus().Epoch, nil), request)
 	if err != nil {
-		return nil, fmt.Errorf("%w, and no release is pending for this new node. If a reload, a restart or another handover has removed it, "+
-			"and no other node fires it, add it to the new node's list and reload that node", err)
+		return nil, fmt.Errorf(
+			"%w, and no release is pending for this new node. "+
+				"If a reload, a restart or another handover has removed it, "+
+				"and no other node fires it, add it to the new node's list and reload that node",
+			err,
+		)
 	}
 	return selected, nil
 }
@@ -145,12 +158,15 @@ func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (selectio
 	list, _, err := s.config.LoadValidators([32]byte{})
 	source := selection.NewNames(list)
 	if listed := source.ListContained(validators); len(listed) > 0 {
-		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed, selection.DescribeValidators(listed))
+		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed,
+			selection.DescribeValidators(listed))
 	}
 	return source, err
 }
 
-func (s *Scheduler) removeValidators(ctx context.Context, validators []duty.ValidatorStatus) (released actor.Released, err error) {
+func (s *Scheduler) removeValidators(
+	ctx context.Context, validators []duty.ValidatorStatus,
+) (released actor.Released, err error) {
 	registry := s.actor.GetSnapshot().Registry
 	var indices []duty.ValidatorIndex
 	for _, validator := range validators {
@@ -164,8 +180,10 @@ func (s *Scheduler) removeValidators(ctx context.Context, validators []duty.Vali
 	}
 	results := make(chan result, 1)
 	release := actor.Release{
-		Context: ctx, Moved: registry.SelectValidators(indices), Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false),
-		Done: func(released actor.Released, err error) { results <- result{released, err} },
+		Context:   ctx,
+		Moved:     registry.SelectValidators(indices),
+		Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false),
+		Done:      func(released actor.Released, err error) { results <- result{released, err} },
 	}
 	select {
 	case s.inputs <- release:

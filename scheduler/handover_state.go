@@ -26,7 +26,8 @@ type handoverState struct {
 	mutex    sync.Mutex
 	tickets  []*issuedTicket
 	releases []*finishedRelease
-	// accepted holds the validators that handovers have added since the last reload, unless a poll has found them listed.
+	// accepted holds the validators that handovers have added since the last reload, unless a poll has found them
+	// listed.
 	accepted []duty.ValidatorStatus
 	// releaseSemaphore admits one release at a time.
 	releaseSemaphore chan struct{}
@@ -57,7 +58,8 @@ func (s *Scheduler) IssueHandoverTicket(_ context.Context, key string) (duty.Han
 	h := &s.handovers
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	index := slices.IndexFunc(h.tickets, func(ticket *issuedTicket) bool { return ticket.key == key && ticket.acceptance == nil })
+	index := slices.IndexFunc(h.tickets,
+		func(ticket *issuedTicket) bool { return ticket.key == key && ticket.acceptance == nil })
 	if index < 0 {
 		h.tickets = appendBounded(h.tickets, &issuedTicket{key: key, id: rand.Text()})
 		index = len(h.tickets) - 1
@@ -66,12 +68,18 @@ func (s *Scheduler) IssueHandoverTicket(_ context.Context, key string) (duty.Han
 }
 
 func newHandoverTicket(id string, spec *duty.ChainSpec) duty.HandoverTicket {
-	return duty.HandoverTicket{ID: id, GenesisValidatorsRoot: spec.GenesisValidatorsRoot, GenesisUnixSeconds: spec.GenesisTime.Unix()}
+	return duty.HandoverTicket{
+		ID:                    id,
+		GenesisValidatorsRoot: spec.GenesisValidatorsRoot,
+		GenesisUnixSeconds:    spec.GenesisTime.Unix(),
+	}
 }
 
 func (s *Scheduler) getHandoverSpec() (*duty.ChainSpec, error) {
 	if s.config.LoadValidators == nil {
-		return nil, errors.New("LoadValidators is not set, so the scheduler cannot tell which validators its next start has")
+		return nil, errors.New(
+			"LoadValidators is not set, so the scheduler cannot tell which validators its next start has",
+		)
 	}
 	spec := s.actor.GetSnapshot().Spec
 	if spec == nil {
@@ -84,8 +92,9 @@ func (s *Scheduler) getHandoverSpec() (*duty.ChainSpec, error) {
 func (s *Scheduler) checkHandoverTicket(ticket duty.HandoverTicket) (*duty.ChainSpec, error) {
 	spec, err := s.getHandoverSpec()
 	if err == nil && (ticket.ID == "" || ticket != newHandoverTicket(ticket.ID, spec)) {
-		err = fmt.Errorf("ticket %.40q is of genesis %s at %d, expected an ID and genesis %s at %d",
-			ticket.ID, ticket.GenesisValidatorsRoot, ticket.GenesisUnixSeconds, spec.GenesisValidatorsRoot, spec.GenesisTime.Unix())
+		err = fmt.Errorf("ticket %.40q is of genesis %s at %d, expected an ID and genesis %s at %d", ticket.ID,
+			ticket.GenesisValidatorsRoot, ticket.GenesisUnixSeconds, spec.GenesisValidatorsRoot,
+			spec.GenesisTime.Unix())
 	}
 	return spec, err
 }
@@ -111,13 +120,16 @@ func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
 	h.accepted = nil
 	if len(changes.Added) > 0 {
 		added := selection.NewNames(changes.Added)
-		h.releases = slices.DeleteFunc(h.releases, func(r *finishedRelease) bool { return slices.ContainsFunc(r.receipt.Validators, added.Contains) })
+		h.releases = slices.DeleteFunc(h.releases,
+			func(r *finishedRelease) bool { return slices.ContainsFunc(r.receipt.Validators, added.Contains) })
 	}
 }
 
 // replaceKeepingAccepted applies a polled list. The operator adds accepted validators to it only after their handover,
 // and cannot delay a poll until then.
-func (s *Scheduler) replaceKeepingAccepted(validators []duty.Validator, digest [32]byte) (duty.ValidatorChanges, error) {
+func (s *Scheduler) replaceKeepingAccepted(
+	validators []duty.Validator, digest [32]byte,
+) (duty.ValidatorChanges, error) {
 	reload := actor.Reload{Validators: validators, SourceDigest: digest}
 	if len(s.handovers.accepted) == 0 {
 		return s.replaceValidators(reload)
@@ -137,13 +149,15 @@ func (s *Scheduler) replaceKeepingAccepted(validators []duty.Validator, digest [
 
 func (h *handoverState) addWarning(status *duty.NodeStatus) {
 	if count := h.unlistedCount.Load(); count > 0 {
-		message := fmt.Sprintf("the validator list lacks %d validators that are in use; the next reload or start removes them", count)
-		status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{Kind: duty.WarningUnlistedValidators, Message: message})
+		message := fmt.Sprintf(
+			"the validator list lacks %d validators that are in use; the next reload or start removes them", count)
+		status.Warnings = append(slices.Clip(status.Warnings),
+			duty.Warning{Kind: duty.WarningUnlistedValidators, Message: message})
 	}
 }
 
-// updateUnlistedCount compares the list in use with source, which names what the next start loads. accepted has both names
-// of the validators that no lookup has confirmed yet.
+// updateUnlistedCount compares the list in use with source, which names what the next start loads. accepted has both
+// names of the validators that no lookup has confirmed yet.
 func (s *Scheduler) updateUnlistedCount(source selection.Names, accepted []duty.ValidatorStatus) {
 	var count int64
 	listed := selection.CollectNames(slices.Values(source.ListContained(accepted)))

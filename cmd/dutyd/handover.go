@@ -65,9 +65,12 @@ func newHandoverCommand() *cobra.Command {
 	flags := command.Flags()
 	from.addFlags(flags, "old")
 	to.addFlags(flags, "new")
-	flags.Var(settings.NewRepeatedValue(&move.Selection.Clusters), "cluster", "move the cluster with this `ID`; repeat the flag for several")
-	flags.StringVar(&selectionFile, "selection", "", "move the validators of the list at `PATH`, in any format of --validators")
-	flags.Var(settings.NewDurationValue(&move.Wait, 0), "list-timeout", "`DURATION` for which the old node keeps firing and waits for step 2, if it polls its list")
+	flags.Var(settings.NewRepeatedValue(&move.Selection.Clusters), "cluster",
+		"move the cluster with this `ID`; repeat the flag for several")
+	flags.StringVar(&selectionFile, "selection", "",
+		"move the validators of the list at `PATH`, in any format of --validators")
+	flags.Var(settings.NewDurationValue(&move.Wait, 0), "list-timeout",
+		"`DURATION` for which the old node keeps firing and waits for step 2, if it polls its list")
 	addCAFlag(flags, &caFile)
 	addJSONFlag(flags, &session.isJSON)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -78,7 +81,8 @@ func newHandoverCommand() *cobra.Command {
 			return fmt.Errorf("--list-timeout %s is negative", move.Wait)
 		}
 		if selectionFile != "" {
-			if move.Selection.Validators, err = validatorfile.Load(selectionFile, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))); err != nil {
+			if move.Selection.Validators, err = validatorfile.Load(selectionFile,
+				slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))); err != nil {
 				return fmt.Errorf("--selection: %w", err)
 			}
 		}
@@ -89,7 +93,10 @@ func newHandoverCommand() *cobra.Command {
 		}
 		move.From, move.To, session.output = oldNode, newNode, command.OutOrStdout()
 		result, err := move.Run(command.Context())
-		if response, isResponse := errors.AsType[*client.Error](err); isResponse && (response.Code == http.StatusUnauthorized || response.Code == http.StatusForbidden) {
+		if response, isResponse := errors.AsType[*client.Error](
+			err,
+		); isResponse &&
+			(response.Code == http.StatusUnauthorized || response.Code == http.StatusForbidden) {
 			err = fmt.Errorf("%w; --from-token-file and --to-token-file need admin tokens for all clusters", err)
 		}
 		return printResult(&session, formatHandover, result, err)
@@ -99,10 +106,12 @@ func newHandoverCommand() *cobra.Command {
 
 func formatHandover(result handover.Result) string {
 	if result.WasComplete {
-		return fmt.Sprintf("The new node already has these %d validators. Check that its list names them.\n", result.ValidatorCount)
+		return fmt.Sprintf("The new node already has these %d validators. Check that its list names them.\n",
+			result.ValidatorCount)
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Moved %d validators. The new node fires them from slot %d.\n", result.ValidatorCount, result.FirstSlot)
+	fmt.Fprintf(&text, "Moved %d validators. The new node fires them from slot %d.\n", result.ValidatorCount,
+		result.FirstSlot)
 	if result.LostSlotCount > 0 {
 		fmt.Fprintf(&text, "Neither node fired them in the %d slots before it.\n", result.LostSlotCount)
 	}
@@ -110,7 +119,9 @@ func formatHandover(result handover.Result) string {
 		fmt.Fprintf(&text, "%d of them are fenced, and attest again in the next epoch.\n", result.FencedCount)
 	}
 	if result.UnlistedCount > 0 {
-		fmt.Fprintf(&text, "Now add them to its list and reload it. The list lacks %d, which a reload or a restart would remove.\n", result.UnlistedCount)
+		fmt.Fprintf(&text,
+			"Now add them to its list and reload it. The list lacks %d, which a reload or a restart would remove.\n",
+			result.UnlistedCount)
 	}
 	return text.String()
 }

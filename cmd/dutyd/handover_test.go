@@ -54,13 +54,16 @@ func TestHandoverMovesAClusterAndAFileBetweenProcesses(t *testing.T) {
 		t.Fatalf("the result is %+v, expected 2 unlisted validators and a slot", result)
 	}
 	to.writeFile("validators.txt", harness.ValidatorList)
-	harness.AssertContains(t, to.runCommand("reload --json --auth-token-file admin.token"), `"added":[]`, `"removed":[]`)
+	harness.AssertContains(t, to.runCommand("reload --json --auth-token-file admin.token"), `"added":[]`,
+		`"removed":[]`)
 	harness.AssertContains(t, from.runCommand("validators --json --auth-token-file read.token"), "[]")
 
 	for body, expectedCode := range map[string]int{
-		`{"ticket": 1}`: http.StatusBadRequest, `{"later_field": 1}`: http.StatusBadRequest, `{} {}`: http.StatusBadRequest, `{}`: http.StatusConflict,
+		`{"ticket": 1}`: http.StatusBadRequest, `{"later_field": 1}`: http.StatusBadRequest,
+		`{} {}`: http.StatusBadRequest, `{}`: http.StatusConflict,
 	} {
-		response := harness.SendBody(t, http.DefaultClient, http.MethodPost, urls[1]+"/v1/handover/accept", strings.NewReader(body), "Authorization", "Bearer admin-secret")
+		response := harness.SendBody(t, http.DefaultClient, http.MethodPost, urls[1]+"/v1/handover/accept",
+			strings.NewReader(body), "Authorization", "Bearer admin-secret")
 		if response.Code != expectedCode {
 			t.Errorf("the receipt %s has status %d, expected %d", body, response.Code, expectedCode)
 		}

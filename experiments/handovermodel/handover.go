@@ -1,6 +1,7 @@
 package main
 
-// visitHandoverSteps visits the three requests. The command has no state, so its crash is any sequence that omits a step.
+// visitHandoverSteps visits the three requests. The command has no state, so its crash is any sequence that omits a
+// step.
 func (m *model) visitHandoverSteps(s *state, index int8, visit visitor) {
 	n := &s.nodes[index]
 	if n.ticket == 0 && s.ticketCount < m.maxTickets && !n.memory.isListed {
@@ -86,7 +87,8 @@ func (m *model) permitsAttestation(content *store, trueSlot, slot int8) bool {
 // command. dutyd checks that for the command's two nodes, and cannot for a third.
 func (m *model) isOwned(s *state, oldIndex int8) bool {
 	for index := range m.usedNodeCount {
-		if n := &s.nodes[index]; index != oldIndex && (n.memory.isListed || n.isInSource || s.hasTicket(n.released.ticket)) {
+		if n := &s.nodes[index]; index != oldIndex &&
+			(n.memory.isListed || n.isInSource || s.hasTicket(n.released.ticket)) {
 			return true
 		}
 	}
@@ -94,14 +96,17 @@ func (m *model) isOwned(s *state, oldIndex int8) bool {
 }
 
 func (s *state) hasOtherValidAnswer(ticket int8) bool {
-	return s.answers[0].ticket != ticket && s.isValid(s.answers[0]) || s.answers[1].ticket != ticket && s.isValid(s.answers[1])
+	return s.answers[0].ticket != ticket && s.isValid(s.answers[0]) ||
+		s.answers[1].ticket != ticket && s.isValid(s.answers[1])
 }
 
-// visitAnswers sends the receipt, once the removal is durable. The answer to a repeated request begins after the cursor.
+// visitAnswers sends the receipt, once the removal is durable. The answer to a repeated request begins after the
+// cursor.
 func (m *model) visitAnswers(s *state, index, ticket int8, visit visitor) {
 	n := &s.nodes[index]
 	answer := n.released
-	if answer.ticket == 0 || answer.ticket != ticket && !m.answersAnyTicket || n.durable.isListed && !m.answersBeforeCommit {
+	if answer.ticket == 0 || answer.ticket != ticket && !m.answersAnyTicket ||
+		n.durable.isListed && !m.answersBeforeCommit {
 		return
 	}
 	answer.ticket = ticket

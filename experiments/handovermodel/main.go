@@ -43,13 +43,33 @@ func listCases() []testCase {
 		{"mutant: the receipt omits the old node's lock", false, model{rules{omitsLock: true}, returns}},
 		{"mutant: the receipt lists attestations without a root", false, model{rules{permitsAnyRoot: true}, returns}},
 		{"mutant: a repeated answer permits the next epoch", false, model{rules{keepsRootInNextEpoch: true}, boundary}},
-		{"mutant: a repeated answer begins in the cursor's slot", false, model{rules{repeatsInCursorSlot: true}, proposals}},
-		{"mutant: a release outlasts the validator's return", false, model{rules{keepsReleaseAfterAddition: true}, oneMove}},
+		{
+			"mutant: a repeated answer begins in the cursor's slot",
+			false,
+			model{rules{repeatsInCursorSlot: true}, proposals},
+		},
+		{
+			"mutant: a release outlasts the validator's return",
+			false,
+			model{rules{keepsReleaseAfterAddition: true}, oneMove},
+		},
 		{"mutant: the answer precedes the removal's commit", false, model{rules{answersBeforeCommit: true}, oneMove}},
-		{"mutant: the list is stored before the receipt's fence", false, model{rules{storesListWithoutFence: true}, oneMove}},
-		{"mutant: a record that was saved ahead is delivered", false, model{rules{deliversAheadRecord: true}, proposals}},
+		{
+			"mutant: the list is stored before the receipt's fence",
+			false,
+			model{rules{storesListWithoutFence: true}, oneMove},
+		},
+		{
+			"mutant: a record that was saved ahead is delivered",
+			false,
+			model{rules{deliversAheadRecord: true}, proposals},
+		},
 		{"rejected: the old list can still name the validator", false, model{rules{ignoresSource: true}, oneMove}},
-		{"rejected: the old node stores the release instead", false, model{rules{ignoresSource: true, storesRelease: true}, oneMove}},
+		{
+			"rejected: the old node stores the release instead",
+			false,
+			model{rules{ignoresSource: true, storesRelease: true}, oneMove},
+		},
 		{"rejected: the new node stores the adoption", false, model{rules{storesAdoption: true}, returns}},
 		{"limit: a manual addition while a receipt is valid", false, model{bounds: manualStep}},
 	}

@@ -1,9 +1,9 @@
 package main
 
-// The model has one validator, which proposes in every slot. Its attester root is identified by the slot that it assigns,
-// and every use of a root can return any slot of the epoch. That covers reorgs, and nodes on different branches.
-// A process fires only inside the true slot. A clock error of max-drift can put its cursor one slot ahead, or keep it
-// from opening the true slot, so two nodes' clocks differ by up to 2 × max-drift.
+// The model has one validator, which proposes in every slot. Its attester root is identified by the slot that it
+// assigns, and every use of a root can return any slot of the epoch. That covers reorgs, and nodes on different
+// branches. A process fires only inside the true slot. A clock error of max-drift can put its cursor one slot ahead, or
+// keep it from opening the true slot, so two nodes' clocks differ by up to 2 × max-drift.
 const (
 	nodeCount       = 3
 	secondEpochSlot = 3
@@ -181,7 +181,8 @@ func (m *model) visitProposals(s *state, index int8, visit visitor) {
 		next.proposalCount++
 		visit(&next, "node %[1]d PROPOSES what it has saved", index, 0)
 	}
-	for slot := max(s.slot, content.firstSlot, content.firstProposalSlot); slot <= s.slot+1 && content.isListed; slot++ {
+	firstSlot := max(s.slot, content.firstSlot, content.firstProposalSlot)
+	for slot := firstSlot; slot <= s.slot+1 && content.isListed; slot++ {
 		next := *s
 		proposer := &next.nodes[index]
 		proposer.memory.firstProposalSlot = slot + 1
@@ -289,7 +290,13 @@ func (m *model) visitFaults(s *state, index int8, visit visitor) {
 		for _, next := range m.listEdits(s, index) {
 			next.faultCount++
 			started := &next.nodes[index]
-			*started = node{isInSource: started.isInSource, memory: content, durable: content, backup: n.backup, hasBackup: n.hasBackup}
+			*started = node{
+				isInSource: started.isInSource,
+				memory:     content,
+				durable:    content,
+				backup:     n.backup,
+				hasBackup:  n.hasBackup,
+			}
 			if isHistoryLost {
 				started.memory.firstSlot = max(content.firstSlot, s.slot+1)
 				started.memory.blocksEpoch = content.blocksEpoch || content.lockedSlot == none

@@ -75,7 +75,10 @@ func (m *model) findCounterexample() (r result) {
 				hash := m.hashState(seed, successor)
 				if _, exists := visited[hash]; !exists {
 					visited[hash] = struct{}{}
-					nextLevel, hashes, parents = append(nextLevel, *successor), append(hashes, hash), append(parents, index)
+					nextLevel, hashes, parents = append(nextLevel, *successor), append(
+						hashes,
+						hash,
+					), append(parents, index)
 				}
 			})
 			index++

@@ -18,7 +18,8 @@ type Release struct {
 	// Moved holds the confirmed validators that Remaining lacks.
 	Moved     *dutyset.Registry
 	Remaining []duty.Validator
-	// Done is called by a later Step, and must not block. After an error the old list stays in use, unless that is ErrUnknownHistory.
+	// Done is called by a later Step, and must not block. After an error the old list stays in use, unless that is
+	// ErrUnknownHistory.
 	Done func(Released, error)
 }
 
@@ -30,7 +31,9 @@ type Released struct {
 }
 
 // ErrUnknownHistory means that a Release has removed its validators, but has no result.
-var ErrUnknownHistory = errors.New("the validators are removed, but this node's clock was undecided until the request ended")
+var ErrUnknownHistory = errors.New(
+	"the validators are removed, but this node's clock was undecided until the request ended",
+)
 
 // releaseState follows one Release, and the removals that are not stored.
 type releaseState struct {
@@ -41,8 +44,8 @@ type releaseState struct {
 
 type pendingRelease struct {
 	Release
-	// minSlot is the lowest FirstSlot. A request that arrives in an idle period waits for the next one, which leaves the
-	// new node the whole of that period. It is zero until the first step.
+	// minSlot is the lowest FirstSlot. A request that arrives in an idle period waits for the next one, which leaves
+	// the new node the whole of that period. It is zero until the first step.
 	minSlot duty.Slot
 	// generation is that of the list without the validators. It is zero until their removal is requested.
 	generation  uint64

@@ -228,7 +228,7 @@ func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
 		return nil
 	}
 	status, epoch := m.firer.GetStatus(), m.getEpoch()
-	hasAddedValidators := slices.ContainsFunc(status.Fences, func(fence firing.FenceStatus) bool {
+	hasAddedValidators := status.PrecedesHandover || slices.ContainsFunc(status.Fences, func(fence firing.FenceStatus) bool {
 		return !fence.IsGlobal && m.now.Estimate.Before(fence.ProposalEnd.Add(m.views.GetLeaseDuration()))
 	})
 	for endpoint := range dutyset.EndpointCount {

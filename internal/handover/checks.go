@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/inspect"
 )
 
 // The checks of this file prevent lost duties, and the misuse of replicas. The nodes check what safety depends on.
@@ -18,7 +19,7 @@ func checkRole(status *duty.NodeStatus) error {
 	switch {
 	case len(status.Replicas) > 0:
 		return errors.New("it is a gateway, which has no list or history to hand over; " + advice)
-	case slices.ContainsFunc(status.Subscribers, func(s duty.SubscriberStatus) bool { return s.Name == duty.GatewaySubscriber }):
+	case inspect.IsReplica(status):
 		return errors.New("it is a replica of a gateway, where any two replicas fire a duty; " + advice)
 	case status.Chain == nil:
 		return fmt.Errorf("it does not know its chain yet: %s", strings.Join(status.NotReadyReasons, "; "))
@@ -30,11 +31,17 @@ func checkRole(status *duty.NodeStatus) error {
 func checkPair(from, to *duty.NodeStatus, elapsed time.Duration) error {
 	switch {
 	case from.ReplicaID != "" && from.ReplicaID == to.ReplicaID:
-		return fmt.Errorf("both nodes have the replica ID %s, so they are the same node, or copies of one data directory", from.ReplicaID)
-	case from.Chain.GenesisValidatorsRoot != to.Chain.GenesisValidatorsRoot || !from.Chain.GenesisTime.Equal(to.Chain.GenesisTime):
-		return fmt.Errorf("the nodes are on different chains: the old one has genesis %s at %s, and the new one %s at %s",
-			from.Chain.GenesisValidatorsRoot, from.Chain.GenesisTime.UTC(), to.Chain.GenesisValidatorsRoot, to.Chain.GenesisTime.UTC())
-	case from.Clock.Earliest.After(to.Clock.Latest.Add(elapsed)) || to.Clock.Earliest.After(from.Clock.Latest.Add(elapsed)):
+		return fmt.Errorf(
+			"both nodes have the replica ID %s, so they are the same node, or copies of one data directory",
+			from.ReplicaID)
+	case from.Chain.GenesisValidatorsRoot != to.Chain.GenesisValidatorsRoot,
+		!from.Chain.GenesisTime.Equal(to.Chain.GenesisTime):
+		return fmt.Errorf(
+			"the nodes are on different chains: the old one has genesis %s at %s, and the new one %s at %s",
+			from.Chain.GenesisValidatorsRoot, from.Chain.GenesisTime.UTC(), to.Chain.GenesisValidatorsRoot,
+			to.Chain.GenesisTime.UTC())
+	case from.Clock.Earliest.After(to.Clock.Latest.Add(elapsed)),
+		to.Clock.Earliest.After(from.Clock.Latest.Add(elapsed)):
 		return fmt.Errorf("the nodes' clocks differ by %s, which exceeds their max-drift",
 			from.Clock.Estimate.Sub(to.Clock.Estimate).Abs().Round(time.Millisecond))
 	}
@@ -52,8 +59,13 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 			return fmt.Errorf("it is not ready: %s", strings.Join(to.NotReadyReasons, "; "))
 		}
 	}
-	if oldRoot, newRoot := getAttesterRoot(from, from.Epoch), getAttesterRoot(to, from.Epoch); oldRoot != newRoot && !oldRoot.IsZero() && !newRoot.IsZero() {
-		return fmt.Errorf("its attester duties of epoch %d have the dependent root %s, expected the old node's %s", from.Epoch, newRoot, oldRoot)
+	if oldRoot, newRoot := getAttesterRoot(from, from.Epoch), getAttesterRoot(
+		to,
+		from.Epoch,
+	); oldRoot != newRoot && !oldRoot.IsZero() &&
+		!newRoot.IsZero() {
+		return fmt.Errorf("its attester duties of epoch %d have the dependent root %s, expected the old node's %s",
+			from.Epoch, newRoot, oldRoot)
 	}
 	return nil
 }
@@ -70,27 +82,10 @@ func getAttesterRoot(status *duty.NodeStatus, epoch duty.Epoch) duty.Root {
 
 // checkSigners refuses a move of validators from a node where a signer receives their duties to one where none would.
 func checkSigners(from, to *duty.NodeStatus, moved []duty.ValidatorStatus) error {
-	isServedByOld, isServedByNew := newSignerFilter(from), newSignerFilter(to)
-	for _, validator := range moved {
-		if isServedByOld(validator.Cluster) && !isServedByNew(validator.Cluster) {
-			return fmt.Errorf("no signer subscribes to its duties of cluster %.100q, as one does at the old node; attach the signer first", validator.Cluster)
-		}
+	if clusterID, isFound := inspect.FindUnservedCluster(from, to, moved); isFound {
+		return fmt.Errorf(
+			"no signer receives the duties of cluster %.100q that one does at the old node; attach the signer first",
+			clusterID)
 	}
 	return nil
-}
-
-func newSignerFilter(status *duty.NodeStatus) func(cluster string) bool {
-	clusters := map[string]bool{}
-	for _, subscriber := range status.Subscribers {
-		if strings.HasPrefix(subscriber.Name, duty.ObserverPrefix) {
-			continue
-		}
-		if subscriber.Filter == nil || len(subscriber.Filter.Clusters) == 0 {
-			return func(string) bool { return true }
-		}
-		for _, cluster := range subscriber.Filter.Clusters {
-			clusters[cluster] = true
-		}
-	}
-	return func(cluster string) bool { return clusters[cluster] }
 }

@@ -57,7 +57,8 @@ type node struct {
 	// current is nil while the node is down.
 	current *scheduler.Scheduler
 	stop    func()
-	// intercept can be nil. It runs before and after each handover call, and its error replaces the request or the response.
+	// intercept can be nil. It runs before and after each handover call, and its error replaces the request or the
+	// response.
 	intercept func(step string) error
 }
 
@@ -69,9 +70,12 @@ type fleetOptions struct {
 
 func runWithFleet(t *testing.T, options fleetOptions, test func(*testing.T, *fleet)) {
 	t.Helper()
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		slotDuration := cmp.Or(options.slotDuration, 12*time.Second)
-		config := beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), validatorCount)}
+		config := beacontest.Config{
+			Chain: beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), validatorCount),
+		}
 		config.LatencyP50 = 20 * time.Millisecond
 		config.Chain.SlotDuration, config.Chain.SyncCommitteeSize = slotDuration, 32
 		if options.configureBeacon != nil {
@@ -83,8 +87,14 @@ func runWithFleet(t *testing.T, options fleetOptions, test func(*testing.T, *fle
 		for index := range f.nodes {
 			n := &node{fleet: f, name: string(rune('A' + index))}
 			n.config = scheduler.Config{
-				DataDir: t.TempDir(), RuntimeDir: t.TempDir(), FaultFile: filepath.Join(t.TempDir(), "faults.json"), CommitLead: options.commitLead,
-				BeaconNodes: []string{"http://beacon.test"}, HTTPClient: &http.Client{Transport: beacontest.Transport{"beacon.test": beacon}},
+				DataDir:    t.TempDir(),
+				RuntimeDir: t.TempDir(),
+				FaultFile:  filepath.Join(t.TempDir(), "faults.json"),
+				CommitLead: options.commitLead,
+				BeaconNodes: []string{
+					"http://beacon.test",
+				},
+				HTTPClient:     &http.Client{Transport: beacontest.Transport{"beacon.test": beacon}},
 				LoadValidators: n.loadSource,
 			}
 			n.setFaults(fmt.Sprintf(`{"clock_offset_ms": %d}`, options.clockOffsetsMS[index]))
@@ -125,7 +135,8 @@ func (n *node) addToSource(clusterID string) {
 func (n *node) removeFromSource(clusterID string) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	n.source = slices.DeleteFunc(n.source, func(validator duty.Validator) bool { return validator.Cluster == clusterID })
+	n.source = slices.DeleteFunc(n.source,
+		func(validator duty.Validator) bool { return validator.Cluster == clusterID })
 }
 
 func (n *node) getScheduler() *scheduler.Scheduler {
@@ -206,7 +217,10 @@ func (n *node) takeBackup() string {
 
 // restartProcess discards what the stop writes, as a kill does. backup is used only by restore.
 func (n *node) restartProcess(kind fault, backup string) {
-	contents := map[string]string{n.config.DataDir: n.takeBackup(), n.config.RuntimeDir: n.copyDirectory(n.config.RuntimeDir)}
+	contents := map[string]string{
+		n.config.DataDir:    n.takeBackup(),
+		n.config.RuntimeDir: n.copyDirectory(n.config.RuntimeDir),
+	}
 	switch kind {
 	case reboot:
 		contents[n.config.RuntimeDir] = n.t.TempDir()
@@ -263,15 +277,18 @@ func (n *node) ListValidators(context.Context, string) ([]duty.ValidatorStatus, 
 }
 
 func (n *node) IssueHandoverTicket(ctx context.Context, key string) (duty.HandoverTicket, error) {
-	return callNode(n, "ticket", func(s *scheduler.Scheduler) (duty.HandoverTicket, error) { return s.IssueHandoverTicket(ctx, key) })
+	return callNode(n, "ticket",
+		func(s *scheduler.Scheduler) (duty.HandoverTicket, error) { return s.IssueHandoverTicket(ctx, key) })
 }
 
 func (n *node) ReleaseValidators(ctx context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
-	return callNode(n, "release", func(s *scheduler.Scheduler) (duty.HandoverReceipt, error) { return s.ReleaseValidators(ctx, request) })
+	return callNode(n, "release",
+		func(s *scheduler.Scheduler) (duty.HandoverReceipt, error) { return s.ReleaseValidators(ctx, request) })
 }
 
 func (n *node) AcceptValidators(ctx context.Context, receipt duty.HandoverReceipt) (duty.HandoverAcceptance, error) {
-	return callNode(n, "accept", func(s *scheduler.Scheduler) (duty.HandoverAcceptance, error) { return s.AcceptValidators(ctx, receipt) })
+	return callNode(n, "accept",
+		func(s *scheduler.Scheduler) (duty.HandoverAcceptance, error) { return s.AcceptValidators(ctx, receipt) })
 }
 
 // runCommand is `dutyd handover`.
@@ -301,7 +318,15 @@ func (f *fleet) sleepUntil(slot duty.Slot, offset time.Duration) {
 // injectReorg changes the attester duties of the current epoch.
 func (f *fleet) injectReorg() {
 	chain, now := f.beacon.GetChain(), f.beacon.Now()
-	require.NoError(f.t, f.beacon.InjectReorg(beacontest.Reorg{At: now, Depth: chain.GetReorgDepth(duty.Attester, chain.GetEpoch(chain.GetSlot(now)), now)}))
+	require.NoError(
+		f.t,
+		f.beacon.InjectReorg(
+			beacontest.Reorg{
+				At:    now,
+				Depth: chain.GetReorgDepth(duty.Attester, chain.GetEpoch(chain.GetSlot(now)), now),
+			},
+		),
+	)
 }
 
 // identity has the epoch's first slot for an attestation.
@@ -324,7 +349,8 @@ func (f *fleet) collectFirings() map[identity]duty.Event {
 			}
 			key := newIdentity(event.Type, event.Slot, validator)
 			if earlier, exists := firings[key]; exists && earlier.ID != event.ID {
-				f.t.Fatalf("%s of validator %d has fired twice, as %s and %s", event.Type, validator, earlier.ID, event.ID)
+				f.t.Fatalf("%s of validator %d has fired twice, as %s and %s", event.Type, validator, earlier.ID,
+					event.ID)
 			}
 			firings[key] = event
 		}
@@ -367,7 +393,8 @@ func (f *fleet) assertComplete(firstSlot duty.Slot) {
 	defer f.mutex.Unlock()
 	for _, event := range f.events {
 		if event.Slot >= firstSlot && event.Status != duty.Fired {
-			f.t.Fatalf("%s of slot %d is %s (%s) for %v, expected fired", event.Type, event.Slot, event.Status, event.Reason, event.Validators)
+			f.t.Fatalf("%s of slot %d is %s (%s) for %v, expected fired", event.Type, event.Slot, event.Status,
+				event.Reason, event.Validators)
 		}
 	}
 }

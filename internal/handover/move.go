@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,7 +51,8 @@ type Result struct {
 	LostSlotCount uint64    `json:"lost_slot_count"`
 	// FencedCount counts the active validators that do not attest in the rest of that slot's epoch.
 	FencedCount int `json:"fenced_count"`
-	// UnlistedCount counts the validators that the new node's next reload or start removes, unless they are added to its list.
+	// UnlistedCount counts the validators that the new node's next reload or start removes, unless they are added to
+	// its list.
 	UnlistedCount int `json:"unlisted_count"`
 }
 
@@ -68,14 +70,18 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	selected, _ := selection.SelectValidators(slices.Values(from.validators), m.Selection) // The old node reports an error, unless it has released them.
-	if present, err := selection.SelectValidators(slices.Values(to.validators), m.Selection); err == nil && len(selected) == 0 {
+	selected, _ := selection.SelectValidators(slices.Values(from.validators),
+		m.Selection) // The old node reports an error, unless it has released them.
+	if present, err := selection.SelectValidators(slices.Values(to.validators), m.Selection); err == nil &&
+		len(selected) == 0 {
 		return Result{ValidatorCount: len(present), WasComplete: true}, nil
 	}
 	if shared := selection.CollectNames(slices.Values(to.validators)).ListContained(selected); len(shared) > 0 {
-		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now", selection.DescribeValidators(shared))
+		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now",
+			selection.DescribeValidators(shared))
 	}
-	if err := errors.Join(checkNewNode(&from.status, &to.status), checkSigners(&from.status, &to.status, selected)); err != nil {
+	if err := errors.Join(checkNewNode(&from.status, &to.status),
+		checkSigners(&from.status, &to.status, selected)); err != nil {
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
 	key, _ := json.Marshal([]any{from.status.ReplicaID, m.Selection}) // These types always encode.
@@ -99,6 +105,12 @@ func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
 	if err == nil {
 		err = checkPair(&from.status, &to.status, time.Since(start))
 	}
+	// After the previous move, the new node is still fetching those validators' duties.
+	for err == nil && isFetching(&to.status) && time.Since(start) < from.status.Chain.SlotDuration {
+		time.Sleep(retryDelay)
+		to.status, err = m.To.GetStatus(ctx)
+		err = wrapError("new node", err)
+	}
 	if err == nil {
 		err = runOnBoth(func(node Node, state *nodeState) (err error) {
 			state.validators, err = node.ListValidators(ctx, "")
@@ -106,6 +118,12 @@ func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
 		})
 	}
 	return from, to, err
+}
+
+func isFetching(status *duty.NodeStatus) bool {
+	return slices.ContainsFunc(status.NotReadyReasons, func(reason string) bool {
+		return strings.HasPrefix(reason, "unresolved:") || strings.HasPrefix(reason, "validators:")
+	})
 }
 
 func wrapError(prefix string, err error) error {
@@ -132,8 +150,10 @@ func (m *Move) transferValidators(ctx context.Context, key string) (Result, erro
 				return result, nil
 			}
 		}
-		if attempt == maxAttempts || errors.Is(err, duty.ErrRejected) || errors.Is(err, errTicketLost) || ctx.Err() != nil {
-			return Result{}, fmt.Errorf("%w. The old node may have stopped firing the validators: run this command again", err)
+		if attempt == maxAttempts || errors.Is(err, duty.ErrRejected) || errors.Is(err, errTicketLost) ||
+			ctx.Err() != nil {
+			return Result{}, fmt.Errorf(
+				"%w. The old node may have stopped firing the validators: run this command again", err)
 		}
 		time.Sleep(retryDelay)
 	}
@@ -142,12 +162,18 @@ func (m *Move) transferValidators(ctx context.Context, key string) (Result, erro
 var errTicketLost = errors.New("it has stopped or restarted")
 
 // releaseValidators cancels the old node's wait once the new node could no longer accept its answer.
-func (m *Move) releaseValidators(ctx context.Context, key string, ticket duty.HandoverTicket) (receipt duty.HandoverReceipt, err error) {
+func (m *Move) releaseValidators(
+	ctx context.Context, key string, ticket duty.HandoverTicket,
+) (receipt duty.HandoverReceipt, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	watchContext, stopWatching := context.WithCancel(ctx)
 	group.Go(func() (err error) {
 		defer stopWatching()
-		request := duty.ReleaseRequest{Ticket: ticket, Selection: m.Selection, WaitSeconds: uint32((m.Wait + time.Second - 1) / time.Second)}
+		request := duty.ReleaseRequest{
+			Ticket:      ticket,
+			Selection:   m.Selection,
+			WaitSeconds: uint32((m.Wait + time.Second - 1) / time.Second),
+		}
 		receipt, err = m.From.ReleaseValidators(ctx, request)
 		return wrapError("old node", err)
 	})
@@ -158,7 +184,8 @@ func (m *Move) releaseValidators(ctx context.Context, key string, ticket duty.Ha
 				return nil
 			case <-time.After(ticketCheckInterval):
 			}
-			if current, err := m.To.IssueHandoverTicket(watchContext, key); current != ticket && watchContext.Err() == nil {
+			if current, err := m.To.IssueHandoverTicket(watchContext, key); current != ticket &&
+				watchContext.Err() == nil {
 				return fmt.Errorf("new node: %w", errors.Join(errTicketLost, err))
 			}
 		}
@@ -173,8 +200,13 @@ func (m *Move) acceptValidators(ctx context.Context, receipt duty.HandoverReceip
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
 	result := Result{
-		ValidatorCount: len(receipt.Validators), FirstSlot: acceptance.FirstSlot,
-		LostSlotCount: uint64(acceptance.FirstSlot - receipt.EndSlot), FencedCount: acceptance.FencedCount, UnlistedCount: acceptance.UnlistedCount,
+		ValidatorCount: len(receipt.Validators),
+		FirstSlot:      acceptance.FirstSlot,
+		LostSlotCount: uint64(
+			acceptance.FirstSlot - receipt.EndSlot,
+		),
+		FencedCount:   acceptance.FencedCount,
+		UnlistedCount: acceptance.UnlistedCount,
 	}
 	return result, nil
 }

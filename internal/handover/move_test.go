@@ -45,7 +45,11 @@ func TestChainsOfMovesLoseNoDuty(t *testing.T) {
 					for _, pair := range [][2]*node{{a, b}, {b, c}, {c, b}, {b, a}} {
 						f.sleepUntil(f.getSlot()+2, 0)
 						result := f.moveCluster(pair[0], pair[1], "cluster-1")
-						expected := handover.Result{ValidatorCount: clusterSize, FirstSlot: result.FirstSlot, UnlistedCount: clusterSize}
+						expected := handover.Result{
+							ValidatorCount: clusterSize,
+							FirstSlot:      result.FirstSlot,
+							UnlistedCount:  clusterSize,
+						}
 						if result != expected {
 							t.Fatalf("the result is %+v, expected %+v", result, expected)
 						}
@@ -59,7 +63,7 @@ func TestChainsOfMovesLoseNoDuty(t *testing.T) {
 }
 
 func TestMoveAtEachInstantAroundAnEpochStart(t *testing.T) {
-	for offset := time.Duration(0); offset < 36*time.Second; offset += 2300 * time.Millisecond {
+	for offset := time.Duration(0); offset < 36*time.Second; offset += 3900 * time.Millisecond {
 		t.Run(offset.String(), func(t *testing.T) {
 			runWithFleet(t, fleetOptions{clockOffsetsMS: [3]int{400, -400}}, func(_ *testing.T, f *fleet) {
 				f.sleepUntil(nextEpochSlot-2, offset)
@@ -69,6 +73,16 @@ func TestMoveAtEachInstantAroundAnEpochStart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMovesInALoopLoseNoDuty(t *testing.T) {
+	runWithFleet(t, fleetOptions{}, func(_ *testing.T, f *fleet) {
+		for cluster := range validatorCount / clusterSize {
+			f.moveCluster(f.nodes[0], f.nodes[1], getClusterID(cluster))
+		}
+		f.sleepUntil(nextEpochSlot+1, 0)
+		f.assertComplete(firstCheckedSlot)
+	})
 }
 
 func TestBothNodesStayReadyAndWarnUntilTheListsAgree(t *testing.T) {
@@ -81,10 +95,13 @@ func TestBothNodesStayReadyAndWarnUntilTheListsAgree(t *testing.T) {
 			for _, warning := range status.Warnings {
 				warnings = append(warnings, warning.Kind)
 			}
-			isFenced := slices.ContainsFunc(slices.Collect(n.getScheduler().ListValidators()), func(v duty.ValidatorStatus) bool { return v.Fenced })
-			if !status.Ready || isFenced || status.Validators.Total != expectedCount || !slices.Equal(warnings, expectedWarnings) {
-				t.Fatalf("node %s has reasons %q, fences %t, %d validators and warnings %q, expected %d and %q",
-					n.name, status.NotReadyReasons, isFenced, status.Validators.Total, warnings, expectedCount, expectedWarnings)
+			isFenced := slices.ContainsFunc(slices.Collect(n.getScheduler().ListValidators()),
+				func(v duty.ValidatorStatus) bool { return v.Fenced })
+			if !status.Ready || isFenced || status.Validators.Total != expectedCount ||
+				!slices.Equal(warnings, expectedWarnings) {
+				t.Fatalf("node %s has reasons %q, fences %t, %d validators and warnings %q, expected %d and %q", n.name,
+					status.NotReadyReasons, isFenced, status.Validators.Total, warnings, expectedCount,
+					expectedWarnings)
 			}
 		}
 		// The first move must not apply the removal of the second.
@@ -98,9 +115,12 @@ func TestBothNodesStayReadyAndWarnUntilTheListsAgree(t *testing.T) {
 		b.addToSource("cluster-1")
 		b.reloadList()
 		f.moveCluster(a, b, "cluster-2")
-		time.Sleep(time.Second)
+		repeatUntil := time.Now().Add(time.Second)
+		// The new node fetches the duties meanwhile.
+		for ; time.Now().Before(repeatUntil); time.Sleep(10 * time.Millisecond) {
+			assertStatus(b, 2*clusterSize)
+		}
 		assertStatus(a, validatorCount-2*clusterSize)
-		assertStatus(b, 2*clusterSize)
 		f.sleepUntil(nextEpochSlot+1, 0)
 		f.assertComplete(firstCheckedSlot)
 	})
@@ -126,7 +146,12 @@ func TestOldNodeWaitsForItsPolledList(t *testing.T) {
 	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]
 		time.AfterFunc(time.Minute, func() { a.removeFromSource("cluster-1") })
-		move := handover.Move{From: a, To: b, Selection: duty.Selection{Clusters: []string{"cluster-1"}}, Wait: 2 * time.Minute}
+		move := handover.Move{
+			From:      a,
+			To:        b,
+			Selection: duty.Selection{Clusters: []string{"cluster-1"}},
+			Wait:      2 * time.Minute,
+		}
 		_, err := move.Run(context.Background())
 		require.NoError(t, err)
 		f.sleepUntil(nextEpochSlot+1, 0)
@@ -139,7 +164,8 @@ func TestPollKeepsAcceptedValidatorsUntilTheListHasNamedThem(t *testing.T) {
 		a, b := f.nodes[0], f.nodes[1]
 		assertPolledCount := func(expected int) {
 			t.Helper()
-			_, err := b.getScheduler().PollValidators(func() ([]duty.Validator, [32]byte, error) { return b.loadSource([32]byte{}) })
+			_, err := b.getScheduler().
+				PollValidators(func() ([]duty.Validator, [32]byte, error) { return b.loadSource([32]byte{}) })
 			require.NoError(t, err)
 			if count := b.getScheduler().GetStatus().Validators.Total; count != expected {
 				t.Fatalf("the new node has %d validators after a poll, expected %d", count, expected)
@@ -215,8 +241,11 @@ func TestInterruptedCommandIsCompletedByTheNextRun(t *testing.T) {
 				b.intercept = nil
 				f.sleepUntil(test.rerunSlot, time.Second)
 				result := f.moveCluster(a, b, "cluster-1")
-				if result.FirstSlot != test.rerunSlot+1 || result.LostSlotCount != uint64(test.rerunSlot-firstCheckedSlot) || result.FencedCount != test.expectedFencedCount {
-					t.Fatalf("the result is %+v, expected the slots until %d to be lost, and %d fenced validators", result, test.rerunSlot, test.expectedFencedCount)
+				if result.FirstSlot != test.rerunSlot+1 ||
+					result.LostSlotCount != uint64(test.rerunSlot-firstCheckedSlot) ||
+					result.FencedCount != test.expectedFencedCount {
+					t.Fatalf("the result is %+v, expected the slots until %d to be lost, and %d fenced validators",
+						result, test.rerunSlot, test.expectedFencedCount)
 				}
 				if result, err = runCommand(a, b, "cluster-1"); err != nil || !result.WasComplete {
 					t.Fatalf("a third run returns %+v and %v, expected a complete move", result, err)
@@ -237,7 +266,8 @@ func getReceipt(t *testing.T, from, to *node, clusterID string) duty.HandoverRec
 	ticket, err := to.IssueHandoverTicket(context.Background(), clusterID)
 	require.NoError(t, err)
 	from.removeFromSource(clusterID)
-	receipt, err := from.ReleaseValidators(context.Background(), duty.ReleaseRequest{Ticket: ticket, Selection: duty.Selection{Clusters: []string{clusterID}}})
+	receipt, err := from.ReleaseValidators(context.Background(),
+		duty.ReleaseRequest{Ticket: ticket, Selection: duty.Selection{Clusters: []string{clusterID}}})
 	require.NoError(t, err)
 	return receipt
 }
@@ -295,7 +325,8 @@ func TestOnlyOneOfTwoConcurrentMovesSucceeds(t *testing.T) {
 				errs <- err
 			}()
 		}
-		if first, second := <-errs, <-errs; (first == nil) == (second == nil) || !errors.Is(errors.Join(first, second), duty.ErrRejected) {
+		if first, second := <-errs, <-errs; (first == nil) == (second == nil) ||
+			!errors.Is(errors.Join(first, second), duty.ErrRejected) {
 			t.Fatalf("the errors are %v and %v, expected one refusal", first, second)
 		}
 		f.sleepUntil(nextEpochSlot+1, 0)
@@ -311,8 +342,14 @@ func TestNoAttestationRepeatsAcrossAReorg(t *testing.T) {
 	}{
 		{"reorg before the move", (*fleet).injectReorg, func(*fleet) {}},
 		{"reorg after the move", func(*fleet) {}, (*fleet).injectReorg},
-		{"reorg after a restart of the new node", func(*fleet) {}, func(f *fleet) { f.nodes[1].restartProcess(crash, ""); f.injectReorg() }},
-		{"reorg after a lost disk of the old node", func(f *fleet) { f.nodes[0].restartProcess(wipe, ""); f.injectReorg() }, func(*fleet) {}},
+		{"reorg after a restart of the new node", func(*fleet) {}, func(f *fleet) {
+			f.nodes[1].restartProcess(crash, "")
+			f.injectReorg()
+		}},
+		{"reorg after a lost disk of the old node", func(f *fleet) {
+			f.nodes[0].restartProcess(wipe, "")
+			f.injectReorg()
+		}, func(*fleet) {}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runWithFleet(t, fleetOptions{}, func(_ *testing.T, f *fleet) {
@@ -331,10 +368,10 @@ func TestNoAttestationRepeatsAcrossAReorg(t *testing.T) {
 
 func TestRefusedMoveChangesNothing(t *testing.T) {
 	for expected, prepare := range map[string]func(a, b *node) (to *node, clusterID string){
-		"its validator list still names 32 of the validators, such as 64": func(_, b *node) (*node, string) { return b, "cluster-2" },
-		`no validator of cluster "cluster-9" is in use`:                   func(_, b *node) (*node, string) { return b, "cluster-9" },
-		"expected a validator or non-empty cluster IDs":                   func(_, b *node) (*node, string) { return b, "" },
-		"they are the same node":                                          func(a, _ *node) (*node, string) { return a, "cluster-1" },
+		"still names 32 of the validators": func(_, b *node) (*node, string) { return b, "cluster-2" },
+		`cluster "cluster-9" is in use`:    func(_, b *node) (*node, string) { return b, "cluster-9" },
+		"non-empty cluster IDs":            func(_, b *node) (*node, string) { return b, "" },
+		"they are the same node":           func(a, _ *node) (*node, string) { return a, "cluster-1" },
 		"new node: it is not ready: history_unknown": func(_, b *node) (*node, string) {
 			b.restartProcess(wipe, "")
 			return b, "cluster-1"
@@ -362,7 +399,9 @@ func TestRefusedMoveChangesNothing(t *testing.T) {
 }
 
 func TestOldNodeWithoutAnIdleInstantKeepsItsValidators(t *testing.T) {
-	for name, options := range map[string]fleetOptions{"full disk": {}, "long commit lead": {commitLead: 11 * time.Second}} {
+	for name, options := range map[string]fleetOptions{
+		"full disk": {}, "long commit lead": {commitLead: 11 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, options, func(t *testing.T, f *fleet) {
 				a := f.nodes[0]

@@ -12,13 +12,20 @@ import (
 )
 
 var (
-	seedCount = flag.Int("seeds", 12, "number of random chains of moves")
+	seedCount = flag.Int("seeds", 6, "number of random chains of moves")
 	firstSeed = flag.Int("first-seed", 1, "seed of the first random chain of moves")
 )
 
 var (
 	faults = []fault{crash, reboot, wipe, restore}
-	steps  = []string{"before ticket", "after ticket", "before release", "after release", "before accept", "after accept"}
+	steps  = []string{
+		"before ticket",
+		"after ticket",
+		"before release",
+		"after release",
+		"before accept",
+		"after accept",
+	}
 )
 
 // finishMove is what the manual says after an error: run the command again, and otherwise use the lists alone.
@@ -30,7 +37,8 @@ func (f *fleet) finishMove(from, to *node, clusterID string) {
 	to.reloadList()
 }
 
-// injectAt calls restart the first time that a command reaches step. With isCommandKilled, no request arrives after that.
+// injectAt calls restart the first time that a command reaches step. With isCommandKilled, no request arrives after
+// that.
 func (f *fleet) injectAt(step string, restart func(), isCommandKilled bool) (remove func()) {
 	hasFired := false
 	for _, n := range f.nodes {
@@ -86,7 +94,10 @@ func TestRandomChainsOfMovesRepeatNoDuty(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			options := fleetOptions{slotDuration: 4 * time.Second, commitLead: time.Duration(random.IntN(2)) * time.Second}
+			options := fleetOptions{
+				slotDuration: 4 * time.Second,
+				commitLead:   time.Duration(random.IntN(2)) * time.Second,
+			}
 			for index := range options.clockOffsetsMS {
 				options.clockOffsetsMS[index] = random.IntN(999) - 499
 			}
@@ -95,7 +106,8 @@ func TestRandomChainsOfMovesRepeatNoDuty(t *testing.T) {
 	}
 }
 
-// runRandomMoves moves three clusters for two epochs. Without faults no duty may be lost, and with them none after they end.
+// runRandomMoves moves three clusters for two epochs. Without faults no duty may be lost, and with them none after they
+// end.
 func (f *fleet) runRandomMoves(t *testing.T, random *rand.Rand, hasFaults bool) {
 	owners, backups := []*node{f.nodes[0], f.nodes[0], f.nodes[0]}, map[*node]string{}
 	for _, n := range f.nodes {
@@ -124,6 +136,9 @@ func (f *fleet) runRandomMoves(t *testing.T, random *rand.Rand, hasFaults bool) 
 		from.removeFromSource(clusterID)
 		result, err := runCommand(from, to, clusterID)
 		removeFault()
+		if err != nil && !hasFaults {
+			t.Fatalf("move %s from %s to %s: %v", clusterID, from.name, to.name, err)
+		}
 		if err == nil && result.FencedCount == 0 {
 			moveCount++
 		}

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/directjson"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -21,8 +21,8 @@ type ticketRequest struct {
 }
 
 func (s *server) listHandoverRoutes() []route {
-	issueTicket := func(node duty.HandoverNode, ctx context.Context, request ticketRequest) (duty.HandoverTicket, error) {
-		return node.IssueHandoverTicket(ctx, request.Key)
+	issueTicket := func(node duty.HandoverNode, ctx context.Context, body ticketRequest) (duty.HandoverTicket, error) {
+		return node.IssueHandoverTicket(ctx, body.Key)
 	}
 	return []route{
 		newHandoverRoute(s, "/v1/handover/ticket", issueTicket),
@@ -31,35 +31,43 @@ func (s *server) listHandoverRoutes() []route {
 	}
 }
 
-// newHandoverRoute returns an admin route that passes its body to call. It answers 409 if the node has refused and is unchanged.
-func newHandoverRoute[Argument, Result any](s *server, pattern string, call func(duty.HandoverNode, context.Context, Argument) (Result, error)) route {
-	return route{methods: []string{http.MethodPost}, pattern: pattern, handle: func(writer http.ResponseWriter, request *http.Request) error {
-		if s.GetHandoverNode == nil {
-			return newError(http.StatusNotFound, "a gateway has no validators to hand over")
-		}
-		var argument Argument
-		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxHandoverBodyBytes))
-		decoder.DisallowUnknownFields() // A later release can add a field that restricts a receipt.
-		if err := decoder.Decode(&argument); err != nil {
-			return fmt.Errorf("decode the request body: %w", err)
-		}
-		// net/http notices a disconnect only after the body's end.
-		if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-			return errors.New("the request body continues after its JSON value")
-		}
-		node, err := s.GetHandoverNode()
-		if err != nil {
-			return newError(http.StatusServiceUnavailable, "%v", err)
-		}
-		result, err := call(node, request.Context(), argument)
-		// A release can wait longer than writeTimeout. An error means that the client has disconnected.
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
-		switch {
-		case errors.Is(err, duty.ErrHandoverIncomplete) || errors.Is(err, scheduler.ErrStopped):
-			return newError(http.StatusServiceUnavailable, "%v", err)
-		case err != nil:
-			return newError(http.StatusConflict, "%v", err)
-		}
-		return writeJSON(writer, result)
-	}}
+// newHandoverRoute returns an admin route that passes its body to call. It answers 409 if the node has refused and is
+// unchanged.
+func newHandoverRoute[Argument, Result any](
+	s *server, pattern string, call func(duty.HandoverNode, context.Context, Argument) (Result, error),
+) route {
+	return route{
+		methods: []string{http.MethodPost},
+		pattern: pattern,
+		handle: func(writer http.ResponseWriter, request *http.Request) error {
+			if s.GetHandoverNode == nil {
+				return newError(http.StatusNotFound, "a gateway has no validators to hand over")
+			}
+			var argument Argument
+			body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxHandoverBodyBytes))
+			if err == nil {
+				err = directjson.Unmarshal(body, &argument)
+			}
+			if err != nil {
+				return fmt.Errorf("decode the request body: %w", err)
+			}
+			node, err := s.GetHandoverNode()
+			if err != nil {
+				return newError(http.StatusServiceUnavailable, "%v", err)
+			}
+			result, err := call(node, request.Context(), argument)
+			// A release can wait longer than writeTimeout. An error means that the client has disconnected.
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+			switch {
+			case errors.Is(err, duty.ErrHandoverIncomplete) || errors.Is(err, scheduler.ErrStopped):
+				return newError(http.StatusServiceUnavailable, "%v", err)
+			case err != nil:
+				return newError(http.StatusConflict, "%v", err)
+			}
+			if body, err = directjson.Marshal(result); err == nil {
+				writeBody(writer, http.StatusOK, body)
+			}
+			return err
+		},
+	}
 }

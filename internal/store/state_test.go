@@ -86,7 +86,7 @@ func TestStartLoadsWhatWasDurableAtAPowerLoss(t *testing.T) {
 		state.Sets = append(state.Sets, stored.Set{Epoch: 1, IsOrphaned: true, IsOfDowntime: true, Duties: state.Sets[0].Duties.ReplaceDependentRoot(duty.Root{1})})
 		result := n.commitState(state)
 		lock := record.LockID{Set: result.Sets[0].Digest, Offset: 4 * time.Second}
-		fences := []record.Fence{{DueBefore: getSlotStart(1), IsDueOnly: true, PermittedRoot: duty.Root{7}, PermitsAnyRoot: true, Exemption: lock, Clock: record.FenceClock{BootID: 1 << 63, ClockID: -4, Counter: -5}}}
+		fences := []record.Fence{{DueBefore: getSlotStart(1), IsDueOnly: true, PermittedRoot: duty.Root{7}, PermitsAnyRoot: true, IsHandover: true, Exemption: lock, Clock: record.FenceClock{BootID: 1 << 63, ClockID: -4, Counter: -5}}}
 		require.NoError(t, n.Commit(record.Commit{Fences: fences, Locks: []record.Lock{{LockID: lock}}, Earliest: getSlotStart(2)}))
 		require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{{LockID: lock, IsConfirmed: true}}}))
 		for range 2 { // The second start reads the commits' content from a checkpoint.

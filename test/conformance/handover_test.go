@@ -13,13 +13,21 @@ func (fakeHandoverNode) IssueHandoverTicket(_ context.Context, key string) (duty
 	return duty.HandoverTicket{ID: key, GenesisValidatorsRoot: duty.Root{1}, GenesisUnixSeconds: 1}, nil
 }
 
-func (fakeHandoverNode) ReleaseValidators(_ context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
+func (fakeHandoverNode) ReleaseValidators(
+	_ context.Context, request duty.ReleaseRequest,
+) (duty.HandoverReceipt, error) {
 	return duty.HandoverReceipt{
-		Ticket: request.Ticket, EndSlot: 101, FirstSlot: 101, Unfenced: []duty.ValidatorIndex{7}, DependentRoot: duty.Root{2},
-		Validators: []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(7)), State: duty.ValidatorActive}},
+		Ticket:        request.Ticket,
+		EndSlot:       101,
+		FirstSlot:     101,
+		Unfenced:      []duty.ValidatorIndex{7},
+		DependentRoot: duty.Root{2},
+		Validators:    []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(7)), State: duty.ValidatorActive}},
 	}, nil
 }
 
-func (fakeHandoverNode) AcceptValidators(_ context.Context, receipt duty.HandoverReceipt) (duty.HandoverAcceptance, error) {
+func (fakeHandoverNode) AcceptValidators(
+	_ context.Context, receipt duty.HandoverReceipt,
+) (duty.HandoverAcceptance, error) {
 	return duty.HandoverAcceptance{FirstSlot: receipt.FirstSlot, FencedCount: 1, UnlistedCount: 1}, nil
 }

@@ -46,7 +46,8 @@ func (f *Firer) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (h
 	return h, true
 }
 
-// findFirstUnusedSlot returns the first slot from slot on that follows each record of moved, and the whole slots of each fence.
+// findFirstUnusedSlot returns the first slot from slot on that follows each record of moved, and the whole slots of
+// each fence.
 func (f *Firer) findFirstUnusedSlot(moved *dutyset.Registry, slot duty.Slot) duty.Slot {
 	isMoved := func(index duty.ValidatorIndex) bool {
 		_, isFound := slices.BinarySearch(moved.GetIndices(), index)
@@ -65,7 +66,8 @@ func (f *Firer) findFirstUnusedSlot(moved *dutyset.Registry, slot duty.Slot) dut
 	return slot
 }
 
-// listUnfenced returns the validators of moved that set covers, unless this node would exclude their attestation from firstSlot on.
+// listUnfenced returns the validators of moved that set covers, unless this node would exclude their attestation from
+// firstSlot on.
 func (f *Firer) listUnfenced(moved *dutyset.Registry, set *dutyset.Set, firstSlot duty.Slot) []duty.ValidatorIndex {
 	excluded := slices.Clone(set.ListUncovered(moved))
 	for slot := firstSlot; f.spec.EpochOf(slot) == set.Epoch; slot++ {
@@ -95,7 +97,8 @@ func (f *Firer) applyHandover(fences []record.Fence) bool {
 		f.fences = append(f.fences, fence{Fence: added, commit: f.storage.requestCommit()})
 		f.restrictionVersion++
 	}
-	if len(fences) == 0 || f.cursor.state == cursorUnset || f.getDeadlineDelay(f.spec.SlotAt(fences[0].DueBefore)) <= 0 {
+	if len(fences) == 0 || f.cursor.state == cursorUnset ||
+		f.getDeadlineDelay(f.spec.SlotAt(fences[0].DueBefore)) <= 0 {
 		return false
 	}
 	if f.precedesHandover(f.cursor.slot) {
@@ -106,7 +109,8 @@ func (f *Firer) applyHandover(fences []record.Fence) bool {
 
 // precedesHandover reports whether the old node of a handover was responsible for slot.
 func (f *Firer) precedesHandover(slot duty.Slot) bool {
-	return slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.IsHandover && f.spec.SlotStart(slot).Before(fence.DueBefore) })
+	return slices.ContainsFunc(f.fences,
+		func(fence fence) bool { return fence.IsHandover && f.spec.SlotStart(slot).Before(fence.DueBefore) })
 }
 
 // markHandedOver excludes, without an event, the duties of slot that an old node was responsible for.

@@ -17,6 +17,8 @@ type Status struct {
 	Fences []FenceStatus
 	// IsSlotFenced is true if a fence bars every duty of the cursor's slot.
 	IsSlotFenced bool
+	// PrecedesHandover is true until the first slot of validators that a handover has added.
+	PrecedesHandover bool
 	// IsTakingOver is true during the takeover delay, in which nothing fires.
 	IsTakingOver bool
 	// Slot and Epoch are those of the cursor. IsJustified is true if the previous epoch has been shown as justified.
@@ -62,6 +64,7 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.Slot = f.cursor.slot
+	status.PrecedesHandover = f.precedesHandover(f.cursor.slot)
 	status.IsTakingOver = f.getTakeoverDelay() > 0
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	status.IsClosingPausedSlots = f.canAdvanceCursor() && f.cursor.resumeAt != 0 && f.getDeadlineDelay(f.cursor.slot) <= 0

@@ -66,7 +66,9 @@ func GetName(validator duty.ValidatorStatus) duty.Validator {
 }
 
 // SelectValidators returns the selected elements of validators. The error names a part of request that matches none.
-func SelectValidators(validators iter.Seq[duty.ValidatorStatus], request duty.Selection) (selected []duty.ValidatorStatus, err error) {
+func SelectValidators(
+	validators iter.Seq[duty.ValidatorStatus], request duty.Selection,
+) (selected []duty.ValidatorStatus, err error) {
 	names, hasValidator := NewNames(request.Validators), map[string]bool{}
 	for _, cluster := range request.Clusters {
 		hasValidator[cluster] = false
@@ -80,22 +82,26 @@ func SelectValidators(validators iter.Seq[duty.ValidatorStatus], request duty.Se
 			selected = append(selected, validator)
 		}
 	}
-	if index := slices.IndexFunc(request.Clusters, func(cluster string) bool { return !hasValidator[cluster] }); index >= 0 {
+	if index := slices.IndexFunc(request.Clusters,
+		func(cluster string) bool { return !hasValidator[cluster] }); index >= 0 {
 		return selected, fmt.Errorf("no validator of cluster %.100q is in use", request.Clusters[index])
 	}
 	found := CollectNames(slices.Values(selected))
 	for _, validator := range request.Validators {
-		if !found.publicKeys[validator.PublicKey] && (!validator.PublicKey.IsZero() || !found.indices[validator.Index]) {
+		if !found.publicKeys[validator.PublicKey] &&
+			(!validator.PublicKey.IsZero() || !found.indices[validator.Index]) {
 			return selected, fmt.Errorf("validator %s is not in use", validator)
 		}
 	}
 	return selected, nil
 }
 
-// CheckRequest refuses an empty selection, and the empty cluster ID, which would select every validator without a cluster.
+// CheckRequest refuses an empty selection, and the empty cluster ID, which would select every validator without a
+// cluster.
 func CheckRequest(request duty.Selection) error {
 	if slices.Contains(request.Clusters, "") || len(request.Clusters)+len(request.Validators) == 0 {
-		return fmt.Errorf("the selection has the clusters %.100q and %d validators, expected a validator or non-empty cluster IDs",
+		return fmt.Errorf(
+			"the selection has the clusters %.100q and %d validators, expected a validator or non-empty cluster IDs",
 			request.Clusters, len(request.Validators))
 	}
 	return nil

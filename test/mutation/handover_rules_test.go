@@ -1,0 +1,117 @@
+package mutation
+
+import "testing"
+
+// handoverMutant removes one rule of a handover. Its test, in internal/handover, then prints expectedOutput.
+type handoverMutant struct {
+	name, test, expectedOutput string
+	replacement                replacement
+}
+
+func listHandoverMutants() []handoverMutant {
+	const (
+		firing     = "internal/core/firing/handover.go"
+		release    = "scheduler/handover_release.go"
+		accept     = "scheduler/handover_accept.go"
+		reorgTest  = "TestNoAttestationRepeatsAcrossAReorg"
+		repeatTest = "TestRepeatedAnswerCoversWhatAThirdNodeHasFired"
+		repeat     = "has fired twice"
+	)
+	return []handoverMutant{
+		{
+			"receipt omits the records",
+			reorgTest,
+			repeat,
+			replacement{
+				firing,
+				"f.identities.markRecorded(f.spec, duty.Attester, rowsKey{slot, set, moved}, &exclusions)",
+				"",
+			},
+		},
+		{
+			"receipt omits the fences",
+			reorgTest,
+			repeat,
+			replacement{firing, "f.markFencedAndLocked(duty.Attester, slot, set, &exclusions)", ""},
+		},
+		{
+			"receipt omits the lock",
+			"TestRestoredOldNodePassesOnItsLock",
+			repeat,
+			replacement{firing, "f.markFencedAndLocked(duty.Attester, slot, set, &exclusions)", ""},
+		},
+		{
+			"receipt permits any root",
+			"TestNewNodeAttestsOnlyUnderTheReceiptsRoot",
+			repeat,
+			replacement{firing, "return permissionDenied", "return permissionGranted"},
+		},
+		{
+			"ticket is valid twice",
+			"TestReplayedReceiptAddsNothing",
+			repeat,
+			replacement{accept, "ticket.acceptance = &acceptance", ""},
+		},
+		{
+			"repeated answer begins in the present slot",
+			repeatTest,
+			repeat,
+			replacement{release, ".Latest)+1)", ".Latest))"},
+		},
+		{
+			"repeated answer permits the next epoch",
+			repeatTest,
+			"of the next epoch",
+			replacement{release, "receipt.Unfenced, receipt.DependentRoot = nil, duty.Root{}", ""},
+		},
+		{
+			"answer precedes the commit",
+			"TestReleaseIsNotAnsweredUntilItIsStored",
+			"precedes the commit",
+			replacement{release, "case <-release.stored:", "default:"},
+		},
+		{
+			"old list can name the validators",
+			"TestRefusedMoveChangesNothing",
+			"expected one with \"still names",
+			replacement{release, "len(listed) > 0", "false"},
+		},
+		{
+			"new node's lock blocks the moved validators",
+			"TestMovesInALoopLoseNoDuty",
+			"have not fired",
+			replacement{firing, "return set != nil &&", "return false &&"},
+		},
+		{
+			"old node's slots are misses",
+			"TestMovesInALoopLoseNoDuty",
+			"expected fired",
+			replacement{"internal/core/firing/batch.go", "f.markHandedOver(slot, &exclusions)", ""},
+		},
+		{
+			"store drops the fence's kind",
+			"TestNewNodeReportsNoMissOfTheOldNodesSlotsAfterADowntime",
+			"missed",
+			replacement{"internal/store/frame/entries.go", ", fence.IsHandover)", ")"},
+		},
+	}
+}
+
+func TestEveryHandoverMutantMatchesItsSource(t *testing.T) {
+	for _, defect := range listHandoverMutants() {
+		if _, err := applyReplacements([]replacement{defect.replacement}); err != nil {
+			t.Errorf("mutant %q: %v", defect.name, err)
+		}
+	}
+}
+
+func TestSimulationCatchesHandoverMutants(t *testing.T) {
+	skipWithoutMutantsFlag(t)
+	for _, defect := range listHandoverMutants() {
+		t.Run(defect.name, func(t *testing.T) {
+			t.Parallel()
+			requireTestOutput(t, []replacement{defect.replacement}, "./internal/handover", defect.test,
+				defect.expectedOutput)
+		})
+	}
+}
