@@ -1,6 +1,6 @@
 .PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-synctest-race test-real-time-race test-scenarios test-chaos test-disk-scenario
 .PHONY: test-experiments test-mutation test-simulation-mutants test-process-mutants simulate install-lodestar
-.PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-upgrade test-install test-history bench bench-smoke
+.PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-helm test-upgrade test-install test-history bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -111,6 +111,10 @@ test-lodestar: build install-lodestar $(TSC)
 	ln -sfn "$(abspath $(LODESTAR_DIR))/node_modules" test/lodestar/node_modules
 	$(TSC) --project test/lodestar
 	go test -tags lodestar -count 1 -timeout 24m -parallel 8 -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
+
+# Needs helm, kube-apiserver and etcd on PATH: conda-forge has kubernetes-helm, kubernetes-server and etcd.
+test-helm: build
+	go test -tags helm -count 1 ./test/helm -dutyd "$(CURDIR)/bin/dutyd"
 
 test-deploy:
 	go test -tags deploy -count 1 ./test/deploy

@@ -38,14 +38,14 @@ of the YAML file in --config, in that order of precedence.`,
 		Example: `  dutyd init
   dutyd run --beacon-nodes http://127.0.0.1:5052 --validators validators.txt
   dutyd watch`,
-		Version:           getVersion(),
+		Version:           readVersion().Version,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command) },
 	}
 	root.PersistentFlags().String(configFlag, "", "YAML `FILE` whose keys are flag names; one file serves all commands")
 	root.SetFlagErrorFunc(wrapFlagError)
-	root.AddCommand(newInitCommand(), newRunCommand(), newGatewayCommand(),
+	root.AddCommand(newInitCommand(), newAwaitInitCommand(), newRunCommand(), newGatewayCommand(),
 		newRecordsCommand(), newBackupCommand(), newVersionCommand(),
 		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(),
 		newExplainCommand(), newMaintenanceCommand(), newWatchCommand(), newReloadCommand(), newHandoverCommand())
