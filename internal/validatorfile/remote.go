@@ -67,6 +67,9 @@ func readBody(response *http.Response) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("has sent an incomplete response: %w", err)
 	}
+	if len(bytes.TrimSpace(body)) == 0 {
+		return nil, errors.New("has sent an empty response")
+	}
 	if len(body) > maxFileSize {
 		return nil, errResponseSize
 	}

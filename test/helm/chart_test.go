@@ -110,7 +110,7 @@ awaitInit: true
 	harness.AssertContains(t, p.runCommand(c, "dutyd", "validators"), "beta")
 	harness.AssertContains(t, p.runCommand(c, c.Lifecycle.PreStop.Exec.Command...), "")
 	process.Stop(syscall.SIGTERM)
-	const lostHistory = "history loss"
+	const lostHistory = "history unknown"
 	if output := process.ReadOutput(); regexp.MustCompile(lostHistory).MatchString(output) {
 		t.Errorf("the first start is fenced like a lost disk:\n%s", output)
 	}
