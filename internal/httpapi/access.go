@@ -3,6 +3,7 @@ package httpapi
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"bifrost.internal/dutyd/internal/access"
 )
@@ -29,22 +30,27 @@ func (s *server) checkAccess(route *route, writer http.ResponseWriter, request *
 // getGrant returns what the token of a request to a route that is not public permits.
 func getGrant(request *http.Request) *access.Grant { return getConnection(request).grant }
 
-// findNextGrant reads the files for one request at a time, because the caller is not authenticated.
+// findNextGrant reads the files for one request at a time, because the caller is not authenticated. An access file can
+// name thousands, so after each refusal it idles for idleFactor times as long as the read has taken.
 func (s *server) findNextGrant(request *http.Request) *access.Grant {
+	const idleFactor = 20
 	if s.ReadNextPolicy == nil || request.Pattern != reloadPath {
 		return nil
 	}
 	select {
 	case s.policySemaphore <- struct{}{}:
-		defer func() { <-s.policySemaphore }()
 	case <-request.Context().Done():
 		return nil
 	}
-	policy, err := s.ReadNextPolicy()
-	if err != nil {
-		return nil
+	start := time.Now()
+	policy, _ := s.ReadNextPolicy() // Invalid files authorize nobody.
+	grant := policy[access.ReadToken(request)]
+	if grant == nil {
+		time.AfterFunc(idleFactor*time.Since(start), func() { <-s.policySemaphore })
+	} else {
+		<-s.policySemaphore
 	}
-	return policy[access.ReadToken(request)]
+	return grant
 }
 
 // streamAccess is what a stream needs of its token.

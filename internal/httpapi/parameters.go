@@ -141,7 +141,7 @@ func moveFormToQuery(writer http.ResponseWriter, request *http.Request) error {
 	} else if err != nil {
 		return fmt.Errorf("read the body: %w", err)
 	}
-	request.URL.RawQuery += "&" + string(form)
+	request.URL.RawQuery = strings.Trim(request.URL.RawQuery+"&"+string(form), "&")
 	return nil
 }
 
