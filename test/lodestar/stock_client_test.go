@@ -5,6 +5,8 @@ package lodestar
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"net/url"
 	"reflect"
 	"slices"
@@ -23,7 +25,8 @@ func TestStockClientLosesNoDutyWhileABeaconNodeIsKilled(t *testing.T) {
 	t.Run("with the gate, in Gloas", func(t *testing.T) { runStockClient(t, 44, "--beacon-api-gate") })
 }
 
-// runStockClient runs Lodestar's validator client on dutyd alone, for an epoch of Fulu and one of Gloas.
+// runStockClient runs Lodestar's validator client on dutyd alone, for an epoch of Fulu and one of Gloas. Its token is
+// limited to its cluster.
 func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
 	t.Parallel()
 	const forkEpoch, endSlot = 1, 2 * slotsPerEpoch
@@ -37,19 +40,24 @@ func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
 	for index := range validatorCount {
 		indices = append(indices, strconv.Itoa(index))
 	}
-	apiAddress := harness.FindFreeAddress(t)
+	apiAddress, directory := harness.FindFreeAddress(t), t.TempDir()
+	apiURL := "http://client:tenant@" + apiAddress
+	harness.WriteFile(t, directory, "tenant", "tenant")
+	harness.WriteFile(t, directory, "reader", "reader")
+	const grants = "[{token-file: tenant, role: read, clusters: [alpha]}, {token-file: reader, role: read}]"
 	daemonURL := startDaemon(t, t.TempDir(), cancel, append(daemonArguments,
 		"--beacon-nodes", first.url+","+second.url, "--beacon-api-listen", apiAddress, "--max-drift", "100ms",
-		"--validators", harness.WriteFile(t, t.TempDir(), "validators.txt", strings.Join(indices, "\n")))...)
+		"--access-file", harness.WriteFile(t, directory, "access.yaml", grants),
+		"--validators", harness.WriteFile(t, directory, "validators.txt", strings.Join(indices, ",alpha\n")+",alpha"))...)
 	client := startMonitoredProcess(t, newLodestarCommand(t, slices.Concat([]string{
-		"validator", "--network", "dev", "--dataDir", "client", "--beaconNodes", "http://" + apiAddress,
+		"validator", "--network", "dev", "--dataDir", "client", "--beaconNodes", apiURL,
 		"--interopIndexes", fmt.Sprintf("0..%d", validatorCount-1),
 	}, listChainArguments(forkEpoch))...), cancel)
 
 	for slot := 1; slot <= endSlot+2; slot++ {
 		second.waitForSlot(ctx, t, slot)
 		if slot%slotsPerEpoch == 20 {
-			compareDutyResponses(ctx, t, "http://"+apiAddress, second, slot/slotsPerEpoch, indices)
+			compareDutyResponses(ctx, t, apiURL, second, slot/slotsPerEpoch, indices)
 		}
 		if slot+1 == killSlot {
 			// By then the node has sent its peer all that it has accepted in this slot.
@@ -61,8 +69,11 @@ func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
 	if _, message, found := strings.Cut(client.ReadOutput(), "dutyd: "); found {
 		t.Errorf("the client has logged an error of dutyd: %.300s", message)
 	}
-	_, metrics := harness.FetchURL(daemonURL + "/metrics")
-	harness.AssertContains(t, metrics, `dutyd_beacon_api_requests_total{outcome="stream"} 1`+"\n",
+	response := harness.SendRequest(t, http.DefaultClient, http.MethodGet, daemonURL+"/metrics",
+		"Authorization", "Bearer reader")
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	harness.AssertContains(t, string(metrics), `dutyd_beacon_api_requests_total{outcome="stream"} 1`+"\n",
 		`dutyd_beacon_api_requests_total{outcome="snapshot"}`)
 }
 
