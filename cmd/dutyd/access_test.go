@@ -37,7 +37,7 @@ func newProtectedNode(t *testing.T, beaconURL string, certificate harness.Certif
 		n.writeFile(token, token)
 	}
 	n.writeCertificate(certificate)
-	n.environment = append(n.environment, "DUTYD_TLS_CA_FILE=tls.crt", "SSL_CERT_FILE=tls.crt")
+	n.environment = append(n.environment, "DUTYD_TLS_CA_FILE=tls.crt")
 	return n
 }
 

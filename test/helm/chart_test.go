@@ -108,7 +108,7 @@ awaitInit: true
 	p.waitForProbes()
 	harness.WaitForOK(t, "http://client:signer-token@"+p.beaconAPIAddress+"/eth/v1/beacon/genesis")
 	harness.AssertContains(t, p.runCommand(c, "dutyd", "validators"), "beta")
-	harness.AssertContains(t, p.runCommand(c, c.Lifecycle.PreStop.Exec.Command...), "")
+	harness.AssertContains(t, p.runCommand(c, c.Lifecycle.PreStop.Exec.Command...), "Run again by")
 	process.Stop(syscall.SIGTERM)
 	const lostHistory = "history unknown"
 	if output := process.ReadOutput(); regexp.MustCompile(lostHistory).MatchString(output) {
