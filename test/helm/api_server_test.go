@@ -105,11 +105,11 @@ func (s apiServer) readObjects(t *testing.T, release string) map[string]object {
 	objects := map[string]object{}
 	for decoder := yaml.NewDecoder(strings.NewReader(manifest)); ; {
 		var next object
-		if err := decoder.Decode(&next); errors.Is(err, io.EOF) {
+		err := decoder.Decode(&next)
+		if errors.Is(err, io.EOF) {
 			return objects
-		} else {
-			require.NoError(t, err)
 		}
+		require.NoError(t, err)
 		objects[next.Kind+"/"+next.Metadata.Name] = next
 	}
 }

@@ -122,8 +122,8 @@ func (p *pod) translateText(root, text string) string {
 	return text
 }
 
-// mountVolumes writes the ConfigMaps and Secrets of a container, and returns its root.
-func (p *pod) mountVolumes(c *container) string {
+// mountVolumes writes the ConfigMaps and Secrets of a container.
+func (p *pod) mountVolumes(c *container) {
 	root := filepath.Join(p.directory, c.Args[0])
 	for _, mount := range c.VolumeMounts {
 		directory := p.translateText(root, mount.MountPath)
@@ -142,7 +142,6 @@ func (p *pod) mountVolumes(c *container) string {
 			harness.SwapVolume(p.t, directory, files)
 		}
 	}
-	return root
 }
 
 // newCommand is "kubectl exec" in a container that mountVolumes has prepared.
