@@ -15,6 +15,9 @@ func (s *Scheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clus
 	if len(clusterIDs) > 1 && dutyType < duty.TypeCount && s.actor.IsListLoaded() {
 		snapshot, elapsed := s.actor.BeginQuery() // With several snapshots, a validator that changes its cluster is lost.
 		query = func(clusterID string) duty.SetResult { return snapshot.QueryDuties(elapsed, dutyType, slot, clusterID) }
+		if result, isAnswer := filterRows(query(""), snapshot.Registry, clusterIDs); isAnswer {
+			return result
+		}
 	}
 	return clusterset.QueryDuties(clusterIDs, query)
 }
