@@ -15,6 +15,7 @@ the fix, its cost and its test.
 | | [Replicas](replicas.md) | Two votes of three unchanged nodes, instead of a shared log |
 | | [A gateway's events](gateway-events.md) | One event per validator instead of per batch, and what that costs a signer |
 | | [Clients' histories at a gateway](gateway-histories.md) | An independent record and checker under each fault of a replica, and eight findings |
+| | [Access](access.md) | A scope is the cluster filter; when a polled list is partial; why the chart never runs `init` |
 | | [Notices](notices.md) | Notices are present state, not log records; one interface for the library and the client |
 | | [Gloas](gloas.md) | Proposer preferences and payloads are notices; the port to Lodestar 2.2.0 |
 | Time | [Interval clock](interval-clock.md) | Time as an interval, and the evidence that confirms a clock after a start or a step |

@@ -76,7 +76,7 @@ func (h *handler) checkScope(ctx context.Context, c *call) error {
 		}
 		return h.checkIndices(ctx, c, indices)
 	case rule == ruleOwnProposal && len(c.segments) > 3:
-		return h.checkProposal(ctx, c)
+		return h.checkProposal(c)
 	}
 	return newError(http.StatusForbidden, "path %.200q needs a token without clusters", c.path)
 }
@@ -147,23 +147,23 @@ func (h *handler) parseSettingIndices(c *call) (indices []duty.ValidatorIndex, e
 	return indices, nil
 }
 
-func (h *handler) checkProposal(ctx context.Context, c *call) error {
+// checkProposal lets a request of the current or the next slot pass while its proposer is unresolved. The proposer
+// would otherwise lose a block whose content is about to be public.
+func (h *handler) checkProposal(c *call) error {
 	var slot duty.Slot
 	if err := slot.UnmarshalText([]byte(c.segments[3])); err != nil {
 		return newError(http.StatusBadRequest, "%v", err)
 	}
-	var status duty.Status
-	h.waitForView(ctx, voteTimeout, func(view *View) bool {
-		status = c.queryDuties(view, duty.Proposer, slot).Status
-		return status != duty.Unresolved
-	})
-	switch status {
-	case duty.Assigned:
-		return nil
-	case duty.Unresolved:
+	view := h.Node.GetView()
+	status := c.queryDuties(&view, duty.Proposer, slot).Status
+	isDue := view.Spec != nil && slot-view.Spec.SlotAt(view.Clock.Earliest) <= 1
+	switch {
+	case status == duty.NotAssigned:
+		return newError(http.StatusForbidden, "no validator of the token's clusters proposes in slot %d", slot)
+	case status == duty.Unresolved && !isDue:
 		return newError(http.StatusServiceUnavailable, "the proposer of slot %d is unresolved", slot)
 	}
-	return newError(http.StatusForbidden, "no validator of the token's clusters proposes in slot %d", slot)
+	return nil
 }
 
 // queryDuties returns the duties of the call's clusters.

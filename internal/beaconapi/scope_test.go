@@ -73,6 +73,19 @@ func TestScopedClientCannotTellAnotherClusterFromUnlistedValidators(t *testing.T
 	})
 }
 
+func TestUnresolvedProposerCostsAScopedClientNoBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil)
+		f.config.Validators[0].Cluster = "alpha"
+		f.options.CheckAccess = func(*http.Request) ([]string, int, error) { return []string{"alpha"}, http.StatusOK, nil }
+		f.upstreams[0].overridePath("/duties/proposer/", respondWith(http.StatusInternalServerError, ""))
+		f.startAndSettle().sleepUntil(startSlot+2, time.Second)
+		const path = "/eth/v3/validator/blocks/"
+		f.expectResponse(f.sendRequest(fmt.Sprint(path, startSlot+2), ""), http.StatusOK, "beacon0.test")
+		f.expectResponse(f.sendRequest(fmt.Sprint(path, startSlot+4), ""), http.StatusServiceUnavailable, "unresolved")
+	})
+}
+
 func TestGateCountsOnlyTheFiringsOfTheClientsClusters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newTenantFixture(t, true)

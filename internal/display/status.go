@@ -15,7 +15,7 @@ const maxSubscriberRows = 10
 
 // FormatStatus returns a summary, followed by tables of upstreams, time sources, duty sets and subscribers.
 func FormatStatus(status duty.NodeStatus) string {
-	return formatTables(listSummaryRows(&status), listReplicaRows(status.Replicas),
+	return formatTables(listSummaryRows(&status), listReplicaRows(status.Replicas, len(status.Clusters) == 0),
 		listUpstreamRows(status.Upstreams), listTimeSourceRows(status.Clock.Sources),
 		listEpochRows(status.Epochs, len(status.Clusters) == 0), listSubscriberRows(status.Subscribers))
 }
@@ -98,13 +98,18 @@ func describeReboot(store *duty.StoreStatus) string {
 	return "costs only the duties of the downtime if dutyd runs again by " + formatTime(store.RebootSafeUntil)
 }
 
-func listReplicaRows(replicas []duty.ReplicaStatus) [][]string {
+func listReplicaRows(replicas []duty.ReplicaStatus, hasCounts bool) [][]string {
 	rows := [][]string{{"REPLICA", "STATE", "VOTES", "DISAGREEMENTS", "ABSENCES", "VOTE LAG", "LAG IN SLOTS"}}
 	for _, replica := range replicas {
 		rows = append(rows, []string{
 			replica.URL, string(replica.State), fmt.Sprint(replica.VoteCount), fmt.Sprint(replica.DisagreementCount),
 			fmt.Sprint(replica.AbsenceCount), formatSeconds(replica.VoteLagSeconds), fmt.Sprint(replica.LagSlots),
 		})
+	}
+	if !hasCounts {
+		for index, row := range rows {
+			rows[index] = slices.Delete(row, 2, 6)
+		}
 	}
 	return rows
 }
