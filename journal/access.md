@@ -52,6 +52,7 @@ Web3Signer's documentation. No real signer was run.
 "Partial" has no complete test. Two reads that agree exclude a swap in progress and most writers. A bound on shrinking was considered for all sources, and kept only for URLs:
 a signer cannot sign with keys that it does not list, but a file shrinks when validators move, and refusing that would fire them on two nodes.
 A start falls back to the stored list. Otherwise a bad list, harmless while the node runs, would stop all duties at its next restart.
+At first it did so after a history loss too, where a restored list could fire validators that had moved to another node.
 
 ## `init` on Kubernetes
 

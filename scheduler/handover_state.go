@@ -148,9 +148,9 @@ func (s *Scheduler) replaceKeepingAccepted(
 }
 
 func (h *handoverState) addWarning(status *duty.NodeStatus) {
-	if count := h.unlistedCount.Load(); count > 0 {
-		message := fmt.Sprintf(
-			"the validator list lacks %d validators that are in use; the next reload or start removes them", count)
+	if h.unlistedCount.Load() > 0 {
+		// The message has no count, because /readyz and scoped tokens get it.
+		const message = "the validator list lacks validators that are in use; the next reload or start removes them"
 		status.Warnings = append(slices.Clip(status.Warnings),
 			duty.Warning{Kind: duty.WarningUnlistedValidators, Message: message})
 	}

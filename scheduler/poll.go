@@ -18,3 +18,8 @@ func (s *Scheduler) PollValidators(
 	defer s.mutex.Unlock()
 	return s.replaceKeepingAccepted(validators, digest)
 }
+
+// HasHistoryLoss reports whether Run has found that the store can be older than an earlier process, as after a reboot or
+// a restore. It is valid once Run calls Config.LoadValidators. A loader whose source fails must then not select the
+// stored list, which can name validators that have moved to another node.
+func (s *Scheduler) HasHistoryLoss() bool { return s.actor.HasHistoryLoss() }

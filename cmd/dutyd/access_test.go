@@ -61,7 +61,7 @@ func newTLSClient(t *testing.T, certificate harness.Certificate, url, token stri
 }
 
 // foreignPattern matches cluster beta and its validators, in every form of the API.
-var foreignPattern = regexp.MustCompile(fmt.Sprintf(`beta|(index|validator)":"[23]"|"validators":\[[^\]]*"[23]"|%s|%s`,
+var foreignPattern = regexp.MustCompile(fmt.Sprintf(`beta|(index|validator)":"[23]"|"(validators|proposers)":\[[^\]]*"[23]"|%s|%s`,
 	beacontest.GetPublicKey(2), beacontest.GetPublicKey(3)))
 
 // checkTenantIsolation requests an epoch live, and then every route for its slots, with and without the scope.
@@ -85,10 +85,11 @@ func checkTenantIsolation(t *testing.T, certificate harness.Certificate, url str
 	fetchTargets("tenant", events+"&notices=epoch,upcoming,head,batch_end,heartbeat")
 	slot += 5
 	for _, token := range []string{"tenant", "reader"} {
-		fetchTargets(token, events, "/v1/status", "/v1/validators")
+		fetchTargets(token, events, "/v1/status", "/v1/validators", "/v1/upcoming")
 		for offset := range duty.Slot(4) {
 			fetchTargets(token, fmt.Sprint("/v1/explain/", slot-offset-1))
-			fetchTargets(token, fmt.Sprint("/v1/duties/attester/", slot+offset), fmt.Sprint("/v1/duties/proposer/", slot+offset))
+			fetchTargets(token, fmt.Sprint("/v1/duties/attester/", slot+offset), fmt.Sprint("/v1/duties/proposer/", slot+offset),
+				fmt.Sprint("/v1/explain/", slot-1-offset))
 		}
 	}
 	if leak := foreignPattern.FindString(bodies["tenant"]); leak != "" || !foreignPattern.MatchString(bodies["reader"]) {

@@ -39,8 +39,19 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
 
 	process.Stop(syscall.SIGTERM)
-	_, url = n.startDaemon(flags)
+	process, url = n.startDaemon(flags)
 	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
 	n.runCommand("reload")
+	waitForState("dutyd_validator_poll_failed 0")
+
+	// The validators move while the node is down, for which the manual has the marker deleted.
+	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "1,beta\n"})
+	waitForState("dutyd_validator_poll_failed 0", "beta")
+	process.Stop(syscall.SIGTERM)
+	require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "runtime")))
+	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "0x12"})
+	harness.AssertContains(t, n.runFailingCommand("run "+flags), "beta.csv:1")
+	harness.SwapVolume(t, directory, nil)
+	_, url = n.startDaemon(flags)
 	waitForState("dutyd_validator_poll_failed 0")
 }

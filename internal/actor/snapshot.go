@@ -29,6 +29,9 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 	}
 }
 
+// HasHistoryLoss reports whether Open has found one. It is safe for concurrent use.
+func (a *Actor) HasHistoryLoss() bool { return a.hasHistoryLoss.Load() }
+
 // IsListLoaded reports whether the snapshot has the validator list. It is safe for concurrent use.
 func (a *Actor) IsListLoaded() bool { return a.isListLoaded.Load() }
 

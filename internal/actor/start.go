@@ -59,6 +59,7 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 		return fmt.Errorf("load store: %w", err)
 	}
 	start.OpenedUptime = openedUptime
+	a.hasHistoryLoss.Store(start.HistoryLoss != "")
 	list, err := a.loadList(&start)
 	if err != nil {
 		return err

@@ -126,6 +126,7 @@ func (d *daemon) createScheduler() (err error) {
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {
+		d.loader.hasHistoryLoss = created.HasHistoryLoss
 		d.scheduler.setScheduler(created)
 	}
 	return err

@@ -28,6 +28,8 @@ type validatorLoader struct {
 	logger    *slog.Logger
 	// poller has the outcome of the polls, and of a start that has used the stored list.
 	poller *poller
+	// hasHistoryLoss must be set before the first load of a node that polls.
+	hasHistoryLoss func() bool
 	// firstDigest yields the digest of the start's files once, and is then closed.
 	firstDigest chan validatorfile.Digest
 	// digestInUse is that of the scheduler's list. It is nil after a load whose outcome the loader does not learn.
@@ -69,14 +71,15 @@ func (l *validatorLoader) loadValidators(storedDigest [32]byte) (validators []du
 	return validators, digest, nil
 }
 
-// loadAtStart treats the start of a node that polls as a poll: a list that cannot be used leaves the stored one.
+// loadAtStart treats the start of a node that polls as a poll: a list that cannot be used leaves the stored one, unless
+// that can be outdated.
 func (l *validatorLoader) loadAtStart(source *ValidatorSource, digest, storedDigest [32]byte) ([]duty.Validator, [32]byte, error) {
 	hasStoredList := storedDigest != [32]byte{}
 	if hasStoredList && digest == storedDigest {
 		l.logger.Info("validators loaded", "path", source.getName(), "unchanged", true)
 		return nil, digest, nil
 	}
-	if !hasStoredList || source.getPollInterval() == 0 {
+	if !hasStoredList || source.getPollInterval() == 0 || l.hasHistoryLoss() {
 		return l.readList(context.Background(), source, false)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), startFetchTimeout)

@@ -39,6 +39,7 @@ func startPollFixture(t *testing.T, source ValidatorSource, storedDigest [32]byt
 	f := &pollFixture{t: t}
 	polls := &poller{logger: slog.New(slog.NewTextHandler(&f.log, nil))}
 	f.loader = newValidatorLoader(func() *ValidatorSource { return &source }, "release", polls)
+	f.loader.hasHistoryLoss = func() bool { return false }
 	var err error
 	f.validators, f.digest, err = f.loader.loadValidators(storedDigest)
 	return f, err
