@@ -44,7 +44,7 @@ func TestHandoverMovesAClusterAndAFileBetweenProcesses(t *testing.T) {
 	from.writeFile("validators.txt", "# none left\n")
 	harness.AssertContains(t, from.runCommand(command+" --cluster alpha"), "Moved 2 validators", "The list lacks 2")
 	harness.AssertContains(t, from.runCommand(command+" --cluster alpha"), "already has these 2 validators")
-	harness.AssertContains(t, to.runCommand("status --auth-token-file read.token"), "lacks 2 validators")
+	harness.AssertContains(t, to.runCommand("status --auth-token-file read.token"), "unlisted_validators: the validator list lacks validators")
 	harness.WaitForOK(t, urls[1]+"/readyz")
 
 	from.writeFile("moved.txt", "2\n3\n")
