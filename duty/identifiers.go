@@ -87,10 +87,6 @@ func decodeDecimal[T ~uint64](target *T, name string, text []byte) error {
 	return nil
 }
 
-func appendHex(buffer, value []byte) []byte {
-	return hex.AppendEncode(append(buffer, "0x"...), value)
-}
-
 func decodeHex(target []byte, name string, text []byte) error {
 	digits := text
 	if bytes.HasPrefix(text, []byte("0x")) || bytes.HasPrefix(text, []byte("0X")) {

@@ -2,7 +2,6 @@ package duty
 
 import (
 	"encoding"
-	"strconv"
 	"time"
 
 	"github.com/go-faster/jx"
@@ -11,7 +10,7 @@ import (
 // The functions in this file encode and decode the JSON values that events, definitions and results share.
 
 func appendDecimal(buffer []byte, prefix string, value uint64) []byte {
-	return strconv.AppendUint(append(buffer, prefix...), value, 10)
+	return appendUint(append(buffer, prefix...), value)
 }
 
 // appendDecimals appends values to an open array, and closes it.

@@ -75,7 +75,7 @@ func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequ
 	}
 }
 
-// recordAttesters takes about 20 ns per index, so it runs beside the response and at a lower priority.
+// recordAttesters takes about 20 ns per index, so it follows the response, at a lower priority.
 func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
 	view, host := h.Node.GetView(), getHost(request)
 	if query.dutyType != duty.Attester || query.epoch > view.GetEpoch()+1 {

@@ -249,7 +249,8 @@ func TestListedClientsWaitForTheRefetchAfterAReorg(t *testing.T) {
 func TestInvalidDutyRequestsAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndSettle()
-		for _, body := range []string{`[]`, `{}`, `["1"`, `["1"] ["2"]`, `["1"]x`, `["-1"]`, `[null]`, `[["1"]]`, `["1e3"]`, `["18446744073709551616"]`} {
+		for _, body := range []string{`[]`, `{}`, `["1"`, `["1"] ["2"]`, `["1"]x`, `["-1"]`, `[null]`, `[["1"]]`, `["1e3"]`, `["18446744073709551616"]`,
+			`["1",""]`, `["1","]`, `["1","2`, `["`} {
 			f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), body), http.StatusBadRequest, "dutyd: expected")
 		}
 		f.expectResponse(f.sendRequest("/eth/v1/validator/duties/attester/next", `["1"]`), http.StatusBadRequest, "epoch")
@@ -257,6 +258,8 @@ func TestInvalidDutyRequestsAreRefused(t *testing.T) {
 			http.StatusUnsupportedMediaType, "application/json")
 		f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), "["+strings.Repeat("1,", 2_000_000)+"1]"),
 			http.StatusRequestEntityTooLarge, "2000000 indices")
+		compact := f.sendRequest(getAttesterPath(startEpoch), `["7","305"]`+"\n")
+		f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), `[ "7", 305 ]`), http.StatusOK, compact.body)
 		// Its first slot overflows into startEpoch.
 		f.expectUpstreamAnswer(getAttesterPath(1<<59+startEpoch), `["1"]`)
 	})

@@ -9,7 +9,7 @@ func (r *Registry) AppendClusterIDs(ids []string, batch []duty.ValidatorIndex) [
 		return ids
 	}
 	var positions [BatchLength]int
-	searchBatch(r.indices, batch, &positions)
+	r.searchBatch(batch, &positions)
 	previous := -1
 	for number, index := range batch {
 		position := positions[number]

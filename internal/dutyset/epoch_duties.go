@@ -1,7 +1,6 @@
 package dutyset
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -44,7 +43,7 @@ func (s *Set) AppendDuties(definitions []duty.Definition, batch []duty.Validator
 	var positions [BatchLength]int
 	var rows [BatchLength]row
 	validatorRows, rowCount := s.getValidatorRows(), 0
-	searchBatch(s.members.indices, batch, &positions)
+	s.members.searchBatch(batch, &positions)
 	for number, index := range batch {
 		position := positions[number]
 		if r := validatorRows[position]; r.position != 0 && s.members.indices[position] == index {
@@ -72,30 +71,11 @@ func (r *Registry) ListsIndices(batch []duty.ValidatorIndex) bool {
 		return len(batch) == 0
 	}
 	var positions [BatchLength]int
-	searchBatch(r.indices, batch, &positions)
+	r.searchBatch(batch, &positions)
 	for number, index := range batch {
 		if r.indices[positions[number]] != index {
 			return false
 		}
 	}
 	return true
-}
-
-// searchBatch sets the position in sorted of each index of batch, or any valid position if it is absent. The binary
-// searches advance together and have no branch, so that neither a cache miss nor a misprediction stalls them.
-func searchBatch(sorted, batch []duty.ValidatorIndex, positions *[BatchLength]int) {
-	if len(batch) == 0 {
-		return
-	}
-	first, _ := slices.BinarySearch(sorted[:len(sorted)-1], slices.Min(batch))
-	last, _ := slices.BinarySearch(sorted[:len(sorted)-1], slices.Max(batch))
-	for number := range batch {
-		positions[number] = first
-	}
-	for length := last - first + 1; length > 1; length -= length / 2 {
-		for number, index := range batch {
-			_, isBelow := bits.Sub64(uint64(index), uint64(sorted[positions[number]+length/2]), 0)
-			positions[number] += length / 2 & (int(isBelow) - 1)
-		}
-	}
 }

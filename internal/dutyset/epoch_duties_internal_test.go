@@ -17,7 +17,7 @@ func TestSearchBatchFindsEachPresentIndex(t *testing.T) {
 		sorted := slices.Compact(slices.Sorted(slices.Values(rapid.SliceOfN(indices, 1, 100).Draw(t, "members"))))
 		batch := rapid.SliceOfN(indices, 0, BatchLength).Draw(t, "batch")
 		var positions [BatchLength]int
-		searchBatch(sorted, batch, &positions)
+		(&members{indices: sorted}).searchBatch(batch, &positions)
 		for number, index := range batch {
 			if (sorted[positions[number]] == index) != slices.Contains(sorted, index) {
 				t.Fatalf("index %d has position %d in %v", index, positions[number], sorted)

@@ -52,6 +52,7 @@ type members struct {
 	clusters   []record.ClusterKey
 	// positionsByKey holds the positions in increasing public key.
 	positionsByKey []uint32
+	directory      indexDirectory
 }
 
 // nameKinds says by which of its names the list has a confirmed validator.
