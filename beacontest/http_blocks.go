@@ -29,15 +29,20 @@ func addBlockRoutes(addRoute func(pattern string, endpoint Endpoint, parse parse
 		"v1/beacon/states/{id}/sync_committees": buildSyncCommitteeBody,
 		"v1/beacon/states/{id}/ptc":             buildPayloadCommitteeBody,
 	} {
-		addRoute("GET /eth/"+path, EndpointBlocks, func(r *http.Request) (int, encodeFunc, error) {
-			return 0, func(e *encoder, s nodeState) error {
-				body, err := getBody(s, r)
-				if err != nil {
-					return err
-				}
-				return e.writeMembers(body)
-			}, nil
-		})
+		addRoute("GET /eth/"+path, EndpointBlocks, newObjectParser(getBody))
+	}
+}
+
+// newObjectParser returns the parser of a route whose parameters getBody reads.
+func newObjectParser(getBody func(nodeState, *http.Request) (object, error)) parseFunc {
+	return func(r *http.Request) (int, encodeFunc, error) {
+		return 0, func(e *encoder, s nodeState) error {
+			body, err := getBody(s, r)
+			if err != nil {
+				return err
+			}
+			return e.writeMembers(body)
+		}, nil
 	}
 }
 
@@ -189,7 +194,7 @@ func (s nodeState) checkState(r *http.Request, epoch, periodLength duty.Epoch) e
 	finalizedEpoch, stateEpoch := s.chain.getFinalizedEpoch(s.head), s.chain.GetEpoch(s.head.Slot)
 	var slot duty.Slot
 	switch id := r.PathValue("id"); {
-	case id == "head":
+	case id == "head", id == "": // The pattern of parseCommitteesRequest has no variable.
 	case id == "finalized":
 		stateEpoch = finalizedEpoch
 	case slot.UnmarshalText([]byte(id)) != nil, slot > s.head.Slot, s.chain.GetEpoch(slot) < finalizedEpoch:

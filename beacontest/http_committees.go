@@ -9,6 +9,9 @@ import (
 
 // parseCommitteesRequest serves the committees of the parameter epoch, with the faults of the attester endpoint.
 func (n *Node) parseCommitteesRequest(r *http.Request) (int, encodeFunc, error) {
+	if r.URL.Query().Has("slot") {
+		return newObjectParser(buildCommitteesBody)(r)
+	}
 	request := &dutyRequest{endpoint: EndpointAttester, indices: []duty.ValidatorIndex{0}}
 	err := request.epoch.UnmarshalText([]byte(r.URL.Query().Get("epoch")))
 	const indicesPerRow = 26 // By their size.

@@ -16,8 +16,12 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-// explainTimeout exceeds the 10 s for which a replica reads the chain.
-const explainTimeout = 12 * time.Second
+const (
+	// explainTimeout exceeds the 10 s for which a replica reads the chain.
+	explainTimeout = 12 * time.Second
+	// lastExplanationTimeout is how long the third replica can take after the second, because it can be hung.
+	lastExplanationTimeout = 500 * time.Millisecond
+)
 
 // Explain is Scheduler.Explain for a gateway. The firings and deliveries are the gateway's own. Each duty also has its
 // firing on each replica, and the chain's outcome on which most replicas agree.
@@ -52,13 +56,15 @@ func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.Expl
 // collectExplanations returns the answers in the order of the replicas. It fails if the only responses refuse options.
 func (g *Gateway) collectExplanations(
 	ctx context.Context, slot duty.Slot, options duty.ExplainOptions,
-) (answers []explain.ReplicaAnswer, err error) {
+) ([]explain.ReplicaAnswer, error) {
 	type response struct {
 		duty.Explanation
 		err error
 	}
 	var responses []replicas.Answer[response]
-	err = askReplicas(ctx, g, request[response]{
+	waitContext, endWait := context.WithCancel(ctx)
+	defer endWait()
+	_ = askReplicas(waitContext, g, request[response]{ // checkAvailable repeats its error, unless endWait has caused it.
 		timeout: explainTimeout,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[response]) error {
 			answer.Value.Explanation, answer.Value.err = replica.Explain(ctx, slot, options)
@@ -66,10 +72,15 @@ func (g *Gateway) collectExplanations(
 		},
 		isSufficient: func(received []replicas.Answer[response]) bool {
 			responses = received
+			hasFailed := func(answer replicas.Answer[response]) bool { return answer.Value.err != nil }
+			if len(received) == replicas.QuorumSize && !slices.ContainsFunc(received, hasFailed) {
+				time.AfterFunc(lastExplanationTimeout, endWait)
+			}
 			return false
 		},
 	})
 	slices.SortFunc(responses, func(a, b replicas.Answer[response]) int { return a.Index - b.Index })
+	var answers []explain.ReplicaAnswer
 	var refusal error
 	for _, answer := range responses {
 		failure, hasStatus := errors.AsType[*client.Error](answer.Value.err)
@@ -83,7 +94,7 @@ func (g *Gateway) collectExplanations(
 	if len(answers) > 0 {
 		refusal = nil
 	}
-	return answers, cmp.Or(err, refusal)
+	return answers, cmp.Or(g.checkAvailable(ctx), refusal)
 }
 
 // findIndex returns an index that no validator has if the replicas know of no duty of a public key.

@@ -24,8 +24,8 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/explain"
 	"bifrost.internal/dutyd/internal/fault"
-	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/replicas"
 	"bifrost.internal/dutyd/internal/telemetry"
 )
@@ -62,7 +62,7 @@ type Gateway struct {
 	requestMutex sync.RWMutex
 	// setQueries and listQueries bound the requests for all validators.
 	setQueries, listQueries *semaphore.Weighted
-	explainWork             lowpriority.Queue
+	explainWork             explain.Queue
 }
 
 // New validates config and returns a gateway. It starts no goroutine and opens no connection.
@@ -78,7 +78,6 @@ func New(config Config) (*Gateway, error) {
 	g.replicaRegained.Store(new(make(chan struct{})))
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)
-	g.explainWork = lowpriority.NewQueue(1, lowpriority.TimeSlice)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
 		g.replicas[index] = &replica{index: index, baseURL: baseURL}
@@ -102,6 +101,7 @@ func New(config Config) (*Gateway, error) {
 	g.log = eventlog.NewPerValidator(func() clock.Reading {
 		return replicas.ReadClock(g.clock.Now().Wall, config.MaxDrift)
 	})
+	g.explainWork = explain.NewQueue(g.log)
 	g.logQueue, g.config.Logger = telemetry.NewLogQueue(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
 	g.telemetry = telemetry.NewGateway(g.config.Logger, g.GetStatus)
 	g.lifetime, g.stop = context.WithCancel(context.Background())

@@ -22,9 +22,9 @@ import (
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/explain"
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/inclusion"
-	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/telemetry"
 )
@@ -44,7 +44,7 @@ type Scheduler struct {
 	heads        inclusion.HeadHistory
 	chainFetcher beaconapi.ChainFetcher
 	inclusion    *inclusion.Reader
-	explainWork  lowpriority.Queue
+	explainWork  explain.Queue
 
 	actor *actor.Actor
 	// status is stored by the goroutine that steps the actor.
@@ -110,8 +110,8 @@ func New(config Config) (*Scheduler, error) {
 	s.chainFetcher = beaconapi.NewChainFetcher(beaconapi.Options{
 		Node: beaconAPINode{s}, Logger: config.Logger, Transport: s.getHostTransport(),
 	})
-	s.inclusion = inclusion.NewReader(s.chainFetcher.FetchTarget, &s.heads)
-	s.explainWork = lowpriority.NewQueue(1, lowpriority.TimeSlice)
+	s.explainWork = explain.NewQueue(s.log)
+	s.inclusion = inclusion.NewReader(s.chainFetcher.FetchTarget, &s.heads, s.explainWork.RunTask, config.Logger)
 	s.telemetry = telemetry.New(config.Logger, s.GetStatus)
 	return s, nil
 }

@@ -245,6 +245,9 @@ func TestExplainDoesNotGuessAfterAnInvalidResponse(t *testing.T) {
 			"unknown upstream_error"},
 		{"/committees", respondWith(http.StatusOK, `{"data":[]}`), "unknown state_unavailable"},
 		{"/committees", respondWith(http.StatusOK, `{"data":[{"index":"0","slot":"1","validators":["1"]}]}`),
+			"unknown state_unavailable"},
+		{"/committees", respondWith(http.StatusOK,
+			fmt.Sprintf(`{"data":[{"index":"1","slot":"%d","validators":["1"]}]}`, explainedSlot)),
 			"unknown upstream_error"},
 	} {
 		runSubtest(t, test.pathPart, func(t *testing.T) {

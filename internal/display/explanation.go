@@ -19,7 +19,7 @@ var (
 		duty.ReasonUnresolved:       "the node has not learned which validators have this duty",
 		duty.ReasonStateUnavailable: "no beacon node serves a state with this slot's committees; an archive node does",
 		duty.ReasonBlockUnavailable: "the beacon nodes lack blocks after this slot, or a reorg happened during the read",
-		duty.ReasonUpstreamError:    "no beacon node on the winning branch gave a valid answer within 10 s",
+		duty.ReasonUpstreamError:    "no beacon node on the winning branch gave a valid answer within 10 s; see the log",
 		duty.ReasonEmptySlot:        "the message needs a block in a slot that has none",
 		duty.ReasonOrphansUnknown:   "it may have been in an orphaned block that this process cannot read or has not seen",
 		duty.ReasonNoQuorum:         "no replica has answered for this duty, or they disagree",

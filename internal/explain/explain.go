@@ -15,6 +15,28 @@ import (
 // rowsPerYield is the number of rows that are described without a chance to yield, which takes about 0.1 ms.
 const rowsPerYield = 128
 
+// Queue runs short tasks at a low priority, and only while no firing is being delivered.
+type Queue struct {
+	tasks lowpriority.Queue
+	log   *eventlog.Log
+}
+
+// NewQueue returns a queue that gives way to the deliveries of log.
+func NewQueue(log *eventlog.Log) Queue {
+	return Queue{lowpriority.NewQueue(1, lowpriority.TimeSlice), log}
+}
+
+// RunTask calls task, one at a time.
+func (q Queue) RunTask(task func()) {
+	q.tasks.RunTask(func() {
+		q.log.WaitForLiveDeliveries()
+		task()
+	})
+}
+
+// YieldProcessor gives a loop the queue's priority.
+func (q Queue) YieldProcessor() { q.RunTask(func() {}) }
+
 // Selection selects duties. Its zero value selects all.
 type Selection struct {
 	Clusters *clusterset.Set
@@ -51,7 +73,7 @@ type Builder struct {
 
 // NewBuilder starts with the selected duties of report. getClusterID returns the empty ID for an unknown key.
 func NewBuilder(
-	report *eventlog.SlotReport, selection Selection, getClusterID func(record.ClusterKey) string, work lowpriority.Queue,
+	report *eventlog.SlotReport, selection Selection, getClusterID func(record.ClusterKey) string, work Queue,
 ) *Builder {
 	b := &Builder{report: report, outcomes: []duty.Outcome{}, indices: map[dutyKey]int{}}
 	for index := range report.Records {

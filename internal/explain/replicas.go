@@ -38,6 +38,9 @@ func (b *Builder) MergeReplicas(answers []ReplicaAnswer) (head duty.Block) {
 	}
 	for key, index := range b.indices {
 		b.outcomes[index].Chain = electChainOutcome(chainOutcomes[key])
+		if !key.hasValidator {
+			b.outcomes[index].Chain = duty.ChainOutcome{Status: duty.Unknown, Reason: duty.ReasonUnresolved}
+		}
 	}
 	return head
 }

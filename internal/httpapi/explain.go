@@ -58,7 +58,10 @@ func (s *server) encodeExplanation(explanation duty.Explanation) []byte {
 	body, _ := json.Marshal(explanation)
 	body = bytes.TrimSuffix(body, []byte("]}"))
 	for batch := range slices.Chunk(outcomes, outcomesPerTask) {
-		s.runBulkTask(func() {
+		s.bulkWork.RunTask(func() {
+			if log := s.eventLog.Load(); log != nil { // Unlike a query, an explanation has no deadline.
+				log.WaitForLiveDeliveries()
+			}
 			array, _ := json.Marshal(batch)
 			body = append(append(body, array[1:len(array)-1]...), ',')
 		})

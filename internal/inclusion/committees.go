@@ -94,9 +94,11 @@ func (c *chain) fetchAttestationCommittees() (result committee, err error) {
 	}); err != nil {
 		return result, err
 	}
+	// A server can ignore the parameter slot.
+	committees = slices.DeleteFunc(committees, func(candidate beaconCommittee) bool { return candidate.Slot != c.slot })
 	slices.SortFunc(committees, func(a, b beaconCommittee) int { return a.Index - b.Index })
 	for index, candidate := range committees {
-		if candidate.Slot != c.slot || candidate.Index != index {
+		if candidate.Index != index {
 			return result, fmt.Errorf("committee %d of slot %d is missing", index, c.slot)
 		}
 		result.members = append(result.members, candidate.Validators...)
@@ -105,7 +107,7 @@ func (c *chain) fetchAttestationCommittees() (result committee, err error) {
 		attestations, err := fetchArray[attestation](c, fmt.Sprintf("/eth/v2/beacon/blocks/%s/attestations", root), "data")
 		for _, a := range attestations {
 			if err == nil && a.Data.Slot == c.slot {
-				c.work.RunTask(func() { voters, err = a.AggregationBits.appendVoters(voters, a.listMembers(committees), true) })
+				c.runTask(func() { voters, err = a.AggregationBits.appendVoters(voters, a.listMembers(committees), true) })
 			}
 		}
 		return voters, err

@@ -7,13 +7,13 @@ package inclusion
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 const (
@@ -36,18 +36,16 @@ type FetchFunc func(ctx context.Context, target string) ([]byte, error)
 
 // Reader reads the chain on demand. Its methods are safe for concurrent use.
 type Reader struct {
-	fetch FetchFunc
-	heads *HeadHistory
-	reads *semaphore.Weighted
-	work  lowpriority.Queue
+	fetch   FetchFunc
+	heads   *HeadHistory
+	reads   *semaphore.Weighted
+	runTask func(func())
+	logger  *slog.Logger
 }
 
-// NewReader returns a reader that takes orphaned blocks from heads too.
-func NewReader(fetch FetchFunc, heads *HeadHistory) *Reader {
-	return &Reader{
-		fetch: fetch, heads: heads, reads: semaphore.NewWeighted(maxReadCount),
-		work: lowpriority.NewQueue(1, lowpriority.TimeSlice),
-	}
+// NewReader returns a reader that takes orphaned blocks from heads too. It decodes in short calls of runTask.
+func NewReader(fetch FetchFunc, heads *HeadHistory, runTask func(task func()), logger *slog.Logger) *Reader {
+	return &Reader{fetch: fetch, heads: heads, reads: semaphore.NewWeighted(maxReadCount), runTask: runTask, logger: logger}
 }
 
 // unknownError is a cause of duty.Unknown other than duty.ReasonUpstreamError.
@@ -60,11 +58,16 @@ const (
 	errBlockUnavailable = unknownError(duty.ReasonBlockUnavailable)
 )
 
-// setUnknown gives err to the outcomes that have no status yet.
-func setUnknown(outcomes []*duty.Outcome, err error) {
+// setUnknown gives err to the outcomes that have no status yet. Only the log has its text.
+func (r *Reader) setUnknown(outcomes []*duty.Outcome, err error) {
+	if err == nil {
+		return
+	}
 	reason := duty.ReasonUpstreamError
 	if cause, isKnown := errors.AsType[unknownError](err); isKnown {
 		reason = duty.Reason(cause)
+	} else {
+		r.logger.Info("an explanation cannot read the chain", "error", err)
 	}
 	setRemaining(outcomes, duty.ChainOutcome{Status: duty.Unknown, Reason: reason})
 }
@@ -98,20 +101,20 @@ func (r *Reader) ReadOutcomes(ctx context.Context, spec *duty.ChainSpec, explana
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if err := r.reads.Acquire(ctx, 1); err != nil {
-		setUnknown(readable, err)
+		r.setUnknown(readable, err)
 		return
 	}
 	defer r.reads.Release(1)
 	c, err := r.openChain(ctx, spec, explanation.Slot)
 	if err != nil {
-		setUnknown(readable, err)
+		r.setUnknown(readable, err)
 		return
 	}
 	explanation.Head = c.head.Block
 	var readers sync.WaitGroup
 	for dutyType, outcomes := range byType {
 		if len(outcomes) > 0 {
-			readers.Go(func() { setUnknown(outcomes, c.readType(duty.Type(dutyType), outcomes)) })
+			readers.Go(func() { r.setUnknown(outcomes, c.readType(duty.Type(dutyType), outcomes)) })
 		}
 	}
 	readers.Wait()

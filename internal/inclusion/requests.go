@@ -62,7 +62,7 @@ func (c *chain) fetchMember(target string, path ...string) (member []byte, err e
 	for _, name := range path {
 		object := member
 		member = nil
-		c.work.RunTask(func() {
+		c.runTask(func() {
 			err = jx.DecodeBytes(object).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
 				isMatch := string(key) == name
 				value, err := decoder.Raw()
@@ -82,7 +82,7 @@ func (c *chain) fetchMember(target string, path ...string) (member []byte, err e
 func fetchValue[T any](c *chain, target string, path ...string) (value T, err error) {
 	member, err := c.fetchMember(target, path...)
 	if err == nil {
-		c.work.RunTask(func() { err = json.Unmarshal(member, &value) })
+		c.runTask(func() { err = json.Unmarshal(member, &value) })
 	}
 	return value, err
 }
@@ -97,7 +97,7 @@ func fetchArray[T any](c *chain, target string, path ...string) (values []T, err
 		element, err := decoder.Raw()
 		if err == nil {
 			values = append(values, *new(T))
-			c.work.RunTask(func() { err = json.Unmarshal(element, &values[len(values)-1]) })
+			c.runTask(func() { err = json.Unmarshal(element, &values[len(values)-1]) })
 		}
 		return err
 	})
