@@ -7,6 +7,9 @@ type ExplainOptions struct {
 	Clusters []string
 	// Validator selects one validator within Clusters. Its own Cluster is ignored.
 	Validator *Validator
+	// RenameSubscriber lets a server hide the name of a subscriber, given its clusters, which are empty if it reads all.
+	// It can be nil. Package client does not use it.
+	RenameSubscriber func(name string, clusterIDs []string) string
 }
 
 // Explanation says what became of the duties of one slot.

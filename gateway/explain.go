@@ -38,6 +38,7 @@ func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.Expl
 	if err != nil {
 		return duty.Explanation{}, err
 	}
+	report.Deliveries.RenameSubscribers(options.RenameSubscriber)
 	clusters := clusterset.New(options.Clusters)
 	selection := explain.Selection{Clusters: clusters, UnresolvedClusters: clusters}
 	if options.Validator != nil {

@@ -260,3 +260,18 @@ func TestCancellationEndsRunRequestsAndSubscriptions(t *testing.T) {
 		}
 	})
 }
+
+func TestHungReplicaDelaysAnExplanationOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{hungHosts: "c"}
+		g, _ := startGateway(t, f)
+		f.sendVote("a")
+		f.sendVote("b")
+		start := time.Now()
+		explanation, err := g.Explain(t.Context(), slot, duty.ExplainOptions{})
+		require.NoError(t, err)
+		if duration := time.Since(start); duration >= time.Second || len(explanation.Duties) != 1 {
+			t.Errorf("the explanation is %+v after %s, expected one duty within 1 s", explanation, duration)
+		}
+	})
+}

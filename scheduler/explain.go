@@ -21,6 +21,7 @@ func (s *Scheduler) Explain(ctx context.Context, slot duty.Slot, options duty.Ex
 	if err != nil {
 		return duty.Explanation{}, err
 	}
+	report.Deliveries.RenameSubscribers(options.RenameSubscriber)
 	registry := s.actor.GetSnapshot().Registry
 	selection, unlistedErr := selectDuties(registry, options)
 	builder := explain.NewBuilder(&report, selection, registry.GetClusterID, s.explainWork)

@@ -70,6 +70,10 @@ func checkTenantIsolation(t *testing.T, certificate harness.Certificate, url str
 	foreign, err := api.Subscribe(t.Context(), duty.SubscribeOptions{Name: "signer of beta", Cluster: "beta"})
 	require.NoError(t, err)
 	defer foreign.Close()
+	shared, err := api.Subscribe(t.Context(), duty.SubscribeOptions{Name: "alpha and beta", Clusters: []string{"alpha", "beta"}})
+	require.NoError(t, err)
+	defer shared.Close()
+	readAttestation(t, shared, duty.Fired)
 	slot := readAttestation(t, foreign, duty.Fired).Slot
 	bodies := map[string]string{}
 	fetchTargets := func(token string, targets ...string) {
@@ -87,7 +91,6 @@ func checkTenantIsolation(t *testing.T, certificate harness.Certificate, url str
 	for _, token := range []string{"tenant", "reader"} {
 		fetchTargets(token, events, "/v1/status", "/v1/validators", "/v1/upcoming")
 		for offset := range duty.Slot(4) {
-			fetchTargets(token, fmt.Sprint("/v1/explain/", slot-offset-1))
 			fetchTargets(token, fmt.Sprint("/v1/duties/attester/", slot+offset), fmt.Sprint("/v1/duties/proposer/", slot+offset),
 				fmt.Sprint("/v1/explain/", slot-1-offset))
 		}

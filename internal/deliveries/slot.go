@@ -28,7 +28,10 @@ type Process struct {
 type Slot struct {
 	process   Process
 	isEvicted bool
-	gate      gateSlot
+	// names holds the results of rename, which can be nil.
+	rename func(name string, clusterIDs []string) string
+	names  map[*subscriber]string
+	gate   gateSlot
 	// unfilteredRuns holds the runs without a cluster filter, and clusterRuns the others.
 	unfilteredRuns []run
 	clusterRuns    map[record.ClusterKey][]run
@@ -63,6 +66,12 @@ func (h *History) ReadSlot(slot duty.Slot, process Process) *Slot {
 		}
 	}
 	return s
+}
+
+// RenameSubscribers applies duty.ExplainOptions.RenameSubscriber. It must precede GetOutcome.
+func (s *Slot) RenameSubscribers(rename func(name string, clusterIDs []string) string) {
+	s.rename = rename
+	s.names = map[*subscriber]string{}
 }
 
 // GetOutcome returns the delivery of one row of a record of the slot.
@@ -115,10 +124,20 @@ func (s *Slot) getIncompleteReason(event *duty.Event) duty.Reason {
 func (s *Slot) listDeliveries(runs []run, event *duty.Event) (deliveries []duty.SubscriberOutcome) {
 	for index := range runs {
 		if status := s.getRunStatus(&runs[index], event); status != "" {
-			deliveries = append(deliveries, duty.SubscriberOutcome{Name: runs[index].subscriber.name, Status: status})
+			deliveries = append(deliveries, duty.SubscriberOutcome{Name: s.getName(runs[index].subscriber), Status: status})
 		}
 	}
 	return sortDeliveries(deliveries)
+}
+
+func (s *Slot) getName(receiver *subscriber) string {
+	if s.rename == nil {
+		return receiver.name
+	}
+	if _, isRenamed := s.names[receiver]; !isRenamed {
+		s.names[receiver] = s.rename(receiver.name, receiver.clusters.GetIDs())
+	}
+	return s.names[receiver]
 }
 
 // getRunStatus returns the empty status if r, which overlaps the slot of event, does not have event.

@@ -47,6 +47,14 @@ func parseExplainOptions(request *http.Request, query url.Values) (options duty.
 		}
 		options.Validator = &validator
 	}
+	if grant := getGrant(request); grant.IsScoped() {
+		options.RenameSubscriber = func(name string, clusterIDs []string) string {
+			if grant.CoversClusters(clusterIDs) {
+				return name
+			}
+			return hideName(name)
+		}
+	}
 	options.Clusters, err = parseClusters(request, query)
 	return options, err
 }
