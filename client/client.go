@@ -4,9 +4,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -31,6 +34,8 @@ type Options struct {
 	// HTTPClient sends the requests. Subscriptions ignore its Timeout. By default, they use http.DefaultClient, and
 	// queries share up to 64 connections of a copy of http.DefaultTransport.
 	HTTPClient *http.Client
+	// RootCAs verifies the certificate of an https daemon, instead of the system's CAs. It excludes HTTPClient.
+	RootCAs *x509.CertPool
 	// Logger receives one line when a subscription loses its connection, and one when it resumes.
 	Logger *slog.Logger
 }
@@ -53,12 +58,22 @@ func New(baseURL string, options Options) (*Client, error) {
 		return nil, errors.New("the daemon's URL must not contain credentials, a query or a fragment")
 	case err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https"}, parsed.Scheme):
 		return nil, fmt.Errorf("the daemon's URL is %.100q, expected the scheme http or https, and a host", baseURL)
+	case options.RootCAs != nil && options.HTTPClient != nil:
+		return nil, errors.New("RootCAs and HTTPClient are both set; set the CAs in the transport of HTTPClient")
 	case options.MaxDrift < 0:
 		return nil, fmt.Errorf("MaxDrift %s is negative", options.MaxDrift)
 	}
 	options.MaxDrift = cmp.Or(options.MaxDrift, DefaultMaxDrift)
-	requestClient := cmp.Or(options.HTTPClient, newRequestClient())
-	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
+	defaultClient := http.DefaultClient
+	if options.RootCAs != nil {
+		defaultClient = &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: options.RootCAs},
+			DialContext: (&net.Dialer{Timeout: idleTimeout}).DialContext, TLSHandshakeTimeout: idleTimeout,
+			IdleConnTimeout: time.Minute,
+		}}
+	}
+	requestClient := cmp.Or(options.HTTPClient, newRequestClient(defaultClient))
+	options.HTTPClient = cmp.Or(options.HTTPClient, defaultClient)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options, requestClient: requestClient}, nil
 }

@@ -44,10 +44,10 @@ func (e *Error) Unwrap() error {
 	return duty.ErrRejected
 }
 
-// newRequestClient returns http.DefaultClient with a pool of its own. The default pool keeps two idle connections and
+// newRequestClient returns base with a pool of its own. The default pool keeps two idle connections and
 // opens any number, so each query of a burst would connect. A program's own type of transport is kept as it is.
-func newRequestClient() *http.Client {
-	pooled := *http.DefaultClient
+func newRequestClient(base *http.Client) *http.Client {
+	pooled := *base
 	if transport, isStandard := cmp.Or(pooled.Transport, http.DefaultTransport).(*http.Transport); isStandard {
 		transport = transport.Clone()
 		transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnectionCount, maxConnectionCount

@@ -55,7 +55,7 @@ func fetchWithToken(t *testing.T, certificate harness.Certificate, url, token st
 }
 
 func newTLSClient(t *testing.T, certificate harness.Certificate, url, token string) *client.Client {
-	api, err := client.New(url, client.Options{AuthToken: token, HTTPClient: certificate.NewHTTPClient()})
+	api, err := client.New(url, client.Options{AuthToken: token, RootCAs: certificate.NewRootCAs()})
 	require.NoError(t, err)
 	return api
 }
@@ -216,4 +216,20 @@ func TestPollAppliesAChangedAccessFile(t *testing.T) {
 	n.writeFile("access.yaml", "[]")
 	waitForMetrics("added", `"code":401`)
 	waitForMetrics("", `"code":401`)
+}
+
+func TestGatewayTrustsANewCAAfterAReload(t *testing.T) {
+	t.Parallel()
+	beaconURL, certificate := harness.ServeHandler(t, harness.NewBeaconNode(t)), harness.NewCertificate(t, "replica")
+	_, url := newProtectedNode(t, beaconURL, certificate).startDaemon(accessFlags)
+	host := newProtectedNode(t, beaconURL, harness.NewCertificate(t, "other"))
+	gateway := harness.StartProcess(t, host.newCommand(fmt.Sprintf(
+		"gateway --replica-token-files reader --replicas %s,https://%s,https://%s",
+		url, harness.FindFreeAddress(t), harness.FindFreeAddress(t))))
+	gateway.WaitForOutput("unknown authority")
+	host.writeFile("tls.crt", harness.ReadFile(t, filepath.Join(host.directory, "tls.crt"))+certificate.CertificatePEM)
+	host.runCommand("reload --url " + gateway.WaitForURL())
+	harness.WaitUntil(t, "the replica's ID", func() bool {
+		return decodeJSON[duty.NodeStatus](t, host.runCommand("status --json --url "+gateway.WaitForURL())).Replicas[0].ID != ""
+	})
 }
