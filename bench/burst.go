@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/fatal"
 )
@@ -33,10 +31,7 @@ func measureBursts(w *worker) {
 	node.sendQueries(ctx)
 	w.addValues("calm_cpu_per_query_us", 1e6*(d.readCPUSeconds()-initialCPUSeconds)/float64(node.total.Load()))
 	floor := &queryLoad{worker: w, address: w.startFloorServer(floorConfig{}), isFloor: true}
-	// Otherwise the kernel blocks this process for about 10 ms each time that its descriptor table doubles.
-	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, maxClusterStreamCount); err == nil {
-		unix.Close(descriptor)
-	}
+	growDescriptorTable(maxClusterStreamCount)
 	for range max(1, burstCount/w.Divisor) {
 		w.addDuration("burst_max", node.sendBurst())
 		w.addDuration("floor_burst_max", floor.sendBurst())

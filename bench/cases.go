@@ -63,6 +63,8 @@ func listExclusiveCases() []benchmarkCase {
 		{"fleet-shared", fleetSize * meanClusterSize, 1, func(w *worker) { measureFleet(w, sharedFleet, noLatency) }},
 		{"fleet-shared-slow", fleetSize * meanClusterSize, 1, func(w *worker) { measureFleet(w, sharedFleet, tailLatency) }},
 		{"client-queries", 40_000, 1, measureClientQueries},
+		{"storm", 40_000, 1, measureStorms},
+		{"storm-tls", 40_000, 1, measureStormsWithTLS},
 		{"burst", 40_000, 1, measureBursts},
 		{"reload-400k", 400_000, 1, measureReloads},
 		{"gateway-client", 120_000, 1, func(w *worker) { measureGateway(w, readWithClient) }},

@@ -50,6 +50,14 @@ func (i *instance) dialServer(address string) net.Conn {
 	return fatal.RequireValue(net.Dial("tcp", address))
 }
 
+// selectToken returns "" without TLS.
+func (i *instance) selectToken(token string) string {
+	if i.Certificate == nil {
+		return ""
+	}
+	return token
+}
+
 // formatAuthorization returns a line of a request's header, or "" without TLS.
 func (i *instance) formatAuthorization(token string) string {
 	if i.Certificate == nil {

@@ -86,7 +86,7 @@ func (w *worker) startDaemon(latency latencyModel, extraArguments ...string) *da
 }
 
 func (d *daemon) newClient() *client.Client {
-	return fatal.RequireValue(client.New(d.getURL(), client.Options{}))
+	return fatal.RequireValue(client.New(d.getURL(), client.Options{AuthToken: d.instance.selectToken(monitorToken)}))
 }
 
 func (i *instance) newNodeCommand(arguments ...string) *exec.Cmd {

@@ -137,6 +137,9 @@ func (c *peakChecker) addEvent(event *duty.Event, receivedAt time.Time) {
 	case status == duty.Fired && receivedAt.After(event.Deadline):
 		status = duty.Expired
 	}
+	if status == duty.Expired && event.Late && c.isAfterReorg(event.Slot) {
+		status = "resolved_late_and_expired"
+	}
 	c.statusCounts[fmt.Sprintf("%s_%s", event.Kind, status)]++
 	if event.Kind == duty.SlotEvent || status != duty.Missed {
 		c.lags[key] = append(c.lags[key], receivedAt.Sub(dueAt).Seconds()*1000)

@@ -59,7 +59,7 @@ func runPeakStreams(config peakConfig) {
 	dialers.SetLimit(queryConnectionCount)
 	for index := range streams {
 		dialers.Go(func() error {
-			connection := streams[index].openConnection(&config)
+			connection := streams[index].openConnection(w, config.Address, fmt.Sprintf("&from_slot=%d&to_slot=%d", peakFirstSlot, config.getLastSlot()))
 			readers.Go(func() { streams[index].recordResponse(connection) })
 			return nil
 		})
@@ -81,13 +81,14 @@ func (s *recordedStream) reserveMemory(slotCount int) {
 }
 
 // openConnection returns once the response has begun. HTTP/1.0 has no chunk framing.
-func (s *recordedStream) openConnection(config *peakConfig) net.Conn {
-	connection := config.Instance.dialServer(config.Address)
-	end := config.Chain.GenesisTime.Add(config.Chain.GetSlotStart(config.getLastSlot() + 1))
-	fatal.ExitOnError(connection.SetDeadline(end.Add(waitTimeout)))
-	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s&from_slot=%d&to_slot=%d HTTP/1.0\r\n%s\r\n",
-		s.cluster, peakFirstSlot, config.getLastSlot(), config.Instance.formatAuthorization(s.token)))
+func (s *recordedStream) openConnection(w *worker, address, parameters string) net.Conn {
+	connection := w.dialServer(address)
+	fatal.ExitOnError(connection.SetDeadline(time.Now().Add(w.getMeasuredDuration() + waitTimeout)))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s%s HTTP/1.0\r\n%s\r\n", s.cluster, parameters, w.formatAuthorization(s.token)))
 	fatal.ExitOnError(s.recordRead(connection))
+	if !bytes.HasPrefix(s.data[min(len(s.data), len("HTTP/1.0")):], []byte(" 200 ")) {
+		log.Fatalf("the stream of %s begins with %.200q, expected status 200", s.cluster, s.data)
+	}
 	return connection
 }
 
