@@ -34,13 +34,28 @@ type limitingListener struct {
 }
 
 func (l limitingListener) Accept() (net.Conn, error) {
-	// The connections that were accepted last are served first, so a reconnect storm waits in the kernel's queue.
+	// A storm of connections waits in the listener, where it delays no query on an established one.
 	l.server.acceptWork.YieldProcessor()
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	return l.server.admitConnection(accepted), nil
+}
+
+func (s *server) getSpareConnectionCount() int {
+	return int(s.limits.maxConnections - s.connectionCount.Load())
+}
+
+// delayHandshake gives a TLS handshake a low priority, between the client's hello and the key exchange.
+// Accept waits in the same queue, so that few handshakes hold memory at once.
+func (s *server) delayHandshake(*tls.ClientHelloInfo) (*tls.Config, error) {
+	s.acceptWork.RunTask(func() {
+		if log := s.eventLog.Load(); log != nil {
+			log.WaitForLiveDeliveries()
+		}
+	})
+	return nil, nil // The server's own configuration applies.
 }
 
 // admitConnection must not be called concurrently with itself.
@@ -54,7 +69,7 @@ func (s *server) admitConnection(accepted net.Conn) *connection {
 		if oldest := s.refused.addConnection(admitted, s.limits.refusalConnections); oldest != nil {
 			oldest.Close()
 		}
-	} else if s.connectionCount.Add(1) == reservedDescriptorCount/2 {
+	} else if s.connectionCount.Add(1) == tableGrowthConnectionCount {
 		s.tableGrowth.Do(func() { go growDescriptorTable(int(s.limits.maxConnections)) })
 	}
 	return admitted

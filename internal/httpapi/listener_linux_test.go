@@ -1,35 +1,51 @@
 package httpapi
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestListenerQueuesAtMost511Connections(t *testing.T) {
+func newDrainingListener(t *testing.T, spareCount int) *drainingListener {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	defer listener.Close()
-	require.NoError(t, setBacklog(listener))
-	file, err := listener.File()
-	require.NoError(t, err)
-	defer file.Close()
-	// For a listening socket, the kernel reports the backlog in tcpi_sacked.
-	if info, err := unix.GetsockoptTCPInfo(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.Sacked != 511 {
-		t.Fatalf("backlog %d with error %v, expected 511", info.Sacked, err)
+	draining := &drainingListener{TCPListener: listener, getSpareCount: func() int { return spareCount }}
+	t.Cleanup(func() { draining.Close() })
+	return draining
+}
+
+func TestListenerServesTheNewestOfItsSpareConnectionsFirstAndClosesTheRest(t *testing.T) {
+	listener := newDrainingListener(t, 3)
+	var clients []net.Conn
+	for range 5 {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		defer connection.Close()
+		clients = append(clients, connection)
+	}
+	for _, expected := range clients[2:] {
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		defer accepted.Close()
+		if accepted.RemoteAddr().String() != expected.LocalAddr().String() {
+			t.Errorf("accepted %s, expected %s", accepted.RemoteAddr(), expected.LocalAddr())
+		}
+	}
+	require.NoError(t, listener.Close())
+	for _, unserved := range clients[:2] {
+		require.NoError(t, unserved.SetReadDeadline(time.Now().Add(testTimeout)))
+		if _, err := unserved.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Errorf("Read() error = %v on an unserved connection after Close, expected io.EOF", err)
+		}
 	}
 }
 
 func TestListenerSkipsOnlyOldRequestsOfClosedClients(t *testing.T) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(t, err)
-	defer listener.Close()
+	listener := newDrainingListener(t, 10)
 	sendRequest := func(request string) *net.TCPConn {
 		connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 		require.NoError(t, err)
@@ -39,7 +55,7 @@ func TestListenerSkipsOnlyOldRequestsOfClosedClients(t *testing.T) {
 		return connection
 	}
 	requireAccepted := func(expected string) {
-		connection, err := closedPeerFilter{listener}.Accept()
+		connection, err := listener.Accept()
 		require.NoError(t, err)
 		defer connection.Close()
 		request := make([]byte, len(expected))
@@ -49,20 +65,19 @@ func TestListenerSkipsOnlyOldRequestsOfClosedClients(t *testing.T) {
 	}
 	sendRequest("abandoned").Close()
 	sendRequest("waiting")
+	sendRequest("abandoned").Close()
 	time.Sleep(minClosedRequestAge + 100*time.Millisecond) // The kernel measures the age, so virtual time cannot.
 	requireAccepted("waiting")
 	require.NoError(t, sendRequest("half-closed").CloseWrite())
 	requireAccepted("half-closed")
+	time.AfterFunc(100*time.Millisecond, func() { sendRequest("later") })
+	requireAccepted("later")
 }
 
 // The burst arrives before the first Accept, as it does when it outruns the accept loop.
 func TestBurstOfConnectionsNeedsNoRetransmission(t *testing.T) {
-	knownbug.ExpectFailure(t, "connection-burst-waits-a-second", "i/o timeout")
 	const connectionCount, timeout = 600, 900 * time.Millisecond
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(t, err)
-	defer listener.Close()
-	require.NoError(t, setBacklog(listener))
+	listener := newDrainingListener(t, connectionCount)
 	for range connectionCount {
 		connection, err := net.DialTimeout("tcp", listener.Addr().String(), timeout)
 		require.NoError(t, err)

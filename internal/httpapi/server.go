@@ -108,13 +108,6 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.Guard.GetPolicy() == nil {
 		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
 	}
-	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
-		if err := setBacklog(tcpListener); err != nil {
-			return fmt.Errorf("set the backlog of %s: %w", listener.Addr(), err)
-		}
-		disableLoopbackPacing(tcpListener, listener.Addr())
-		listener = closedPeerFilter{tcpListener}
-	}
 	processLimits, err := readLimits()
 	if err != nil {
 		return err
@@ -122,7 +115,12 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	var growth sync.WaitGroup
 	growth.Go(func() { growDescriptorTable(reservedDescriptorCount) })
 	defer growth.Wait()
-	return newServer(options, processLimits).serveListener(ctx, listener)
+	s := newServer(options, processLimits)
+	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
+		disableLoopbackPacing(tcpListener, listener.Addr())
+		listener = &drainingListener{TCPListener: tcpListener, getSpareCount: s.getSpareConnectionCount}
+	}
+	return s.serveListener(ctx, listener)
 }
 
 func newServer(options Options, limits limits) *server {
@@ -155,7 +153,9 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 		return fmt.Errorf("watch event streams: %w", err)
 	}
 	s.Guard.SetChangeFunc(s.applyPolicyToStreams)
-	s.tlsConfig = s.Guard.NewTLSConfig()
+	if s.tlsConfig = s.Guard.NewTLSConfig(); s.tlsConfig != nil {
+		s.tlsConfig.GetConfigForClient = s.delayHandshake
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	httpServer := &http.Server{
 		Handler:        s.newHandler(),

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,11 +10,13 @@ import (
 const minClosedRequestAge = time.Second
 
 // isClosedByPeer reports whether the client has closed a connection whose request has waited for minClosedRequestAge.
-func isClosedByPeer(connection *net.TCPConn) bool {
-	var info *unix.TCPInfo
-	err := controlSocket(connection, func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	})
+func isClosedByPeer(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	return err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT && time.Duration(info.Last_data_recv)*time.Millisecond >= minClosedRequestAge
+}
+
+// acceptDescriptor fails at once if the listener's queue is empty.
+func acceptDescriptor(listener int) (int, error) {
+	descriptor, _, err := unix.Accept4(listener, unix.SOCK_CLOEXEC)
+	return descriptor, err
 }
