@@ -105,7 +105,8 @@ func (c *Cursor) EnableEncoding() {
 // SetResumeFuncs lets the cursor wait without a goroutine: a read returns ErrParked instead of waiting for an event or
 // for another replay. For a new event the dispatcher calls tryResume, which must not block, and returns true once
 // TryNextBatch has returned ErrParked or the cursor is closed. Otherwise, and for a replay, resume runs in a new
-// goroutine. It must call NextBatch until that returns ErrParked, and for a replay at once.
+// goroutine. It must call NextBatch until that returns ErrParked, and for a replay at once. A stop of the log
+// does not resume the cursor, so its owner must close it then.
 func (c *Cursor) SetResumeFuncs(tryResume func() bool, resume func()) {
 	c.tryResume, c.resume = tryResume, resume
 }
@@ -126,6 +127,9 @@ func (c *Cursor) Close() {
 	c.closeOnce.Do(func() {
 		c.isClosed.Store(true)
 		close(c.closed)
+		if c.resume != nil && c.log.isStopped() {
+			return // No such cursor is resumed after a stop, and the rest would delay an exit by 3 µs each.
+		}
 		c.tracker.Close()
 		if c.usesSharedEncoding.Load() {
 			c.log.encodedCursorCount.Add(-1)

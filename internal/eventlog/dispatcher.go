@@ -27,10 +27,13 @@ func (n *notifier) signalDispatcher() {
 	}
 }
 
-// stopDispatcher also wakes every cursor.
+// stopDispatcher also wakes every cursor without resume functions.
 func (n *notifier) stopDispatcher() {
 	n.mutex.Lock()
-	n.isStopped, n.broadcastCount = true, len(n.cursors)
+	n.isStopped = true
+	for _, cursor := range n.cursors {
+		cursor.unpark()
+	}
 	n.mutex.Unlock()
 	n.signalDispatcher()
 	n.dispatcher.Wait()

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/internal/lowpriority"
@@ -129,28 +130,29 @@ func (g *streamGroup) removeStream(ended *stream) bool {
 	return found
 }
 
-// closeStreams ends all streams, and refuses new ones.
+// closeStreams ends all streams, and refuses new ones. It uses every processor: the kernel would close the sockets of
+// an exiting process on one, and release the poller's entries on one.
 func (g *streamGroup) closeStreams() {
 	g.mutex.Lock()
 	g.isClosed = true
+	remaining := g.streams
+	g.streams = nil
 	g.mutex.Unlock()
-	if g.disconnects != nil {
-		g.disconnects.closePoller()
-	}
-	g.endStreams(http.ErrServerClosed)
-	g.watcher.Wait()
-}
-
-// endStreams uses every processor. The kernel would close the sockets of an exiting process on one.
-func (g *streamGroup) endStreams(cause error) {
-	remaining := g.listStreams()
+	ids := slices.Sorted(maps.Keys(remaining)) // Consecutive streams are adjacent in memory, also in the kernel's.
+	var takenCount atomic.Int64
 	var closers sync.WaitGroup
-	for part := range slices.Chunk(remaining, len(remaining)/runtime.GOMAXPROCS(0)+1) {
+	for range runtime.GOMAXPROCS(0) {
 		closers.Go(func() {
-			for _, open := range part {
-				open.closeOnError(cause)
+			for count := takenCount.Add(1); count <= int64(len(ids)); count = takenCount.Add(1) {
+				open := remaining[ids[count-1]]
+				open.cursor.Close()
+				open.connection.Close()
 			}
 		})
 	}
 	closers.Wait()
+	if g.disconnects != nil {
+		g.disconnects.closePoller()
+	}
+	g.watcher.Wait()
 }
