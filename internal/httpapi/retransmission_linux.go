@@ -26,18 +26,19 @@ func selectBackoffLimit(info *unix.TCPInfo) time.Duration {
 	return defaultBackoffLimit
 }
 
-// updateBackoffLimit applies selectBackoffLimit. It has no effect before Linux 6.15.
-func (s *stream) updateBackoffLimit() {
+// updateBackoffLimit applies selectBackoffLimit. It has no effect before Linux 6.15. It reports whether the peer
+// has acknowledged all data, so that the socket needs no further check until its next write.
+func (s *stream) updateBackoffLimit() (isAcknowledged bool) {
 	socket, isTCP := s.connection.socket.Conn.(*net.TCPConn)
 	if !isTCP {
-		return
+		return true
 	}
 	_ = controlSocket(socket, func(descriptor int) error {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil {
 			return err
 		}
-		s.isAcknowledged = info.Unacked == 0 && info.Notsent_bytes == 0
+		isAcknowledged = info.Unacked == 0 && info.Notsent_bytes == 0
 		limit, wasLimited := selectBackoffLimit(info), s.isBackoffLimited
 		s.isBackoffLimited = limit == minBackoffLimit
 		if s.isBackoffLimited == wasLimited {
@@ -45,4 +46,5 @@ func (s *stream) updateBackoffLimit() {
 		}
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))
 	})
+	return isAcknowledged
 }

@@ -2,4 +2,4 @@
 
 package httpapi
 
-func (s *stream) updateBackoffLimit() { s.isAcknowledged = true }
+func (*stream) updateBackoffLimit() (isAcknowledged bool) { return true }

@@ -89,6 +89,7 @@ type server struct {
 	// aheadWarning limits the warnings about cursors that are ahead of the node.
 	aheadWarning rate.Sometimes
 	streams      streamGroup
+	visitor      *streamVisitor
 	chunks       chunkPool
 	// resultBuffers holds *[resultBytes]byte.
 	resultBuffers sync.Pool
@@ -126,14 +127,16 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Guard = cmp.Or(options.Guard, &access.Guard{})
-	return &server{
+	s := &server{
 		policySemaphore: make(chan struct{}, 1),
-		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, visitWork: lowpriority.NewQueue(1, lowpriority.TimeSlice)},
+		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
 		bulkWork: lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice), statusWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), metricsWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
 		replayWork: lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
+	s.visitor = newStreamVisitor(&s.streams)
+	return s
 }
 
 // runBulkTask gives way to the delivery of duties, but only while bulkWork is saturated: that delivery can take longer

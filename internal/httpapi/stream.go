@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// heartbeatInterval is the longest time without a write. It lets a client detect a dead connection.
-	heartbeatInterval = 3 * time.Second
-
 	streamHeaders = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n" +
 		"X-Accel-Buffering: no\r\nConnection: close\r\n"
 	// retryField shortens a stock EventSource's reconnection delay from about 3 s. It joins the first event's fields.
@@ -41,10 +38,11 @@ type stream struct {
 	id                                       uint64
 	name                                     string
 	isChunked, isResumed, hasHeartbeatEvents bool
-	// idleVisitCount counts the visits of the stream group since the last write.
-	idleVisitCount atomic.Int32
-	// isBackoffLimited and isAcknowledged belong to the visits.
-	isBackoffLimited, isAcknowledged bool
+	// lastWriteAt is the time.Duration from the visitor's origin to the start of the last write.
+	lastWriteAt atomic.Int64
+	// The visitor owns these. The subscriber has acknowledged everything up to the write at acknowledgedWriteAt.
+	acknowledgedWriteAt time.Duration
+	isBackoffLimited    bool
 	// pendingChunk is nil unless tryWriteEvents has left a write to writeEvents.
 	pendingChunk *chunk
 
@@ -90,6 +88,7 @@ func (s *stream) closeOnError(cause error) {
 
 func (s *stream) writeHeaders() error {
 	defer s.writeMutex.Unlock()
+	s.server.visitor.recordWrite(s)
 	headers := streamHeaders
 	if s.server.ReplicaID != "" {
 		headers += duty.ReplicaIDHeader + ": " + s.server.ReplicaID + "\r\n"
@@ -136,7 +135,7 @@ func (s *stream) tryWriteChunk(chunk *chunk) bool {
 	if s.connection.socket.needsFlush() {
 		return false
 	}
-	s.idleVisitCount.Store(0)
+	s.server.visitor.recordWrite(s)
 	chunk.isTaken = true
 	return s.connection.writeWithoutBlocking(chunk.getBytes(s.isChunked))
 }
@@ -203,6 +202,7 @@ func (s *stream) writeChunk(chunk *chunk) error {
 	if s.hasEnded {
 		return nil // No heartbeat follows the end. TCP keep-alive detects a dead peer.
 	}
+	s.server.visitor.recordWrite(s)
 	err := s.connection.socket.flushUnsent()
 	if err == nil && !chunk.isTaken {
 		_, err = chunk.getBuffers(s.isChunked).WriteTo(s.connection.Conn)
@@ -211,7 +211,6 @@ func (s *stream) writeChunk(chunk *chunk) error {
 		return fmt.Errorf("write events: %w", err)
 	}
 	s.hasEnded = chunk.isLast
-	s.idleVisitCount.Store(0)
 	return nil
 }
 

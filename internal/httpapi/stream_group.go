@@ -10,13 +10,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
-
-// visitInterval divides heartbeatInterval, and is half of the shortest backoff limit.
-const visitInterval = 500 * time.Millisecond
 
 var errDisconnected = errors.New("the subscriber closed the connection")
 
@@ -25,14 +21,11 @@ type streamGroup struct {
 	// disconnects is nil if the platform has none.
 	disconnects *disconnectPoller
 	watcher     sync.WaitGroup
-	visitWork   lowpriority.Queue
 
 	mutex    sync.Mutex
 	streams  map[uint64]*stream
 	lastID   uint64
 	isClosed bool
-	// visitTimer is nil while there is no stream to visit.
-	visitTimer *time.Timer
 }
 
 // startWatcher closes each stream whose subscriber disconnects, at a low priority: thousands can do so at once.
@@ -75,38 +68,7 @@ func (g *streamGroup) addStream(maxCount int64, opened *stream) error {
 	}
 	g.lastID++
 	opened.id, g.streams[g.lastID] = g.lastID, opened
-	if g.visitTimer == nil {
-		g.visitTimer = time.AfterFunc(visitInterval, g.visitStreams)
-	}
 	return nil
-}
-
-// visitStreams sends the heartbeats and updates the backoff limits, at a low priority. It repeats while there is a stream.
-func (g *streamGroup) visitStreams() {
-	start := time.Now()
-	for _, open := range g.listStreams() {
-		idleTime := time.Duration(open.idleVisitCount.Add(1)) * visitInterval
-		needsCheck, needsHeartbeat := idleTime == visitInterval || !open.isAcknowledged, idleTime >= heartbeatInterval
-		if !needsCheck && !needsHeartbeat {
-			continue
-		}
-		g.visitWork.RunTask(func() {
-			open.cursor.GetLog().WaitForBroadcast()
-			if needsCheck {
-				open.updateBackoffLimit()
-			}
-			if needsHeartbeat {
-				open.writeHeartbeat()
-			}
-		})
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.streams) == 0 {
-		g.visitTimer = nil
-	} else {
-		g.visitTimer.Reset(visitInterval - time.Since(start))
-	}
 }
 
 func (g *streamGroup) listStreams() []*stream {
