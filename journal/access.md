@@ -42,7 +42,8 @@ It ended no stream without a change, and exactly 1,000 after 1,000 revocations.
   A keyed mapping needs a key that survives a lost disk.
 
 **A wrong guess.** A scoped request for a block first waited up to 3 s for its proposer to resolve. That can cost a block to protect a fee recipient that the block
-then publishes, so such a request now passes. Lodestar's client logged no refusal in four runs with a scoped token. Two of those runs lost one slot's duty each, which was not traced.
+then publishes, so such a request now passes. Lodestar's client logged no refusal in six runs with a scoped token. Two of the four before that change lost one slot's duty each, which was not traced.
+The two after it lost none.
 
 ## Polling
 
