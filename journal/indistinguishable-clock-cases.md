@@ -42,6 +42,7 @@ No other model has checked this section, or the row of `early-block-after-a-rebo
 | Change | Firings before their slot | Firings after their slot | Decision |
 |-|-|-|-|
 | Beside heads that are all 8 slots old, a boot waits up to 3 s for a pending upstream that would win a tie | 9,328 → 9,331; 1,154 → 1,154; 1,554 → 1,544 | Equal | Kept. The sum falls by 7, which is noise: these plans rarely have the case, so only its test shows the gain. |
+| A fence stores that `Date` headers can no longer extend it, which ends `restart-applies-a-date-lead-to-each-fence` | Equal | Equal | Kept. The next commit carries the flag. A commit of its own shifted every later latency: canonical firings fell in 123 seeds and rose in 118, and two more seeds failed. |
 | A leading `Date` does not postpone the acceptance, which would end `early-block-after-a-reboot` | 9,328 → 9,322; 1,154 → 1,154 | 5,838 → 5,895; 645 → 717 | Rejected |
 
 The first had been undone once, because it "cost a proposal" in a script. That proposal fires 0.4 s later, and the script now waits for it.

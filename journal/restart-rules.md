@@ -120,6 +120,10 @@ Of the first 3,000, none has a repeat that the design does not give up, and 26 f
 | 1022, 2496 | After a stalled sync, its duration made the next proposal's commit seem imminent, and the abort waited up to a sixth of a slot for it. A crash in between left the record `fired`. | Fixed: an abort waits for no commit. That lowered no seed's firings among 600 from 50003601. The first guess was an abort that the corruption had destroyed. |
 | 130, 337, 713, 1470 | Incorrect roots or an optimistic fork delay duties or supply wrong ones. | Open, in the vote |
 
+With those fixes, plans 3,001 to 8,000 have no such repeat either, and 45 fail. Of 25 that were shrunk, 15 have a standby during which validators return to the list. The primary then
+fences them at its start, which the checker does not expect. Two more are the unsaved fence above. In 7502 a subscriber received an `expired` record that the listing of the
+corrupt store lacks, and in 3360 a corruption turned such a record into a miss. Neither was traced.
+
 ## Result
 
 `TestEveryDutyFiresFromSixSecondsAfterARestart` runs 180 restarts in virtual time: 12 s slots, starts across a whole epoch, downtimes of 0.1 s to 192 s, clocks

@@ -115,8 +115,7 @@ So neither package became smaller. Each remaining rule has a counterexample, and
   would lower the late firings, and keep a right correction in a holdover beside one upstream that has the former error.
 - **Long seed 2000833** still repeats: a standby that is 8 s fast beside an upstream without `Date` headers sees what a right one sees in empty slots.
 - **A sole slow upstream still delays proposals** after a reboot, until its own head refutes its `Date`.
-- **A restart while a `Date` leads** applies that lead to every fence of the boot, where 0.3.0 stored which of them had waited. It costs duties only if the lead
-  takes a fence across an epoch's start.
+- **A restart while a `Date` leads** applied that lead to every fence of the boot. [A fence now stores](indistinguishable-clock-cases.md#after-the-review) that its wait has ended.
 
 ## Tests that changed
 

@@ -250,15 +250,20 @@ func TestQuickRestartLetsNoDateReviveAFence(t *testing.T) {
 	h.assertEvents(duty.Attester, "5 fired [1 2]")
 }
 
-func TestRestartDuringTheVoteOnALeadMovesAnOldFence(t *testing.T) {
-	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
-	h.script.attesterSlot = 5
-	h.rebootHost()
-	h.runUntil(2 * slotDuration)
-	h.killProcess()
-	h.script.dateLead, h.script.datesPendingUntil = 3*slotDuration, h.readClock().Elapsed.Add(tick)
-	h.runUntil(6 * slotDuration)
-	h.assertEvents(duty.Attester, "5 missed history_unknown [1 2]")
+func TestRestartDuringTheVoteOnALeadMovesAnOldFenceOnlyIfThatAwaitedTheVote(t *testing.T) {
+	for awaitsVote, expected := range map[bool]string{false: "5 fired [1 2]", true: "5 missed history_unknown [1 2]"} {
+		h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
+		h.script.attesterSlot = 5
+		h.rebootHost()
+		if awaitsVote {
+			h.script.datesPendingUntil = h.readClock().Elapsed.Add(5 * slotDuration)
+		}
+		h.runUntil(2 * slotDuration)
+		h.killProcess()
+		h.script.dateLead, h.script.datesPendingUntil = 3*slotDuration, h.readClock().Elapsed.Add(tick)
+		h.runUntil(6 * slotDuration)
+		h.assertEvents(duty.Attester, expected)
+	}
 }
 
 func TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther(t *testing.T) {
@@ -291,7 +296,6 @@ func (h *host) killAndInheritLead(lead time.Duration) {
 }
 
 func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-applies-a-date-lead-to-each-fence", `5 missed history_unknown \[1 2 3\]`)
 	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 	h.script.attesterSlot = 5
 	h.rebootHost()

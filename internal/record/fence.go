@@ -33,6 +33,8 @@ type Fence struct {
 	// IsHandover marks a fence of validators whose duties before DueBefore, a slot's start, were another node's. It has no
 	// Clock. Its PermittedRoot, unless zero, is the only root under which they attest in LastEpoch.
 	IsHandover bool
+	// IgnoresDates is true once the upstreams' Date headers can no longer extend the fence.
+	IgnoresDates bool
 	// Clock is the clock that dated the fence. It is zero in a fence of format 1.
 	Clock FenceClock
 }

@@ -27,9 +27,9 @@ func (f *Firer) assignFenceTimes() {
 // wait. A fence of some validators grows at once, because a wait would delay the other validators too.
 func (f *Firer) assignFenceTime(fence *fence) {
 	requestedAt, clockID := clock.Counter(fence.Clock.Counter), int64(f.now.Accepted.ID)
-	isLeadPending := fence.isRecent && fence.IsGlobal() && f.now.Elapsed < f.now.DatesPendingUntil
+	isLeadPending := !fence.IgnoresDates && fence.IsGlobal() && f.now.Elapsed < f.now.DatesPendingUntil
 	var lead time.Duration
-	if fence.isRecent && !isLeadPending {
+	if !fence.IgnoresDates && !isLeadPending {
 		lead = f.now.Accepted.DateLead
 	}
 	latest := f.getLatestAt(requestedAt, lead)
@@ -39,7 +39,7 @@ func (f *Firer) assignFenceTime(fence *fence) {
 	isLater := (lead > 0 || f.now.Ambiguous) && f.isLaterThanFence(fence, latest)
 	fence.pendingLatest = time.Time{}
 	switch {
-	case isLater && fence.IsGlobal() && !fence.isRecent:
+	case isLater && fence.IsGlobal() && fence.IgnoresDates:
 		fence.pendingLatest = latest
 	case isLater || !fence.hasTimes() || fence.Clock.ClockID != clockID:
 		f.extendFence(fence, f.addFenceMargin(latest), f.spec.EpochOf(f.spec.SlotAt(latest)))
@@ -52,7 +52,10 @@ func (f *Firer) assignFenceTime(fence *fence) {
 	if f.mayReach(fence, duty.Attester, f.cursor.slot) && f.getDeadlineDelay(f.cursor.slot) <= 0 {
 		f.extendFence(fence, f.spec.SlotStart(f.cursor.slot+1), fence.LastEpoch)
 	}
-	fence.isRecent = isLeadPending || f.isRecentRequest(requestedAt)
+	if !fence.IgnoresDates && !isLeadPending && !f.isRecentRequest(requestedAt) {
+		fence.IgnoresDates = true
+		fence.commit = f.storage.getNextCommit()
+	}
 }
 
 // coverLockedEpochs raises latest to the start of each locked epoch. A lock's root names a slot for an added validator

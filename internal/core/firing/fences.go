@@ -25,8 +25,6 @@ type fence struct {
 	permission rootPermission
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
-	// isRecent is true while the Date headers can extend the fence.
-	isRecent bool
 	// pendingLatest is the latest time of the request by evidence about the clock that is still undecided, or zero.
 	pendingLatest time.Time
 }
@@ -38,12 +36,10 @@ func (f *fence) hasTimes() bool { return !f.DueBefore.IsZero() }
 func (f *Firer) loadFences() {
 	f.fencesLoadedAt = f.now.Counter
 	start := &f.config.Start
-	// The previous process can have stopped before it had saved the fences with this lead.
-	inheritsLead := f.now.Accepted.DateLead > 0 && f.now.Elapsed < f.now.DatesPendingUntil
 	for _, stored := range start.Fences {
 		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years ahead.
 		stored.LastEpoch = min(stored.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(stored.DueBefore)))
-		loaded := fence{Fence: stored, isRecent: inheritsLead || f.isRecentRequest(clock.Counter(stored.Clock.Counter))}
+		loaded := fence{Fence: stored}
 		if stored.IsDueOnly {
 			loaded.cause = standbyCause
 		}
@@ -63,7 +59,7 @@ func (f *Firer) loadFences() {
 // requestFence adds a fence that covers whatever another process could have fired until requestedAt.
 func (f *Firer) requestFence(requested record.Fence, requestedAt clock.Counter, cause string) {
 	requested.Clock = record.FenceClock{BootID: f.config.Start.BootID, Counter: time.Duration(requestedAt)}
-	f.fences = append(f.fences, fence{Fence: requested, commit: f.storage.requestCommit(), cause: cause, isRecent: true})
+	f.fences = append(f.fences, fence{Fence: requested, commit: f.storage.requestCommit(), cause: cause})
 }
 
 // appendUnsavedKeyFence appends a fence of the keys that attest in r under an index that the saved list does not give them.

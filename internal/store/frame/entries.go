@@ -179,7 +179,7 @@ func readLockID(d *codec.Decoder) record.LockID {
 // EncodeFence returns the body of a fence entry.
 func EncodeFence(fence *record.Fence) []byte {
 	hasRoot := !fence.PermittedRoot.IsZero()
-	flags := codec.PackFlags(fence.IsDueOnly, fence.PermitsAnyRoot, hasRoot, fence.IsHandover)
+	flags := codec.PackFlags(fence.IsDueOnly, fence.PermitsAnyRoot, hasRoot, fence.IsHandover, fence.IgnoresDates)
 	body := codec.AppendTimes(nil, fence.DueBefore)
 	body = codec.AppendUvarints(body, uint64(fence.LastEpoch), flags, fence.Clock.BootID, uint64(fence.Clock.ClockID), uint64(fence.Clock.Counter))
 	body = appendPublicKeys(codec.AppendDeltas(appendLockID(body, fence.Exemption), fence.Indices), fence.PublicKeys)
@@ -195,7 +195,7 @@ func ReadFence(d *codec.Decoder) (fence record.Fence) {
 	d.ReadTimes(&fence.DueBefore)
 	fence.LastEpoch = duty.Epoch(d.ReadUvarint())
 	var hasRoot bool
-	d.ReadFlags(&fence.IsDueOnly, &fence.PermitsAnyRoot, &hasRoot, &fence.IsHandover)
+	d.ReadFlags(&fence.IsDueOnly, &fence.PermitsAnyRoot, &hasRoot, &fence.IsHandover, &fence.IgnoresDates)
 	fence.Clock = record.FenceClock{BootID: d.ReadUvarint(), ClockID: int64(d.ReadUvarint()), Counter: time.Duration(d.ReadUvarint())}
 	fence.Exemption, fence.Indices, fence.PublicKeys = readLockID(d), codec.ReadDeltas[duty.ValidatorIndex](d), readPublicKeys(d)
 	if !d.IsAtEnd() {
