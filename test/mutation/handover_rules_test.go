@@ -92,7 +92,7 @@ func listHandoverMutants() []handoverMutant {
 			"store drops the fence's kind",
 			"TestNewNodeReportsNoMissOfTheOldNodesSlotsAfterADowntime",
 			"missed",
-			replacement{"internal/store/frame/entries.go", ", fence.IsHandover)", ")"},
+			replacement{"internal/store/frame/entries.go", ", fence.IsHandover,", ", false,"},
 		},
 	}
 }
