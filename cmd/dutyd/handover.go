@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -98,6 +99,9 @@ func newHandoverCommand() *cobra.Command {
 		); isResponse &&
 			(response.Code == http.StatusUnauthorized || response.Code == http.StatusForbidden) {
 			err = fmt.Errorf("%w; --from-token-file and --to-token-file need admin tokens for all clusters", err)
+		}
+		if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+			err = addRequestErrorHint(err, "")
 		}
 		return printResult(&session, formatHandover, result, err)
 	}

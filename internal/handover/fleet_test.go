@@ -33,8 +33,6 @@ const (
 	nextEpochSlot duty.Slot = 352
 )
 
-var firedTypes = []duty.Type{duty.Proposer, duty.Attester, duty.Aggregator, duty.SyncMessage, duty.SyncContribution}
-
 // fleet holds three nodes of one operator on a simulated chain, in virtual time. The first starts with every validator.
 type fleet struct {
 	t      *testing.T
@@ -66,10 +64,14 @@ type fleetOptions struct {
 	slotDuration, commitLead time.Duration
 	clockOffsetsMS           [3]int
 	configureBeacon          func(*beacontest.Config)
+	hasOverlappingCalls      bool
 }
 
 func runWithFleet(t *testing.T, options fleetOptions, test func(*testing.T, *fleet)) {
 	t.Helper()
+	if hasRaceDetector && !options.hasOverlappingCalls {
+		t.Skip("the race detector needs 3 s per fleet, so it checks only those whose calls overlap")
+	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		slotDuration := cmp.Or(options.slotDuration, 12*time.Second)
@@ -370,8 +372,11 @@ func (f *fleet) listLostDuties(firstSlot duty.Slot) (lost []identity) {
 	f.t.Helper()
 	chain, firings := f.beacon.GetChain(), f.collectFirings()
 	for slot := firstSlot; slot < f.getSlot(); slot++ {
-		for _, dutyType := range firedTypes {
+		for dutyType := range duty.TypeCount {
 			epoch := chain.GetEpoch(slot)
+			if !chain.IsEnabled(dutyType, epoch) {
+				continue
+			}
 			root := chain.GetCanonicalRoot(dutyType, epoch, chain.GetDueTime(dutyType, slot))
 			for validator := range chain.GetDuties(dutyType, epoch, root).GetValidators(slot) {
 				if firings[newIdentity(dutyType, slot, validator)].Slot != slot {

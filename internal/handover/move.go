@@ -3,6 +3,7 @@
 package handover
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -80,7 +81,7 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now",
 			selection.DescribeValidators(shared))
 	}
-	if err := errors.Join(checkNewNode(&from.status, &to.status),
+	if err := cmp.Or(checkNewNode(&from.status, &to.status),
 		checkSigners(&from.status, &to.status, selected)); err != nil {
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
@@ -159,7 +160,7 @@ func (m *Move) transferValidators(ctx context.Context, key string) (Result, erro
 	}
 }
 
-var errTicketLost = errors.New("it has stopped or restarted")
+var errTicketLost = errors.New("its ticket is lost, so it has stopped or restarted")
 
 // releaseValidators cancels the old node's wait once the new node could no longer accept its answer.
 func (m *Move) releaseValidators(
@@ -186,7 +187,7 @@ func (m *Move) releaseValidators(
 			}
 			if current, err := m.To.IssueHandoverTicket(watchContext, key); current != ticket &&
 				watchContext.Err() == nil {
-				return fmt.Errorf("new node: %w", errors.Join(errTicketLost, err))
+				return fmt.Errorf("new node: %w: %w", errTicketLost, cmp.Or(err, errors.New("it has issued another")))
 			}
 		}
 	})

@@ -33,6 +33,9 @@ func TestChainsOfMovesLoseNoDuty(t *testing.T) {
 		"2 s slots":            {slotDuration: 2 * time.Second},
 		"2 s slots, 1 s apart": {slotDuration: 2 * time.Second, clockOffsetsMS: [3]int{-499, 499, -499}},
 		"commit lead":          {commitLead: time.Second, clockOffsetsMS: [3]int{499, -499, 0}},
+		"Gloas from the next epoch": {clockOffsetsMS: [3]int{-499, 499, 0}, configureBeacon: func(config *beacontest.Config) {
+			config.Chain.GloasEpoch, config.Chain.PayloadCommitteeSize = 11, 4
+		}},
 		"p99 latency of 3 s": {configureBeacon: func(config *beacontest.Config) {
 			config.LatencyP50, config.LatencyP99 = 200*time.Millisecond, 3*time.Second
 		}},
@@ -85,8 +88,33 @@ func TestMovesInALoopLoseNoDuty(t *testing.T) {
 	})
 }
 
-func TestBothNodesStayReadyAndWarnUntilTheListsAgree(t *testing.T) {
+// Both lists are edited first, and the new one has public keys. One validator is unknown to the chain.
+func TestMoveOfASelectionByPublicKey(t *testing.T) {
 	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+		a, b := f.nodes[0], f.nodes[1]
+		moved := []duty.Validator{{PublicKey: beacontest.GetPublicKey(validatorCount + 1), Cluster: "cluster-0"}}
+		a.source = append(a.source, moved...)
+		a.reloadList()
+		f.sleepUntil(nextEpochSlot+2, 0)
+		for index := range duty.ValidatorIndex(clusterSize) {
+			moved = append(moved, duty.Validator{PublicKey: beacontest.GetPublicKey(index), Cluster: "cluster-0"})
+		}
+		a.removeFromSource("cluster-0")
+		b.source = moved
+		move := handover.Move{From: a, To: b, Selection: duty.Selection{Validators: moved}}
+		result, err := move.Run(t.Context())
+		require.NoError(t, err)
+		if expected := (handover.Result{ValidatorCount: len(moved), FirstSlot: nextEpochSlot + 3}); result != expected {
+			t.Fatalf("the result is %+v, expected %+v", result, expected)
+		}
+		b.reloadList()
+		f.sleepUntil(nextEpochSlot+33, 0)
+		f.assertComplete(nextEpochSlot)
+	})
+}
+
+func TestBothNodesStayReadyAndWarnUntilTheListsAgree(t *testing.T) {
+	runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]
 		assertStatus := func(n *node, expectedCount int, expectedWarnings ...duty.WarningKind) {
 			t.Helper()
@@ -143,7 +171,7 @@ func TestNewNodeKeepsTheHistoryAcrossARestart(t *testing.T) {
 }
 
 func TestOldNodeWaitsForItsPolledList(t *testing.T) {
-	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+	runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]
 		time.AfterFunc(time.Minute, func() { a.removeFromSource("cluster-1") })
 		move := handover.Move{
@@ -190,12 +218,12 @@ func TestPollKeepsAcceptedValidatorsUntilTheListHasNamedThem(t *testing.T) {
 }
 
 func TestOldNodeKeepsFiringIfTheNewOneStopsDuringTheWait(t *testing.T) {
-	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+	runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]
 		a.removeFromSource("cluster-1")
 		time.AfterFunc(2*time.Second, b.stop)
 		_, err := runCommand(a, b, "cluster-1")
-		assertErrorContains(t, err, "new node: it has stopped or restarted")
+		assertErrorContains(t, err, "new node: its ticket is lost")
 		f.sleepUntil(nextEpochSlot+1, 0)
 		f.assertComplete(firstCheckedSlot)
 	})
@@ -316,7 +344,7 @@ func TestOnlyALiveReceiptLiftsTheFence(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoConcurrentMovesSucceeds(t *testing.T) {
-	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+	runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
 		f.nodes[0].removeFromSource("cluster-1")
 		errs := make(chan error)
 		for _, to := range f.nodes[1:] {
