@@ -50,3 +50,38 @@ Each of 15 mutants and the three rejected designs has a trace. The first version
 The model has two limits, and the manual has a rule for each. Both are an operator who gives the validators to a further node by hand: while a receipt is still
 valid, or before repeating an old command. No node can see that. I had expected "the answer precedes the removal's commit" to be harmless, because the runtime
 directory has the removal. It repeats after a reboot under a lock.
+
+## Tests of the code
+
+`internal/handover` runs three schedulers in virtual time, and compares the union of their events with the chain. It injects a crash, a reboot, a lost disk and a
+restore of either node at six points of the command. 600 random chains of moves (seeds 1001 to 1300 and 2001 to 2300) made 13,383 moves without a fence, and fired
+3,069,245 duties. None was repeated, the 200 without faults lost none, and the others lost none from the epoch after their faults. Seeds 3001 to 3300 pass too, after the last change below.
+A crash there is a copy of the
+directories at a quiescent instant, so it tears no write. Each of 13 mutants in `test/mutation` fails its test. On 60 seeds of the deterministic simulation, which
+has no handover, every total is the same before and after the change.
+
+What the tests and reading found:
+
+- **The new node's own lock would block the moved validators,** because the locked set lacks them. A handover's validator now passes if the lock has its root.
+- **The same lock hid a mutant.** "B permits any root" passed the reorg test, because B had locked the old root. The test now has a B without a lock.
+- **A second move right after the first was refused,** because B was fetching the first one's duties. Six of the first 268 random chains lost duties, and the one that
+  I traced had that cause. B now stays ready until the receipt's first slot, and the command waits for a fetch.
+- **Step 4 right after step 3 lost the epoch,** if the list has public keys. B had the validators by index, and before its lookup the keys counted as additions. A reload
+  now waits for that lookup. Passing A's lookup results would save a round trip too, but B would then trust a mapping that its own beacon nodes never gave.
+- **A poll dropped the validators** at B before the operator could list them. A poll now keeps them. A reload does not, so that it still means "exactly this list".
+
+## Real processes
+
+`experiments/handovertrial`: 40,000 validators by public key, a beacon node with a median latency of 100 ms, and a host with a load of 40 to 60 on 32 threads. Times run from
+the old node's last duty of the slot until the command returns. Single runs.
+
+| Run | Duties | Lost | Repeated | Late | 400 validators | 20,000 to 40,000 |
+|-|-|-|-|-|-|-|
+| One move of 400 by reloads | 109,275 | 382 | 0 | 0 | | |
+| Seven moves, receipt through `encoding/json` | 109,275 | 0 | 0 | 0 | 0.07 to 0.23 s | 0.70 to 1.15 s |
+| With the receipt's own codec, beside my builds | 109,275 | 0 | 0 | 0 | 0.21 to 1.04 s | 0.41 to 0.85 s |
+| The same, later | 109,275 | 0 | 0 | 0 | 0.08 to 0.23 s | 0.32 to 0.41 s |
+| 4 s slots, p99 latency of 0.3 s instead of 3 s | 222,075 | 0 | 0 | 3,489 | 0.10 to 0.29 s | 0.29 to 0.41 s, and one of 6 s |
+
+The codec took a receipt of 40,000 validators from 244 to 67 ms for one encoding and decoding, of which a move has two. With 4 s slots the new node has 0.35 to 2.3 s
+to fetch, and some of its first duties were late. I did not trace the move of 6 s, which includes a further slot's wait.

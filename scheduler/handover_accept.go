@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
@@ -40,6 +41,7 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	if _, err := s.replaceValidators(reload); err != nil {
 		return acceptance, err
 	}
+	s.handovers.acceptedAt = time.Now()
 	source, fencedNames := s.tryLoadNames(), selection.NewNames(fenced)
 	s.updateUnlistedCount(source, receipt.Validators)
 	s.handovers.accepted = slices.Concat(accepted, slices.DeleteFunc(slices.Clone(receipt.Validators), source.Contains))

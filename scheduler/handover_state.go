@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
@@ -18,17 +19,22 @@ const (
 	// maxHandoverCount bounds the tickets and the releases that a process remembers. Forgetting one is safe.
 	maxHandoverCount     = 64
 	maxHandoverKeyLength = 128
+	// acceptedLookupTimeout is below the 30 s for which "dutyd reload" waits.
+	acceptedLookupTimeout = 20 * time.Second
+	lookupPollInterval    = 10 * time.Millisecond
 )
 
 // handoverState is not stored, because a restored copy could answer for validators that have moved on since.
 type handoverState struct {
-	// mutex guards tickets, and Scheduler.mutex guards releases and accepted.
+	// mutex guards tickets, and Scheduler.mutex guards releases, accepted and acceptedAt.
 	mutex    sync.Mutex
 	tickets  []*issuedTicket
 	releases []*finishedRelease
 	// accepted holds the validators that handovers have added since the last reload, unless a poll has found them
 	// listed.
 	accepted []duty.ValidatorStatus
+	// acceptedAt is the time of the last acceptance, or zero.
+	acceptedAt time.Time
 	// releaseSemaphore admits one release at a time.
 	releaseSemaphore chan struct{}
 	// unlistedCount counts the validators in use that the list did not name at the last handover. A reload clears it.
@@ -122,6 +128,18 @@ func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
 		added := selection.NewNames(changes.Added)
 		h.releases = slices.DeleteFunc(h.releases,
 			func(r *finishedRelease) bool { return slices.ContainsFunc(r.receipt.Validators, added.Contains) })
+	}
+}
+
+// waitForAcceptedLookup precedes a reload. Until their lookup, accepted validators are known only by one name, so a list
+// that has the other would add them again, with the fence of an addition.
+func (s *Scheduler) waitForAcceptedLookup() {
+	for time.Since(s.handovers.acceptedAt) < acceptedLookupTimeout && s.actor.GetSnapshot().Registry.IsLookupPending() {
+		select {
+		case <-time.After(lookupPollInterval):
+		case <-s.stopped:
+			return
+		}
 	}
 }
 

@@ -51,6 +51,9 @@ func (s *Scheduler) replaceValidators(reload actor.Reload) (duty.ValidatorChange
 	if !s.hasStarted {
 		return s.actor.SetInitialValidators(reload.Validators)
 	}
+	if reload.Handover == nil {
+		s.waitForAcceptedLookup()
+	}
 	type result struct {
 		changes duty.ValidatorChanges
 		err     error

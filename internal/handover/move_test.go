@@ -88,7 +88,8 @@ func TestMovesInALoopLoseNoDuty(t *testing.T) {
 	})
 }
 
-// Both lists are edited first, and the new one has public keys. One validator is unknown to the chain.
+// Both lists are edited first, and the new one, which has public keys, is reloaded before any lookup.
+// One validator is unknown to the chain.
 func TestMoveOfASelectionByPublicKey(t *testing.T) {
 	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]

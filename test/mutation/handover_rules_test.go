@@ -19,6 +19,10 @@ func listHandoverMutants() []handoverMutant {
 	)
 	return []handoverMutant{
 		{
+			"reload precedes the lookup", "TestMoveOfASelectionByPublicKey", "have not fired",
+			replacement{"scheduler/validators.go", "s.waitForAcceptedLookup()", ""},
+		},
+		{
 			"receipt omits the records",
 			reorgTest,
 			repeat,
