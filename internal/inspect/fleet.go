@@ -39,6 +39,8 @@ type fleetValidator struct {
 
 type fleetCluster struct {
 	id string
+	// rank is its index in fleet.clusters.
+	rank int32
 	// members list one of its validators, also under another cluster ID.
 	members *operatorSet
 	// holderSets has the distinct holders of its validators with duties.
@@ -71,6 +73,9 @@ func newFleet(nodes []*nodeState) *fleet {
 		f.addClusters(node, clustersByID)
 	}
 	slices.SortFunc(f.clusters, func(a, b *fleetCluster) int { return strings.Compare(a.id, b.id) })
+	for rank, cluster := range f.clusters {
+		cluster.rank = int32(rank)
+	}
 	return f
 }
 

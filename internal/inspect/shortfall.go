@@ -78,20 +78,18 @@ func (f *fleet) listShortfalls(threshold int) []Shortfall {
 			finder.downCount++
 		}
 	}
-	shortfalls := append([]Shortfall{}, listUnresolvedBatches(finder.unresolved, f.clusters)...)
+	// Each batch has one slot and type. Sorting those instead of millions of rows saves seconds once a whole fleet fails.
+	batches := slices.Collect(slices.Chunk(listUnresolvedBatches(finder.unresolved, f.clusters), 1))
 	for group, events := range groupEvents(f.nodes) {
-		shortfalls = finder.appendShortfalls(shortfalls, group.dutyType, events)
+		batches = append(batches, finder.listBatches(group.dutyType, events)...)
 	}
-	slices.SortFunc(shortfalls, compareShortfalls)
-	return shortfalls
-}
-
-func compareShortfalls(a, b Shortfall) int {
-	if order := cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Type, b.Type)); order != 0 {
-		return order
+	slices.SortStableFunc(batches, func(a, b []Shortfall) int {
+		return cmp.Or(cmp.Compare(a[0].Slot, b[0].Slot), cmp.Compare(a[0].Type, b[0].Type))
+	})
+	if len(batches) == 0 {
+		return []Shortfall{}
 	}
-	return cmp.Or(cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.FiredCount, b.FiredCount),
-		slices.Compare(a.Validators, b.Validators))
+	return slices.Concat(batches...)
 }
 
 // groupEvents sorts each group by assignment.
@@ -117,37 +115,59 @@ func groupEvents(nodes []*nodeState) map[dutyGroup][]nodeEvent {
 	return groups
 }
 
-func (s *shortfallFinder) appendShortfalls(shortfalls []Shortfall, dutyType duty.Type, events []nodeEvent) []Shortfall {
+// listBatches returns the shortfalls of one group, by slot.
+func (s *shortfallFinder) listBatches(dutyType duty.Type, events []nodeEvent) (batches [][]Shortfall) {
 	s.countFirings(events)
 	s.collectShortDuties(events)
 	if len(s.short) == 0 {
-		return shortfalls
+		return nil
 	}
 	s.findKnownOutcomes(events)
-	type rowKey struct {
-		cluster    *fleetCluster
-		slot       duty.Slot
-		firedCount int
-		isCertain  bool
-	}
-	rowIndices, firstRowIndex := make(map[rowKey]int, len(s.short)), len(shortfalls)
+	entriesBySlot := map[duty.Slot][]shortEntry{}
 	for index := range s.short {
 		short := &s.short[index]
-		key := rowKey{cluster: short.validator.cluster, slot: short.slot, firedCount: short.firedCount}
-		key.isCertain = short.firedCount+s.countUnknownOutcomes(short, dutyType) < s.threshold
-		rowIndex, hasRow := rowIndices[key]
-		if !hasRow {
-			rowIndex = len(shortfalls)
-			rowIndices[key] = rowIndex
-			shortfalls = append(shortfalls, Shortfall{key.slot, dutyType, key.cluster.id, nil, key.firedCount, key.isCertain})
+		entry := shortEntry{short.validator.index, short.validator.cluster.rank, int16(short.firedCount), false}
+		entry.isCertain = short.firedCount+s.countUnknownOutcomes(short, dutyType) < s.threshold
+		entriesBySlot[short.slot] = append(entriesBySlot[short.slot], entry)
+	}
+	clear(s.shortNumbers)
+	for slot, entries := range entriesBySlot {
+		batches = append(batches, s.listRows(slot, dutyType, entries))
+	}
+	return batches
+}
+
+// shortEntry is a shortDuty as it is reported.
+type shortEntry struct {
+	index       duty.ValidatorIndex
+	clusterRank int32
+	firedCount  int16
+	isCertain   bool
+}
+
+// getRowKey is equal for the entries of one Shortfall, and orders the rows by cluster and then by firedCount.
+func (e shortEntry) getRowKey() int64 {
+	key := int64(e.clusterRank)<<32 | int64(e.firedCount)<<1
+	if e.isCertain {
+		key |= 1
+	}
+	return key
+}
+
+func (s *shortfallFinder) listRows(slot duty.Slot, dutyType duty.Type, entries []shortEntry) []Shortfall {
+	slices.SortFunc(entries, func(a, b shortEntry) int {
+		return cmp.Or(cmp.Compare(a.getRowKey(), b.getRowKey()), cmp.Compare(a.index, b.index))
+	})
+	rows, indices, start := make([]Shortfall, 0, len(entries)), make([]duty.ValidatorIndex, len(entries)), 0
+	for number, entry := range entries {
+		indices[number] = entry.index
+		if end := number + 1; end == len(entries) || entries[end].getRowKey() != entry.getRowKey() {
+			id := s.clusters[entry.clusterRank].id
+			rows = append(rows, Shortfall{slot, dutyType, id, indices[start:end:end], int(entry.firedCount), entry.isCertain})
+			start = end
 		}
-		shortfalls[rowIndex].Validators = append(shortfalls[rowIndex].Validators, short.validator.index)
-		s.shortNumbers[s.findPosition(short.validator.index)] = 0
 	}
-	for _, row := range shortfalls[firstRowIndex:] {
-		slices.Sort(row.Validators)
-	}
-	return shortfalls
+	return rows
 }
 
 func (s *shortfallFinder) countFirings(events []nodeEvent) {
