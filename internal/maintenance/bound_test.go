@@ -16,7 +16,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-var seedCount = flag.Uint64("seed-count", 24, "number of random downtimes in each test of the bound")
+var seedCount = flag.Uint64("seed-count", 48, "number of random downtimes in each test of the bound")
 
 // downtime is one random case.
 type downtime struct {
@@ -25,6 +25,7 @@ type downtime struct {
 	// clockErrors are those before and after the stop.
 	clockErrors [2]time.Duration
 	commitLead  time.Duration
+	latency     time.Duration
 	// chainKind is "fulu", "gloas", "electra" or "unjustified".
 	chainKind string
 }
@@ -33,10 +34,14 @@ func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN
 
 func newDowntime(seed uint64) *downtime {
 	random := rand.New(rand.NewPCG(seed, 1))
-	d := &downtime{random: random, commitLead: choose(random, 0, 0, second, 6*second)}
+	d := &downtime{random: random, commitLead: choose(random, 0, 0, second, 10*second)}
+	d.latency = choose(random, 50*time.Millisecond, 400*time.Millisecond, second)
 	d.IsRestartOnly = random.IntN(2) == 0
 	limit := choose(random, second, 5*second, 30*second, 120*second, 420*second)
 	d.Duration = time.Duration(1+random.Int64N(limit.Milliseconds())) * time.Millisecond
+	if random.IntN(2) == 0 { // The start is then just before a slot's, where each margin of the prediction decides.
+		d.Duration = d.Duration.Truncate(slotDuration) + time.Duration(500+random.IntN(1500))*time.Millisecond
+	}
 	d.chainKind = choose(random, "fulu", "fulu", "gloas", "electra", "unjustified")
 	for index := range d.clockErrors {
 		d.clockErrors[index] = choose(random, -490*time.Millisecond, 0, 490*time.Millisecond)
@@ -48,6 +53,7 @@ func newDowntime(seed uint64) *downtime {
 }
 
 func (d *downtime) configureChain(config *beacontest.Config) {
+	config.LatencyP50 = d.latency
 	switch d.chainKind {
 	case "gloas":
 		config.Chain.GloasEpoch = 1
@@ -82,12 +88,12 @@ func (d *downtime) runWindow(f *fixture, window *Window) losses {
 	time.Sleep(choose(d.random, longest, longest, time.Duration(d.random.Int64N(int64(longest)))))
 	f.setClockError(d.clockErrors[1])
 	f.startProcess()
-	return f.measureLosses(fromSlot, window)
+	return f.measureLosses(fromSlot, f.getSpec().SlotAt(window.ResumesAt)+choose[duty.Slot](d.random, 3, 3, 3, 40))
 }
 
 func (d *downtime) String() string {
-	return fmt.Sprintf("%+v on chain %s with clock errors %s and commit-lead %s",
-		d.Options, d.chainKind, d.clockErrors, d.commitLead)
+	return fmt.Sprintf("%+v on chain %s with clock errors %s, commit-lead %s and latency %s",
+		d.Options, d.chainKind, d.clockErrors, d.commitLead, d.latency)
 }
 
 func (d *downtime) assertBound(t *testing.T, window *Window, lost losses) {

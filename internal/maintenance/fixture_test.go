@@ -89,8 +89,12 @@ func (f *fixture) startProcess() {
 	group.Go(func() {
 		defer subscription.Close()
 		for event, err := subscription.Next(ctx); err == nil; event, err = subscription.Next(ctx) {
+			// Before Fulu, an epoch's first proposer is fetched in its slot, so it can be late without any downtime.
+			spec := f.getSpec()
+			isFetchedInSlot := event.Type == duty.Proposer && event.Epoch <= spec.FuluForkEpoch &&
+				event.Slot == spec.FirstSlot(event.Epoch)
 			for _, index := range event.Validators {
-				if event.Status == duty.Fired && !event.Late {
+				if event.Status == duty.Fired && (!event.Late || isFetchedInSlot) {
 					f.isTimely[dutyKey{event.Type, event.Slot, index}] = true
 				}
 			}
@@ -139,11 +143,9 @@ type losses struct {
 	lastDueAt time.Time
 }
 
-// measureLosses stops the process at the end of the epoch that follows window, and compares its firings from fromSlot
-// on with the chain's duties.
-func (f *fixture) measureLosses(fromSlot duty.Slot, window *Window) losses {
+// measureLosses stops the process at endSlot, and compares its firings from fromSlot on with the chain's duties.
+func (f *fixture) measureLosses(fromSlot, endSlot duty.Slot) losses {
 	spec, chain := f.getSpec(), f.upstream.GetChain()
-	endSlot := spec.FirstSlot(spec.EpochOf(spec.SlotAt(window.ResumesAt))+1) + 2
 	f.sleepUntil(endSlot, 0)
 	f.stopProcess()
 	lost := losses{counts: map[duty.Type]int{}}
