@@ -1,3 +1,6 @@
+// The race detector makes these tests take minutes, and the other tests run the same goroutines.
+//go:build !race
+
 package maintenance
 
 import (
