@@ -64,6 +64,8 @@ the fix, its cost and its test.
 | | [Expensive requests](expensive-requests.md) | Whole slots, replays and new connections run at a lower priority |
 | | [Idle streams](idle-streams.md) | A stream has a goroutine only while it writes; who runs first under load |
 | | [Call survey](call-survey.md) | The slowest calls at 1,000,000 validators |
+| | [Fleet commands](fleet-commands.md) | Which subscribers count as signers; `duties`, `validators` and `quorum` at 1,000,000 validators |
+| | [Maintenance](maintenance.md) | Predicting a stop's cost with the node's own fence rules, and turns between operators |
 | | [List changes](list-changes.md) | A reload costs the change, not the list |
 | | [Simultaneous firing](simultaneous-firing.md) | The quorum lag by stage, and a timer slack on the monitor thread alone |
 | | [Restart time](restart-time.md) | A cache of the validator lookup, a radix sort, and a port that opens first |
