@@ -7,13 +7,9 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// Limits of one batch. Further batches are applied one after the other.
-const (
-	// maxLookupIDCount public keys take 4 MiB. A larger batch costs memory in each concurrent attempt.
-	maxLookupIDCount = 41_000
-	// maxDutyIndexCount seven-digit indices take 16 MB. Lodestar refuses bodies above 20 MiB.
-	maxDutyIndexCount = 1_600_000
-)
+// maxDutyIndexCount seven-digit indices take 16 MB. Lodestar refuses bodies above 20 MiB. Further batches are sent one after
+// the other.
+const maxDutyIndexCount = 1_600_000
 
 // progressRowCount rows take at most 256 KiB. Reporting each such part keeps a slow response from counting as lost, which
 // would divide the link among its repetitions.

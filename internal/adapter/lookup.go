@@ -25,7 +25,7 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	} else {
 		progress.Lookup = progress.Lookup.Clone()
 	}
-	fetchRows, maxIDCount := a.client.PostValidators, maxLookupIDCount
+	fetchRows, maxIDCount := a.client.PostValidators, exchange.MaxLookupIDCount
 	if a.request.IsFallback {
 		fetchRows, maxIDCount = a.client.GetValidators, upstream.MaxQueryIDCount
 	}

@@ -10,17 +10,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/upstream"
 )
 
 const (
 	// maxPrefetchCount batches hold about 40 MB.
 	maxPrefetchCount = 8
-	// maxPrefetchLatency is the longest wait for a batch's first row after which the next batches are prefetched. After a
-	// longer one the uplink can be the limit, and concurrent uploads would have no progress for exchange.RequestTimeout.
-	maxPrefetchLatency = time.Second
-	// minPrefetchHedgeDelay applies to an upstream that answers at once.
-	minPrefetchHedgeDelay = 100 * time.Millisecond
+	// maxPrefetchWait bounds the prefetched batches' count times the wait for a batch's first row. That wait can be the
+	// upload, and concurrent uploads show no progress until all end.
+	maxPrefetchWait = 8 * time.Second
+	// minPrefetchLatency applies to an upstream that answers at once.
+	minPrefetchLatency = 80 * time.Millisecond
 )
 
 var errOvertaken = errors.New("another request for the batch has answered first")
@@ -32,8 +33,11 @@ type prefetcher struct {
 	send       lookupFunc
 	onProgress func()
 	nextBatch  func() ([]upstream.ValidatorID, bool)
-	// hedgeDelay is zero until a batch has had a row within maxPrefetchLatency.
-	hedgeDelay time.Duration
+	// queueLength is zero until a full batch has had a row.
+	queueLength int
+	// latency is the shortest wait for the first row of a full batch, or zero.
+	latency      time.Duration
+	latencyMutex sync.Mutex
 	// queue holds the requested batches that listBatches has not yielded, and current the last one until it is replayed.
 	queue   []*prefetchedBatch
 	current *prefetchedBatch
@@ -108,19 +112,34 @@ func (p *prefetcher) fetchRows(
 func (p *prefetcher) sendInOrder(
 	ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
 ) error {
-	sentAt, canStart := time.Now(), p.hedgeDelay == 0 && len(ids) == maxLookupIDCount
+	sentAt, isMeasuring := time.Now(), len(ids) == exchange.MaxLookupIDCount
 	return p.send(ctx, ids, func(row *upstream.Validator) error {
-		if canStart && time.Since(sentAt) <= maxPrefetchLatency {
-			p.hedgeDelay = max(time.Since(sentAt)*5/4, minPrefetchHedgeDelay)
+		if isMeasuring {
+			isMeasuring = false
+			p.queueLength = min(int(maxPrefetchWait/p.addLatency(time.Since(sentAt))), maxPrefetchCount)
 			p.fillQueue()
 		}
-		canStart = false
 		return addRow(row)
 	})
 }
 
+// addLatency returns the shortest latency so far.
+func (p *prefetcher) addLatency(latency time.Duration) time.Duration {
+	p.latencyMutex.Lock()
+	defer p.latencyMutex.Unlock()
+	p.latency = max(min(latency, cmp.Or(p.latency, latency)), minPrefetchLatency)
+	return p.latency
+}
+
+// getHedgeDelay leaves an upstream that answers one batch at a time, each equally fast, without a hedge.
+func (p *prefetcher) getHedgeDelay() time.Duration {
+	p.latencyMutex.Lock()
+	defer p.latencyMutex.Unlock()
+	return p.latency * 5 / 4
+}
+
 func (p *prefetcher) fillQueue() {
-	for len(p.queue) < maxPrefetchCount {
+	for len(p.queue) < p.queueLength {
 		ids, exists := p.nextBatch()
 		if !exists {
 			return
@@ -131,8 +150,7 @@ func (p *prefetcher) fillQueue() {
 	}
 }
 
-// waitForCurrent hedges one batch after each hedgeDelay without any row. An upstream that answers one batch at a time,
-// each as fast as the first, therefore gets no hedge.
+// waitForCurrent hedges one batch after each hedge delay without any row.
 func (p *prefetcher) waitForCurrent() {
 	for {
 		select {
@@ -140,7 +158,7 @@ func (p *prefetcher) waitForCurrent() {
 			return
 		case <-p.progress:
 			p.onProgress()
-		case <-time.After(p.hedgeDelay):
+		case <-time.After(p.getHedgeDelay()):
 			p.hedgeFirstUnanswered()
 		}
 	}
@@ -176,9 +194,13 @@ func (p *prefetcher) requestBatch(batch *prefetchedBatch, isHedge bool) {
 		}
 	})
 	var rowErr error
+	sentAt := time.Now()
 	err := p.send(ctx, batch.ids, func(row *upstream.Validator) error {
 		if !claimBatch() {
 			return errOvertaken
+		}
+		if len(batch.rows) == 0 && len(batch.ids) == exchange.MaxLookupIDCount {
+			p.addLatency(time.Since(sentAt))
 		}
 		rowErr = p.bufferRow(batch, row)
 		return rowErr

@@ -109,7 +109,8 @@ func TestBatchesOfALookupAreConcurrentWhereThatIsFaster(t *testing.T) {
 		requestCount, peakInFlightCount int
 	}{
 		"constant latency": {func(int, int) time.Duration { return usualLatency }, 2 * usualLatency, batchCount, batchCount - 1},
-		"slow uplink":      {func(int, int) time.Duration { return 2 * time.Second }, batchCount * 2 * time.Second, batchCount, 1},
+		"slow uplink":      {func(int, int) time.Duration { return 9 * time.Second }, batchCount * 9 * time.Second, batchCount, 1},
+		"long latency":     {func(int, int) time.Duration { return 7 * time.Second }, 3 * 7 * time.Second, batchCount, 2},
 		"one batch hangs": {func(batch, repetition int) time.Duration {
 			if batch == 2 && repetition == 0 {
 				return time.Hour

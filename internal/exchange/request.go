@@ -13,6 +13,10 @@ import (
 // length. The caller of the adapter applies it.
 const RequestTimeout = 60 * time.Second
 
+// MaxLookupIDCount is the size of a lookup's batch. That many public keys take 4 MiB, and a larger batch costs memory in each
+// concurrent attempt.
+const MaxLookupIDCount = 41_000
+
 // RequestKind selects what a request fetches, and the field of Response that carries it.
 type RequestKind uint8
 

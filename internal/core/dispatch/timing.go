@@ -33,6 +33,9 @@ func (d *Dispatcher) getAttemptTime(
 		return max(allowedAt, lostAt), false
 	}
 	cost := getSizeLatency(&need.Request)
+	if j.key.kind == exchange.LookUpValidators { // Only its first batch is hedged.
+		cost = min(cost, exchange.MaxLookupIDCount*costPerValidator)
+	}
 	delay := min(d.controllers[upstream].getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost))
 	freeAt := max(allowedAt, min(lostAt, d.getRepeatTime(j, last, delay)))
 	if freeAt <= now || !d.canHedge(need, j, upstream) {
