@@ -55,6 +55,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 		return changes, err
 	}
 	if err = r.reloadSettings(current); err == nil {
+		defer startReload()()
 		changes, err = current.ReloadValidators()
 	}
 	r.hasFailed.Store(err != nil)

@@ -36,14 +36,28 @@ func tuneGarbageCollector() {
 func updateHeadroom(struct{}) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	percent := getHeadroomPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+	scannableBytes := samples[1].Value.Uint64()
+	if reloadCount.Load() > 0 {
+		scannableBytes = 0
+	}
+	percent := getHeadroomPercent(samples[0].Value.Uint64(), scannableBytes)
 	if percent != headroomPercent.Swap(percent) { // SetGCPercent stops every processor.
 		debug.SetGCPercent(int(percent))
 	}
 	runtime.AddCleanup(new(*byte), updateHeadroom, struct{}{})
 }
 
-var headroomPercent atomic.Uint64
+var (
+	headroomPercent atomic.Uint64
+	// reloadCount counts the parsed lists in memory. They are scannable, but the process has its peak then.
+	reloadCount atomic.Int32
+)
+
+// startReload reduces the headroom until finishReload is called.
+func startReload() (finishReload func()) {
+	reloadCount.Add(1)
+	return func() { reloadCount.Add(-1) }
+}
 
 // getHeadroomPercent lets a large heap grow by its scannable bytes, because a collection's cost follows
 // those. The result is a multiple of 5, so that it seldom changes.

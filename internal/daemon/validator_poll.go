@@ -32,6 +32,7 @@ func (l *validatorLoader) pollList(ctx context.Context, target polledScheduler) 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	defer startReload()()
 	isAccepted := false
 	changes, err := target.PollValidators(func() ([]duty.Validator, [32]byte, error) {
 		// A reload can have changed the source meanwhile. The failure of a poll is logged once, and not each warning.

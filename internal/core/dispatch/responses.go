@@ -124,6 +124,9 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)
 		backoff.followsSuccess = response.Err == nil
 	}
+	if attempt.Kind == exchange.ProbeRoot && response.Err == nil {
+		attempt.Registry = nil // The caller can keep a first probe for good, and its list takes 70 bytes per validator.
+	}
 	return advice
 }
 
