@@ -8,13 +8,33 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/validatorfile"
 )
 
-// outcomesPerTask keeps a task of bulkWork near 0.5 ms.
-const outcomesPerTask = 100
+const (
+	// outcomesPerTask keeps a task of bulkWork near 0.5 ms.
+	outcomesPerTask = 100
+	// maxExplanationCount bounds the explanations in memory, each of 2 MB for 40,000 validators. Further requests wait.
+	maxExplanationCount = 8
+	// explanationWriteTimeout bounds that wait behind clients that do not read.
+	explanationWriteTimeout = 5 * time.Second
+)
+
+func (s *server) newExplainHandler() handlerFunc {
+	explanations := semaphore.NewWeighted(maxExplanationCount)
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if err := explanations.Acquire(request.Context(), 1); err != nil {
+			return err
+		}
+		defer explanations.Release(1)
+		return s.handleExplain(writer, request)
+	}
+}
 
 func (s *server) handleExplain(writer http.ResponseWriter, request *http.Request) error {
 	var slot duty.Slot
@@ -35,7 +55,10 @@ func (s *server) handleExplain(writer http.ResponseWriter, request *http.Request
 	} else if err != nil {
 		return err
 	}
-	writeBody(writer, http.StatusOK, s.encodeExplanation(explanation))
+	body := s.encodeExplanation(explanation)
+	// An error means that the client has disconnected.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(explanationWriteTimeout))
+	writeBody(writer, http.StatusOK, body)
 	return nil
 }
 

@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+func TestFurtherExplanationsWaitForTheirTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int64
+		results := make(chan duty.Explanation)
+		handler := newServer(Options{Explain: func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error) {
+			startedCount.Add(1)
+			return <-results, nil
+		}}, limits{}).newHandler()
+		for range maxExplanationCount + 1 {
+			request := httptest.NewRequest(http.MethodGet, "http://localhost/v1/explain/1", nil)
+			go handler.ServeHTTP(httptest.NewRecorder(), request.WithContext(attachConnection(t.Context(), &connection{})))
+		}
+		synctest.Wait()
+		firstCount := startedCount.Load()
+		close(results)
+		synctest.Wait()
+		if firstCount != maxExplanationCount || startedCount.Load() != maxExplanationCount+1 {
+			t.Errorf("%d and then %d explanations have started, expected %d and one more",
+				firstCount, startedCount.Load(), maxExplanationCount)
+		}
+	})
+}
