@@ -20,17 +20,14 @@ import (
 // explainedSlot is in startEpoch, so its attestations can be included up to windowEndSlot.
 const explainedSlot, windowEndSlot = startSlot + 4, 12*32 - 1
 
-// newExplainFixture lists every validator, four per cluster. Each slot has 3 attestation committees.
+// useThreeCommittees gives each slot 3 attestation committees.
+func useThreeCommittees(chain *beacontest.ChainConfig) { chain.ValidatorCount = 12_500 }
+
+// newExplainFixture lists every validator, four per cluster.
 func newExplainFixture(t *testing.T, upstreamCount int, configure func(*beacontest.ChainConfig)) *fixture {
-	const validatorCount = 13_000
-	f := newFixture(t, upstreamCount, func(chain *beacontest.ChainConfig) {
-		chain.ValidatorCount = validatorCount
-		if configure != nil {
-			configure(chain)
-		}
-	})
+	f := newFixture(t, upstreamCount, configure)
 	f.config.Validators = nil
-	for index := range duty.ValidatorIndex(validatorCount) {
+	for index := range duty.ValidatorIndex(f.getChain().GetConfig().ValidatorCount) {
 		f.config.Validators = append(f.config.Validators, duty.Validator{Index: index, Cluster: fmt.Sprint("c", index/4)})
 	}
 	for _, u := range f.upstreams {
@@ -114,6 +111,7 @@ func TestExplainReadsEachForksVotes(t *testing.T) {
 	} {
 		runSubtest(t, fork, func(t *testing.T) {
 			f := newExplainFixture(t, 1, func(chain *beacontest.ChainConfig) {
+				useThreeCommittees(chain)
 				chain.FuluEpoch = epochs[0]
 				chain.GloasEpoch = epochs[1]
 				loseVotes(t, chain, false)
@@ -136,12 +134,18 @@ func TestExplainReadsEachForksVotes(t *testing.T) {
 			if roundTripCount := time.Since(start) / latency; roundTripCount > 14 {
 				t.Errorf("a whole inclusion window takes %d round trips, expected at most 14", roundTripCount)
 			}
-			f.sleepUntil(windowEndSlot+3*32+2, 0)
-			f.expectOutcomes(describeChain, duty.Attester, "unknown state_unavailable", "")
-			f.expectOutcomes(func(o duty.Outcome) string { return fmt.Sprint(o.Chain.Status, " ", o.Chain.Finalized) },
-				duty.Proposer, "included true", "")
 		})
 	}
+}
+
+func TestExplainNeedsAStateOnlyForVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newExplainFixture(t, 1, nil).startAndSettle()
+		f.sleepUntil(windowEndSlot+3*32+2, 0)
+		f.expectOutcomes(describeChain, duty.Attester, "unknown state_unavailable", "")
+		f.expectOutcomes(func(o duty.Outcome) string { return fmt.Sprint(o.Chain.Status, " ", o.Chain.Finalized) },
+			duty.Proposer, "included true", "")
+	})
 }
 
 func TestExplainFindsAnOrphanedProposal(t *testing.T) {
@@ -203,7 +207,7 @@ func TestExplainReadsEmptySlots(t *testing.T) {
 
 func TestExplainReportsDutiesThatAReorgHasReassigned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newExplainFixture(t, 1, nil).startAndSettle()
+		f := newExplainFixture(t, 1, useThreeCommittees).startAndSettle()
 		f.sleepUntil(explainedSlot+1, 10*time.Second)
 		f.injectReorg()
 		f.sleepUntil(explainedSlot+4, 0)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strconv"
@@ -54,10 +55,17 @@ func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
 		"--interopIndexes", fmt.Sprintf("0..%d", validatorCount-1),
 	}, listChainArguments(forkEpoch))...), cancel)
 
+	runCommand := func(arguments ...string) string {
+		flags := []string{"--url", daemonURL, "--auth-token-file", "reader"}
+		executable, err := filepath.Abs(*dutydPath)
+		require.NoError(t, err)
+		return harness.RunCommand(t, directory, executable, append(arguments, flags...)...)
+	}
 	for slot := 1; slot <= endSlot+2; slot++ {
 		second.waitForSlot(ctx, t, slot)
 		if slot%slotsPerEpoch == 20 {
 			compareDutyResponses(ctx, t, apiURL, second, slot/slotsPerEpoch, indices)
+			harness.AssertContains(t, runCommand("status", "--json"), "Beacon API client 127.0.0.1")
 		}
 		if slot+1 == killSlot {
 			// By then the node has sent its peer all that it has accepted in this slot.
@@ -65,7 +73,7 @@ func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
 			first.process.Kill()
 		}
 	}
-	checkEveryDutyIsOnChain(ctx, t, second, endSlot)
+	checkEveryDutyIsOnChain(ctx, t, second, endSlot, func(slot int) string { return runCommand("explain", strconv.Itoa(slot)) })
 	if _, message, found := strings.Cut(client.ReadOutput(), "dutyd: "); found {
 		t.Errorf("the client has logged an error of dutyd: %.300s", message)
 	}
@@ -118,7 +126,9 @@ func compareDutyResponses(ctx context.Context, t *testing.T, apiURL string, node
 }
 
 // checkEveryDutyIsOnChain requires a block, its payload and all attestations of each slot from 1 to before endSlot.
-func checkEveryDutyIsOnChain(ctx context.Context, t *testing.T, node beaconNode, endSlot int) {
+func checkEveryDutyIsOnChain(
+	ctx context.Context, t *testing.T, node beaconNode, endSlot int, explainSlot func(slot int) string,
+) {
 	t.Helper()
 	// A slot has one committee. The bit list has a bit for each member, and one that marks its end.
 	const fullCommitteeBits = 1<<(validatorCount/slotsPerEpoch+1) - 1
@@ -146,8 +156,8 @@ func checkEveryDutyIsOnChain(ctx context.Context, t *testing.T, node beaconNode,
 	}
 	for slot := 1; slot < endSlot; slot++ {
 		if roots[slot] == "" || bitsBySlot[slot] != fullCommitteeBits {
-			t.Errorf("slot %d has block %q and attestation bits %b, expected a block and %b",
-				slot, roots[slot], bitsBySlot[slot], fullCommitteeBits)
+			t.Errorf("slot %d has block %q and attestation bits %b, expected a block and %b\n%s",
+				slot, roots[slot], bitsBySlot[slot], fullCommitteeBits, explainSlot(slot))
 		}
 	}
 }
