@@ -41,7 +41,7 @@ A slot without a listed duty is refused. To let unlisted validators through woul
 
 A model that used the product as an operator found two more faults, both fixed: an error response's `Eth-` headers could quote the upstream's URL, and
 the header `Eth-Consensus-Version: deneb` turned off the check of attestations. It also got truncated and inconsistent forwarded duties,
-and a past epoch's orphaned set, because only the current roots were checked. Those are fixed too. Sixteen stalled uploads can still use up the memory limit for 30 s.
+and a past epoch's orphaned set, because only the current roots were checked. Those are fixed too.
 
 ## A request for 120,000 attesters
 
@@ -55,6 +55,18 @@ The floor is a handler that reads and writes the same bytes (30 MB). Medians of 
 
 The third should have hidden the write. On this host, waking a thread for each page probably cost more; an idle one may differ. **The chosen version misses 50 ms here.**
 What remains above the floor is mostly hex and decimal formatting. A cache of encoded rows would remove it, for 30 MB per epoch.
+
+A later profile was taken with client and server in one process on two processors, at a load average of 43 to 52. Each row adds to the one above. Times are in ms per request.
+
+| Version | Processor time in user space: in order; shuffled | p50 |
+|-|-|-|
+| Before, with the table of clients that had been added since | 52; 80 | 59; 88 |
+| Hex and decimal digits eight at a time, in a word | 44; 68 | 54; 81 |
+| The table of clients is updated after the response | 43; 67 | 53; 79 |
+| A directory of high bits replaces most steps of each binary search | 36; 47 | 46; 56 |
+| A body of the form `["1","2"]` skips the JSON decoder | 29; 36 | 38; 47 |
+
+The rest is writes (a fifth), hex and decimal digits (a third) and cache misses.
 
 ## Clients beside firings
 
@@ -86,10 +98,39 @@ The first version's figure can include the fleet's start, which the benchmark no
 no longer matter. The rest is processor time: once an answer takes 100 ms, the small processes hedge, each on a new connection, and one reorg cost 3,400 cancelled requests.
 Slow beacon nodes were faster, presumably because the processes then hedge later. The version without a yield is rejected by the table above.
 
+## Stalled bodies
+
+Sixteen stalled uploads of 32 MB held the whole memory limit for 30 s. A test showed the same for 512 uploads of 1 MB, for 32 unread responses, and for requests behind a hung beacon node.
+
+| Option | Result |
+|-|-|
+| A shorter read timeout | Only shortens the first case, and cuts off a slow link |
+| A share that is reserved for small requests | Many small stalled ones fill it too |
+| A limit per address | Clients on one host, or behind one proxy, share an address |
+| A request that does not fit ends those that are larger or over 1 s old (chosen) | All five cases pass, and nothing changes below the limit |
+
+Only the last was built. Under a sustained overload of large bodies, smaller ones now displace them.
+
+## A second client
+
+None was found. The module proxy had refused Prysm and Vouch, and they were not sought elsewhere. Debian 12 and conda-forge have no Lighthouse, Nimbus, Teku, Grandine or Vero, and a list
+of npm's packages has only Lodestar. PyPI and crates.io were not reachable from the build machine.
+
 ## Tests
 
 The Lodestar test passed four of six runs. It failed twice at load averages of 120 to 156 on 32 threads. The first failure's output was not kept. In the second,
-blocks and attestations of slots 15 to 41 were lost with and without the gate, while another run of the test started. Overload is the likely cause, but it was not traced.
+blocks and attestations of slots 15 to 41 were lost with and without the gate, while another run of the test started.
+
+**The cause is Lodestar's overload.** The gated case was run three times at once, with 22 busy loops on six processors of a host that was already loaded:
+
+| Client's beacon node | On those processors | Slots of 63 that lack a block or an attestation | dutyd's duties; mean lag |
+|-|-|-|-|
+| Lodestar's own, without dutyd | Everything | 35 | All fired; 8 ms |
+| dutyd | Everything | 32 | All fired; 7 ms |
+| dutyd | Only dutyd | 11 | All fired; 6 ms |
+
+In all three the client logs `Skipped slot due to task taking more than one slot to run`. `dutyd explain` shows each lost attestation of the gated runs as never requested, and each lost block as
+released and then orphaned. The third run is no clean control, because Lodestar's processors had three runnable threads each from other jobs. The test's limits are unchanged.
 
 No existing test's assertions changed. Lodestar's nodes now accept one peer, the benchmark's floor reads a request's body, one mutant's patch text followed a
 renamed condition, and the low-priority queue's test moved with its code. Of eight defects planted by hand in the new package, four survived its first tests: the limit

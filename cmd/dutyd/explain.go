@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,13 @@ func newExplainCommand() *cobra.Command {
 		},
 	}
 	addClustersFlag(command.Flags(), &options.Clusters)
-	command.Flags().Var(settings.NewOptionalValue(&options.Validator, validatorfile.ParseValidator), "validator",
+	parseValidator := func(text string) (duty.Validator, error) {
+		if options.Validator != nil {
+			return duty.Validator{}, errors.New("the flag occurs twice, expected one validator; --cluster can repeat")
+		}
+		return validatorfile.ParseValidator(text)
+	}
+	command.Flags().Var(settings.NewOptionalValue(&options.Validator, parseValidator), "validator",
 		"only the duties of this `VALIDATOR`, an index or a public key")
 	return session.bindCommand(command, func(command *cobra.Command, arguments []string) error {
 		slot, err := parseText[duty.Slot](arguments[0])

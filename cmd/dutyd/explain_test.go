@@ -74,12 +74,13 @@ func TestExplainFollowsADutyThroughAGatewayAndItsReplicas(t *testing.T) {
 		t.Errorf("the explanation lacks duties, or names the upstream: %s", output)
 	}
 	for arguments, expected := range map[string]string{
-		"":                            "expected SLOT",
-		"abc":                         `slot "abc" is not`,
-		"99999":                       "slot 99999 has not begun",
-		"100 --validator=0xzz":        "--validator",
-		"100 --validator 77":          "validator 77 is not listed",
-		"100 --cluster absent --json": `cluster "absent" is not listed`,
+		"":                                "expected SLOT",
+		"abc":                             `slot "abc" is not`,
+		"99999":                           "slot 99999 has not begun",
+		"100 --validator=0xzz":            "--validator",
+		"100 --validator 1 --validator 2": "occurs twice",
+		"100 --validator 77":              "validator 77 is not listed",
+		"100 --cluster absent --json":     `cluster "absent" is not listed`,
 	} {
 		for _, url := range []string{url, urls[0]} {
 			harness.AssertContains(t, host.runFailingCommand("explain --url "+url+" "+arguments), expected)
