@@ -355,13 +355,13 @@ components:
           type: object
           required: [status]
           properties:
-            status: {type: string, enum: [fired, missed, unconfirmed, pending]}
+            status: {type: string, enum: [fired, missed, unconfirmed, pending, unknown]}
             reason: {type: string}
             fired_at: {$ref: "#/components/schemas/Time"}
             late: {type: boolean}
             dependent_root: {$ref: "#/components/schemas/Root"}
         delivery:
-          description: Absent for a duty that is missed or pending.
+          description: Absent unless the firing is fired or unconfirmed.
           type: object
           required: [status]
           properties:

@@ -77,7 +77,8 @@ const (
 	ReasonOrphansUnknown   Reason = "orphans_unknown"   // An orphaned block can have had the message.
 )
 
-// FiringOutcome is a duty's stored status: Fired, Missed or Unconfirmed. It is Pending while there is none.
+// FiringOutcome is a duty's stored status: Fired, Missed or Unconfirmed. Without a record it is Pending in
+// the slot in progress, and otherwise Unknown, for a duty that only the chain shows.
 type FiringOutcome struct {
 	Status        Status    `json:"status"`
 	Reason        Reason    `json:"reason,omitempty"`

@@ -38,6 +38,9 @@ had, and had missed the orphan. It must now have had the earlier block before th
 **By hand, on real processes,** a stopped replica made a gateway's answer take 12 s; the third now gets 500 ms. The same run showed `unknown (upstream_error)` for every attestation:
 a new route of the simulated node ignored the parameter `slot`. The reader was right not to answer, but nothing said why, so it now logs the error, and filters by slot itself.
 
+**A wrong answer that an outside model found.** After a handover, the new node said that a validator "had no duty" in an earlier slot, in which it had lost its attestation. No record is no proof
+of no duty. The committees are now read for every request, a listed member without a record gets a row, and the sentence claims only what the node knows.
+
 On Lodestar, a proxy publishes one block after its successor, and 12 of 64 validators have no signer. The first run gave the expected outcome for every type in both forks.
 
 ## Beside firings

@@ -34,7 +34,14 @@ func (s *Scheduler) Explain(ctx context.Context, slot duty.Slot, options duty.Ex
 		return duty.Explanation{}, fmt.Errorf("%w: %w, and has no record in slot %d", duty.ErrRejected, unlistedErr, slot)
 	}
 	defer s.chainFetcher.CloseIdleConnections()
-	s.inclusion.ReadOutcomes(ctx, report.Spec, &explanation)
+	s.inclusion.ReadOutcomes(ctx, report.Spec, &explanation, func(index duty.ValidatorIndex) (string, bool) {
+		cluster, isListed := registry.FindCluster(index)
+		if !isListed || !selection.HasDuty(index, cluster) {
+			return "", false
+		}
+		return registry.GetClusterID(cluster), true
+	})
+	explain.SortOutcomes(explanation.Duties)
 	return explanation, ctx.Err()
 }
 

@@ -211,17 +211,23 @@ func TestExplainReportsDutiesThatAReorgHasReassigned(t *testing.T) {
 		f.sleepUntil(explainedSlot+1, 10*time.Second)
 		f.injectReorg()
 		f.sleepUntil(explainedSlot+4, 0)
-		f.expectOutcomes(describeChain, duty.Proposer, "orphaned +0", "")
 		canonical := f.getChain().GetDuties(duty.Attester, startEpoch,
 			f.getChain().GetCanonicalRoot(duty.Attester, startEpoch, f.getElapsed()))
 		counts := map[duty.Status]int{}
+		var proposals []string
 		for _, outcome := range f.explainSlot(explainedSlot).Duties {
+			if outcome.Type == duty.Proposer {
+				proposals = append(proposals, fmt.Sprint(outcome.Firing.Status, " ", describeChain(outcome)))
+			}
 			if outcome.Type == duty.Attester {
 				counts[outcome.Chain.Status]++
 				if canonical.IsAssigned(explainedSlot, *outcome.Validator) == (outcome.Chain.Status == duty.Reassigned) {
 					t.Errorf("validator %d has %+v", *outcome.Validator, outcome.Chain)
 				}
 			}
+		}
+		if slices.Sort(proposals); !slices.Equal(proposals, []string{"fired orphaned +0", "unknown included +0"}) {
+			t.Errorf("the proposals are %q, expected the orphan and the new branch's block", proposals)
 		}
 		if len(counts) != 2 || counts[duty.Included] == 0 {
 			t.Errorf("the attestations have %v, expected included and reassigned ones", counts)
@@ -307,7 +313,7 @@ func TestExplainNamesSubscribersAndMisses(t *testing.T) {
 		if describeDelivery(missed) != "misseddowntime {  [] 0}" || missed.Chain.Status != duty.Included {
 			t.Errorf("a proposal in the downtime has %+v", missed)
 		}
-		if early := f.explainSlot(startSlot - 40); early.Incomplete != duty.ReasonNoRecord || len(early.Duties) > 0 {
+		if early := f.explainSlot(startSlot - 40); early.Incomplete != duty.ReasonNoRecord {
 			t.Errorf("a slot before the first start has %+v", early)
 		}
 	})
@@ -367,5 +373,24 @@ func TestExplainSelectsClustersAndValidators(t *testing.T) {
 		if _, err := f.scheduler.Explain(t.Context(), explainedSlot+3, duty.ExplainOptions{}); !errors.Is(err, duty.ErrRejected) {
 			t.Errorf("a future slot has error %v, expected a rejection", err)
 		}
+	})
+}
+
+func TestExplainShowsDutiesFromBeforeAnAddition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newExplainFixture(t, 1, func(chain *beacontest.ChainConfig) {
+			loseVotes(t, chain, false)
+			chain.Periods = []beacontest.Period{{StartSlot: explainedSlot, EndSlot: explainedSlot + 1}}
+		})
+		validators := f.config.Validators
+		f.config.Validators = []duty.Validator{{Index: 99_999}}
+		f.startAndSettle().sleepUntil(explainedSlot+2, 0)
+		_, err := f.scheduler.SetValidators(validators)
+		require.NoError(t, err)
+		f.sleepUntil(windowEndSlot+1, 0)
+		f.expectOutcomes(describeDelivery, duty.Attester, "unknownno_record {  [] 0}", "")
+		f.expectOutcomes(describeChain, duty.Attester, "included +1", "never_seen")
+		f.expectOutcomes(describeChain, duty.SyncMessage, "included +1", "never_seen")
+		f.expectOutcomes(describeChain, duty.Proposer, "never_seen", "")
 	})
 }

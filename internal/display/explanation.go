@@ -12,8 +12,11 @@ import (
 // maxSeparateDuties is the number of duties up to which each has its own row.
 const maxSeparateDuties = 40
 
-// chainNotes and deliveryNotes explain a reason once, below the table.
+// These maps explain a reason once, below the table.
 var (
+	firingNotes = map[duty.Reason]string{
+		duty.ReasonNoRecord: "the validator or, by a reorg, the duty can have come to this node later, or the record is lost",
+	}
 	chainNotes = map[duty.Reason]string{
 		duty.ReasonCandidate:        "the duty fires for every candidate, and no block says who has aggregated",
 		duty.ReasonUnresolved:       "the node has not learned which validators have this duty",
@@ -41,7 +44,7 @@ func FormatExplanation(explanation duty.Explanation) string {
 	case explanation.Incomplete != "":
 		text += fmt.Sprintf("\nIts records are incomplete (%s), so there may have been other duties.", explanation.Incomplete)
 	case len(explanation.Duties) == 0:
-		text += "\nThe selected validators had no duty in it."
+		text += "\nThis node has no record of a duty of the selected validators in it."
 	}
 	if len(explanation.Duties) == 0 {
 		return text + "\n"
@@ -157,6 +160,7 @@ func formatNotes(outcomes []duty.Outcome) string {
 		}
 	}
 	for index := range outcomes {
+		addNote(outcomes[index].Firing.Reason, firingNotes)
 		addNote(outcomes[index].Delivery.Reason, deliveryNotes)
 		addNote(outcomes[index].Chain.Reason, chainNotes)
 	}

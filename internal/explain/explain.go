@@ -130,10 +130,15 @@ func (b *Builder) AddOutcome(outcome duty.Outcome) {
 
 // Build returns the explanation of slot. The builder must not be used afterwards.
 func (b *Builder) Build(slot duty.Slot) duty.Explanation {
-	slices.SortStableFunc(b.outcomes, func(first, second duty.Outcome) int {
-		return cmp.Or(cmp.Compare(first.Type, second.Type), cmp.Compare(getKey(&first).validator, getKey(&second).validator))
-	})
+	SortOutcomes(b.outcomes)
 	return duty.Explanation{
 		Slot: slot, SlotStart: b.report.Spec.SlotStart(slot), Incomplete: b.report.Incomplete, Duties: b.outcomes,
 	}
+}
+
+// SortOutcomes sorts by type and validator.
+func SortOutcomes(outcomes []duty.Outcome) {
+	slices.SortStableFunc(outcomes, func(first, second duty.Outcome) int {
+		return cmp.Or(cmp.Compare(first.Type, second.Type), cmp.Compare(getKey(&first).validator, getKey(&second).validator))
+	})
 }

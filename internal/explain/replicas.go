@@ -16,24 +16,24 @@ type ReplicaAnswer struct {
 // MergeReplicas completes a gateway's outcomes, because a gateway has neither upstreams nor a validator list.
 func (b *Builder) MergeReplicas(answers []ReplicaAnswer) (head duty.Block) {
 	chainOutcomes := map[dutyKey][]duty.ChainOutcome{}
+	unrecorded := duty.FiringOutcome{Status: duty.Unknown, Reason: duty.ReasonNoRecord}
+	if b.report.IsInProgress {
+		unrecorded = duty.FiringOutcome{Status: duty.Pending}
+	}
 	for _, answer := range answers {
 		if answer.Head.Slot >= head.Slot && !answer.Head.Root.IsZero() {
 			head = answer.Head
 		}
 		for _, outcome := range answer.Duties {
 			key := getKey(&outcome)
-			if _, exists := b.indices[key]; !exists && b.report.IsInProgress {
-				b.AddOutcome(duty.Outcome{
-					Type: outcome.Type, Validator: outcome.Validator, Firing: duty.FiringOutcome{Status: duty.Pending},
-				})
+			if _, exists := b.indices[key]; !exists {
+				b.AddOutcome(duty.Outcome{Type: outcome.Type, Validator: outcome.Validator, Firing: unrecorded})
 			}
-			if index, exists := b.indices[key]; exists {
-				own, firing := &b.outcomes[index], &outcome.Firing
-				own.Cluster = cmp.Or(own.Cluster, outcome.Cluster)
-				own.Replicas = append(own.Replicas,
-					duty.ReplicaOutcome{Name: answer.Name, Status: firing.Status, Reason: firing.Reason})
-				chainOutcomes[key] = append(chainOutcomes[key], outcome.Chain)
-			}
+			own, firing := &b.outcomes[b.indices[key]], &outcome.Firing
+			own.Cluster = cmp.Or(own.Cluster, outcome.Cluster)
+			own.Replicas = append(own.Replicas,
+				duty.ReplicaOutcome{Name: answer.Name, Status: firing.Status, Reason: firing.Reason})
+			chainOutcomes[key] = append(chainOutcomes[key], outcome.Chain)
 		}
 	}
 	for key, index := range b.indices {

@@ -1,13 +1,35 @@
 package inclusion
 
-import "bifrost.internal/dutyd/duty"
+import (
+	"fmt"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// fetchProposer asks for the epoch's duties only if the slot is empty, because that can need an old state.
+func (c *chain) fetchProposer() (result committee, err error) {
+	if c.slot == 0 { // The genesis block has no proposer.
+		return result, nil
+	}
+	blocks, err := c.fetchHeaders(c.slot, c.slot)
+	if err != nil {
+		return result, err
+	}
+	if len(blocks) > 0 {
+		return committee{members: []duty.ValidatorIndex{blocks[0].proposer}}, nil
+	}
+	target := fmt.Sprint("/eth/v1/validator/duties/proposer/", c.spec.EpochOf(c.slot))
+	definitions, err := fetchArray[duty.Definition](c, target, "data")
+	for _, definition := range definitions {
+		if definition.Slot == c.slot {
+			result.members = append(result.members, definition.ValidatorIndex)
+		}
+	}
+	return result, err
+}
 
 // readProposals takes several outcomes, because a reorg can change the slot's proposer.
 func (c *chain) readProposals(outcomes []*duty.Outcome) error {
-	if c.head.Slot < c.slot {
-		setRemaining(outcomes, duty.ChainOutcome{Status: duty.Pending, LastSlot: c.slot})
-		return nil
-	}
 	blocks, err := c.fetchBranch(c.slot)
 	if err != nil {
 		return err

@@ -7,10 +7,10 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// committee holds the validators that vote in the duties' slot: by attestation, sync message or payload attestation.
+// committee holds the validators that have one type of duty in the slot.
 type committee struct {
 	members []duty.ValidatorIndex
-	// fetchVoters returns the members whose vote a block has.
+	// fetchVoters returns the members whose vote a block has. It is nil for the proposer.
 	fetchVoters func(blockRoot duty.Root) ([]duty.ValidatorIndex, error)
 }
 
@@ -21,18 +21,8 @@ type voteSearch struct {
 }
 
 // readVotes decides outcomes whose message can be in a block after c.slot, up to lastSlot.
-func (c *chain) readVotes(
-	outcomes []*duty.Outcome, lastSlot duty.Slot, fetchCommittee func() (committee, error),
-) (err error) {
-	pending := duty.ChainOutcome{Status: duty.Pending, LastSlot: lastSlot}
-	if c.head.Slot <= c.slot {
-		setRemaining(outcomes, pending)
-		return nil
-	}
-	var search voteSearch
-	if search.committee, err = fetchCommittee(); err != nil {
-		return err
-	}
+func (c *chain) readVotes(outcomes []*duty.Outcome, voters committee, lastSlot duty.Slot) (err error) {
+	search := voteSearch{committee: voters}
 	search.selectMembers(outcomes)
 	var blocks branch
 	// Most votes are in the next block, which spares the other 62 of an attestation's window.
@@ -49,7 +39,7 @@ func (c *chain) readVotes(
 		}
 	}
 	if len(search.remaining) == 0 || c.head.Slot < lastSlot {
-		setRemaining(outcomes, pending)
+		setRemaining(outcomes, duty.ChainOutcome{Status: duty.Pending, LastSlot: lastSlot})
 		return nil
 	}
 	c.readAbsentVotes(&search, blocks, lastSlot)
