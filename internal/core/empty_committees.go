@@ -15,10 +15,6 @@ import (
 // member. So a committee without rows counts only from a head that must have it, and only once another upstream could
 // have supplied rows. For sync committees, the schedule's vote does the latter.
 
-// minPredictiveSeatCount is the number of seats in one epoch's payload committees from which the next epoch is expected
-// to have one. For any list, both that many seats and then none occur in under 0.5% of the epochs.
-const minPredictiveSeatCount = 6
-
 // emptyCommittee is an upstream's last response without rows for the payload committees of an epoch.
 type emptyCommittee struct {
 	epoch duty.Epoch
@@ -62,18 +58,16 @@ func (m *Machine) getAnsweringEpoch(attempt *dispatch.Attempt) duty.Epoch {
 }
 
 // mayLackCommittee reports whether set has no rows, and the head of its upstream can explain that: it precedes the
-// fork of these duties, or it precedes an epoch in which the list may be expected to have a payload committee seat.
+// fork of these duties, or the epoch of a payload committee.
 func (m *Machine) mayLackCommittee(attempt *dispatch.Attempt, set *dutyset.Set) bool {
-	if set.GetDutyCount() > 0 || !m.views.HasHead(attempt.Upstream) {
+	if set.GetDutyCount() > 0 {
 		return false
 	}
 	headEpoch := m.getAnsweringEpoch(attempt)
-	if !dutytable.GetDependency(m.spec, attempt.Endpoint, headEpoch).Exists {
-		return true
+	if attempt.Endpoint == dutyset.PTCEndpoint {
+		return headEpoch < attempt.Epoch
 	}
-	previous := m.schedule.FindSet(dutyset.PTCEndpoint, attempt.Epoch-1)
-	expectsSeat := previous == nil || previous.GetDutyCount() >= minPredictiveSeatCount
-	return attempt.Endpoint == dutyset.PTCEndpoint && headEpoch < attempt.Epoch && expectsSeat
+	return m.views.HasHead(attempt.Upstream) && !dutytable.GetDependency(m.spec, attempt.Endpoint, headEpoch).Exists
 }
 
 // rejectEmptyCommittee reports whether set is a payload committee without rows that is no answer yet, and records it.

@@ -9,7 +9,6 @@ import (
 func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
 		"incorrect-root-without-headers":           `got \[assigned  a255\]`,
-		"empty-committee-after-few-seats":          `got \[not_assigned `,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
 		"stall-inside-a-gap":                       `at 352\+5s: got \[\]`,
