@@ -16,7 +16,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"reorg-back-without-a-head-event":          `at 341\+4s: got \[\]`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 		"fork-wins-beside-impaired-upstreams":      `got \[assigned  b287\]`,
-		"final-root-outlives-an-unseen-reorg":      `got \[342=a287,unverified\]`,
 		"lower-head-in-a-reconnect":                `at 341\+2s: got \[unresolved unverified\]`,
 		"stored-suspension-outlives-another-chain": `at 343\+0s: got \[\]`,
 		"absent-majority-suspends-a-split":         `got \[343=a287,verified\]`,

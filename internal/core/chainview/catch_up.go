@@ -3,7 +3,6 @@ package chainview
 import (
 	"time"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 )
 
@@ -34,32 +33,4 @@ func (s *Views) getCatchUpProbeTime(v *view, e *evidence) clock.Instant {
 		return clock.Never
 	}
 	return min(v.caughtUpAt, v.headObservedAt.Add(AnswerTimeout))
-}
-
-// SetStreamOpen records whether the upstream's stream is open. A restart can hide in a reconnect that takes over propagationTime.
-func (s *Views) SetStreamOpen(upstream int, isOpen bool) {
-	v := &s.views[upstream]
-	if v.isStreamOpen {
-		v.streamOpenUntil = s.now
-	} else if s.now > v.streamOpenUntil.Add(propagationTime) {
-		v.streamLostAt = s.now
-	}
-	v.isStreamOpen = isOpen
-}
-
-// noteMoveBack precedes a move of v to a header in headSlot. A restart behind would have closed the stream, or failed or delayed a probe.
-func (s *Views) noteMoveBack(v *view, headSlot duty.Slot) {
-	isSameProcess := v.isStreamOpen && max(v.streamLostAt, v.probeFailedAt, v.probeRefusedAt, s.now.Add(-s.GetLeaseDuration())) < v.headObservedAt
-	for index := range v.evidence {
-		e := &v.evidence[index]
-		if firstSlot := s.spec.FirstSlot(e.boundary); isSameProcess && e.isFinal && headSlot < firstSlot && firstSlot <= v.head.Slot {
-			e.hasMovedBack = true
-		}
-	}
-}
-
-// hasRegressed reports whether the head has moved back without a restart, and the responses have contradicted the root of e since.
-// If they did so before the stream's last event, they come from an endpoint that lags.
-func (v *view) hasRegressed(e *evidence) bool {
-	return e.hasMovedBack && e.servedRoot != e.root && e.servedSince > v.announcedAt && e.agreeingCount >= minAgreeingCount
 }

@@ -23,7 +23,9 @@ const (
 	departureUnchecked departureState = iota
 	// departureRefused means that the node lacks the block or refuses the route. The header of its head decides that.
 	departureRefused
-	// departureInconclusive means that the node refuses the route, or has shown different heads.
+	// departureUntestable means that the node refuses the route.
+	departureUntestable
+	// departureInconclusive means that the node has shown different heads.
 	departureInconclusive
 	departureByRestart
 	// departureSuspected means that the node has the block.
@@ -55,11 +57,11 @@ type DepartureRequests struct {
 // the root in use of boundary, if the head precedes that boundary. Otherwise it returns zero.
 func (s *Views) findDepartedBlock(v *view, boundary duty.Epoch, finalRoot duty.Root) duty.Root {
 	switch {
-	case v.head.Block.IsZero():
+	case v.headObservedAt == 0:
 		return duty.Root{}
 	case v.head.Slot < s.spec.FirstSlot(boundary) && v.head.Block != finalRoot && !finalRoot.IsZero():
 		return finalRoot
-	case v.head.Slot < v.highestHead.Slot:
+	case v.head.Slot < v.highestHead.Slot && !v.head.Block.IsZero():
 		return v.highestHead.Root
 	default:
 		return duty.Root{}
@@ -73,6 +75,9 @@ func (s *Views) UpdateDepartureCheck(upstream int, boundary duty.Epoch, finalRoo
 	check := &v.findEvidence(boundary).departure
 	if block := s.findDepartedBlock(v, boundary, finalRoot); block != check.block {
 		*check = departureCheck{block: block}
+	}
+	if v.head.Block.IsZero() && !check.block.IsZero() {
+		check.state = departureUntestable
 	}
 	switch check.state {
 	case departureUnchecked:
@@ -133,7 +138,7 @@ func (s *Views) ApplyHeaderByRoot(upstream int, block duty.Root, isServed bool) 
 		case isOfHead && isServed:
 			check.state = departureByRestart
 		case isOfHead:
-			check.state = departureInconclusive
+			check.state = departureUntestable
 		}
 	}
 }
@@ -186,14 +191,14 @@ func (v *view) noteHeadForDepartures(head *Head) {
 	}
 }
 
-// getAbandonedRoot returns the root that the upstream may have left by a reorg to before the boundary, or zero. An
-// inconsistent upstream can serve the block and the head from different backends.
+// getAbandonedRoot returns the root that the upstream may have left by a reorg to before the boundary, or zero. Without
+// headers nothing excludes that. An inconsistent upstream can serve the block and the head from different backends.
 func (s *Views) getAbandonedRoot(v *view, e *evidence) duty.Root {
 	switch check := &e.departure; {
 	case check.state >= departureSuspected && (s.now >= e.inconsistentUntil || check.headerCount >= minAgreeingCount):
 		return check.block
-	case check.state != departureByRestart && e.leaseEnd <= s.now && v.hasRegressed(e):
-		return e.root
+	case check.state == departureUntestable && v.head.Slot < s.spec.FirstSlot(e.boundary):
+		return check.block
 	default:
 		return duty.Root{}
 	}

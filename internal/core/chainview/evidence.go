@@ -255,7 +255,6 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		}
 	}
 	s.noteCatchUp(v, &head, v.headObservedAt)
-	s.noteMoveBack(v, head.Slot)
 	v.extendRivals(header)
 	s.openGap(v, &head, header.Parent)
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
@@ -475,7 +474,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	if e.isFinal || root != e.candidateRoot {
 		e.candidateRoot = duty.Root{}
 	}
-	e.isReorged, e.isWithdrawn, e.hasMovedBack, e.rival, e.rivalAt = e.isReorged && !e.isFinal, false, false, Rival{}, 0
+	e.isReorged, e.isWithdrawn, e.rival, e.rivalAt = e.isReorged && !e.isFinal, false, Rival{}, 0
 	if from == fromEvent && e.leaseEnd == 0 && s.now < v.flushEnd {
 		s.endLease(v, e, s.now) // A later event of the flush can leave the root again.
 		return

@@ -182,12 +182,13 @@ func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt 
 // RequestHead asks for a header, and for the rest of a probe only if that shows another head.
 func (s *Views) RequestHead(upstream int) { s.views[upstream].headRequestedAt = s.now }
 
+// SetStreamOpen records whether the upstream's stream is open.
+func (s *Views) SetStreamOpen(upstream int, isOpen bool) { s.views[upstream].isStreamOpen = isOpen }
+
 // NoteStreamChange asks for a probe, because the stream has opened or closed and has no replay.
 func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
 	v := &s.views[upstream]
-	if v.streamChangedAt = s.now; hasClosed {
-		v.streamLostAt = s.now
-	}
+	v.streamChangedAt = s.now
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		if hasClosed {
@@ -204,7 +205,8 @@ func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
 // Only a retry right after the header is paired with it, because a proxy gives the same status while its node restarts.
 func (s *Views) MarkProbeRefused(upstream int) {
 	v := &s.views[upstream]
-	if v.isFailing, v.probeRefusedAt = true, s.now; s.now >= v.headerReceivedAt.Add(propagationTime) {
+	v.isFailing = true
+	if s.now >= v.headerReceivedAt.Add(propagationTime) {
 		v.restartProbe()
 	}
 }

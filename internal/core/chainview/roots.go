@@ -132,8 +132,6 @@ type evidence struct {
 	adoptedSlot   duty.Slot
 	// wasContradicted is true if a response has named another root while root was final.
 	wasContradicted bool
-	// hasMovedBack is true if a header has moved the head back before the boundary without a restart, and nothing has confirmed root since.
-	hasMovedBack bool
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
 	departure     departureCheck

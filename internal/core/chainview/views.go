@@ -97,8 +97,6 @@ type view struct {
 	formerCaughtUpAt clock.Instant
 	// probeFailedAt is when a probe last failed for another reason than a rate limit, or zero.
 	probeFailedAt clock.Instant
-	// probeRefusedAt is when a probe last had a failure that a rate limit can have caused, or zero.
-	probeRefusedAt clock.Instant
 	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
 	regressedHead duty.Root
 	// regression is the last header with a lower slot than the view's head.
@@ -143,11 +141,7 @@ type view struct {
 	headRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
-	// streamLostAt is when the upstream last closed an open stream, or when none had been open for propagationTime.
-	streamLostAt clock.Instant
-	// streamOpenUntil is when the stream was last open.
-	streamOpenUntil clock.Instant
-	isStreamOpen    bool
+	isStreamOpen bool
 	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a head from that slot on.
 	// A lower head can be that of a node that has restarted behind, and replays old blocks and reorgs.
 	interruptedSlot duty.Slot
