@@ -46,6 +46,7 @@ the fix, its cost and its test.
 | | [Invariants of the vote](vote-invariants.md) | Stored suspensions, impaired upstreams, and what headers by root decide |
 | | [Causes of failing seeds](seed-triage.md) | A verdict on each failure among 1,100 seeds |
 | | [Failing seeds of the vote](vote-seeds.md) | Their causes, firings under another root, and a healthy node's requests |
+| | [Wrong roots by invariant](wrong-roots.md) | Untested roots, suspensions that ended without an answer, and the budget of probes |
 | | [Indistinguishable inputs](indistinguishable-inputs.md) | The two situations of each wrong answer that remains |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |
 | | [Style review](style-review.md) | The code beside raft's conventions, and which lists refuse an unset key |

@@ -24,8 +24,8 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 10309 | Stalled views formed a final majority, which excuses old heads. | A stall is no sparse chain. | `lagging_upstreams_are_no_final_majority` |
 | 9800442 | A stall of the first upstream elected the second's root, although a first that lags beside a fork gives the same input. | A stalled view opposes like a healthy one. A reorg within 8 slots of a freeze now costs duties until then. | `lagging_first_beside_a_fork` |
 | 10201 | A lower head that is an ancestor was never followed. | It is after 3 s, if the node has the block that it left and is under 8 slots lower. | `sole_upstream_returns_to_an_ancestor_without_an_event` |
-| 10707, 11156 | A root that could not be tested was believed, also right after a refuted one, or if it emptied a known epoch. | It is dropped in both cases, and an invalid body no longer counts as a refused route. | None |
-| 10632 | A lagging backend's header made a rival provisional, which ended the suspension. | A rival that is no earlier than the root in use is no old head. | None |
+| 10707, 11156 | A root that could not be tested was believed, also right after a refuted one, or if it emptied a known epoch. | It is dropped in both cases, and an invalid body no longer counts as a refused route. | Scripts in `untested_roots.txt` |
+| 10632 | A lagging backend's header made a rival provisional, which ended the suspension. | A rival that is no earlier than the root in use is no old head. | A script in `suspensions.txt` |
 | 13201, 13304 | A response with a root that the stream had left always counted as a lagging endpoint. | Not after a response has followed the stream. | `response_returns_to_a_root_that_the_stream_has_left` |
 | 13078, 13143 | A majority in empty slots counted as stalled once a fork had won in its absence. | It is stalled only behind a known block. | `majority_in_empty_slots_returns_beside_a_fork` |
 | A replica seed | The head event of a reorg to an old slot counted as catching up if it preceded its `chain_reorg`. | Both orders have the same effect. | `head_precedes_its_reorg_before_an_epoch` |

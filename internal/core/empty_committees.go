@@ -15,6 +15,10 @@ import (
 // member. So a committee without rows counts only from a head that must have it, and only once another upstream could
 // have supplied rows. For sync committees, the schedule's vote does the latter.
 
+// minPredictiveSeatCount is the number of seats in one epoch's payload committees from which an empty next one is
+// requested again before its epoch. For any list, both that many seats and then none occur in under 0.5% of the epochs.
+const minPredictiveSeatCount = 6
+
 // emptyCommittee is an upstream's last response without rows for the payload committees of an epoch.
 type emptyCommittee struct {
 	epoch duty.Epoch
@@ -84,7 +88,11 @@ func (m *Machine) rejectEmptyCommittee(attempt *dispatch.Attempt, set *dutyset.S
 		return false
 	}
 	if attempt.Epoch > m.getEpoch() && !added.isPlausible {
-		added.retryAt = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+		added.retryAt = m.now.GetInstant(m.now.Earliest, m.spec.EpochStart(attempt.Epoch))
+		previous := m.schedule.FindSet(dutyset.PTCEndpoint, attempt.Epoch-1)
+		if previous == nil || previous.GetDutyCount() >= minPredictiveSeatCount {
+			added.retryAt = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+		}
 	}
 	m.upstreams[attempt.Upstream].emptyCommittees[attempt.Epoch%2] = added
 	return true

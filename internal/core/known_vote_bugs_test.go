@@ -22,6 +22,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
 		"reorg-looks-like-a-replay":                `at 343\+0s: got \[\]`,
 		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
+		"unresolved-without-headers":               `at 352\+600ms: got \[unresolved unverified\]`,
 		"forked-majority-fails":                    `at 346\+2s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -42,9 +41,6 @@ type rootClaim struct {
 func (m *Machine) newClaim(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) *rootClaim {
 	c := &rootClaim{attempt: attempt, boundary: boundary, root: root, receivedAt: m.now.Elapsed, check: &branchCheck{}}
 	upstream, firstSlot := attempt.Upstream, m.spec.FirstSlot(boundary)
-	if cmp.Or(m.upstreams[upstream].eventRoots.getServedRoot(boundary), root) != root {
-		m.upstreams[upstream].firstClaim = nil // Its header says nothing about a root that has changed since.
-	}
 	m.upstreams[upstream].eventRoots.served[boundary%2] = servedRoot{boundary, root}
 	head := m.views.GetHead(upstream)
 	headRoot, _ := m.blocks.FindLastBefore(head.Block, firstSlot, 1<<upstream)
@@ -143,20 +139,17 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 	if endSlot := m.blocks.FindEndSlot(c.root); endSlot != 0 && endSlot <= max(firstSlot, 1) {
 		return blocktree.Confirmed
 	}
-	tested := m.selectTestedClaim(c)
-	if _, isTested := m.blocks.FindHeader(tested.root); isTested {
-		m.blocks.SetEndSlot(c.root, firstSlot)
-		return blocktree.Confirmed
-	}
-	if m.now.Elapsed < c.receivedAt.Add(chainview.AnswerTimeout) && m.requestHeader(tested.attempt.Upstream, tested.root) {
+	if m.now.Elapsed < c.receivedAt.Add(chainview.AnswerTimeout) && m.requestHeader(upstream, c.root) {
 		return blocktree.Unknown
 	}
 	return m.decideWithoutHeaders(c, false)
 }
 
-// decideWithoutHeaders believes c, unless needsProof is true or another claim has been refuted.
+// decideWithoutHeaders believes c, unless needsProof is true or another claim has been refuted. A probe's root is
+// dropped only right after one of its own upstream: without it, a healthy upstream would lose its vote to a fork.
 func (m *Machine) decideWithoutHeaders(c *rootClaim, needsProof bool) blocktree.Verdict {
-	c.isDropped = needsProof || m.hasRefutedClaim()
+	isDoubted := m.now.Elapsed < m.upstreams[c.attempt.Upstream].claimsDoubtedUntil
+	c.isDropped = needsProof || isDoubted || (c.attempt.Kind == exchange.FetchDuties && m.hasRefutedClaim())
 	if c.isDropped {
 		return blocktree.Refuted
 	}
@@ -181,29 +174,6 @@ func (m *Machine) isFirstFinalClaim(c *rootClaim) bool {
 	hasJustPassed := head.CurrentRoot.IsZero() && firstSlot <= head.Slot && head.Slot < firstSlot+chainview.LagLimit
 	isStarting := m.views.GetUpstreamRoot(c.attempt.Upstream, c.boundary).IsFirstRootAwaited
 	return hasJustPassed && !isStarting && m.getFinalRoot(c.boundary).IsZero()
-}
-
-// selectTestedClaim returns the claim whose header decides c. An upstream names both roots of a probe in the same way,
-// so the first one covers the other, unless its slot is outside the epoch before its boundary or a reorg has followed.
-// That also covers another upstream that names the same root.
-func (m *Machine) selectTestedClaim(c *rootClaim) *rootClaim {
-	since := m.now.Elapsed.Add(-m.views.GetLeaseDuration())
-	if v := m.findVote(c.boundary); v != nil {
-		since = max(since, v.replacedAt)
-	}
-	index := slices.IndexFunc(m.upstreams, func(u upstreamState) bool {
-		return u.firstClaim != nil && u.firstClaim.receivedAt > since && u.eventRoots.getServedRoot(c.boundary) == c.root
-	})
-	if index < 0 {
-		m.upstreams[c.attempt.Upstream].firstClaim = c
-		return c
-	}
-	first := m.upstreams[index].firstClaim
-	header, isKnown := m.blocks.FindHeader(first.root)
-	if first.boundary == c.boundary || (isKnown && m.spec.EpochOf(header.Slot)+1 != first.boundary) {
-		return c
-	}
-	return first
 }
 
 func (m *Machine) checkLaterHead(c *rootClaim) blocktree.Verdict {

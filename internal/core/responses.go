@@ -47,8 +47,6 @@ type upstreamState struct {
 	overloadedUntil clock.Instant
 	// probeBudgetFullAt is when its budget of probes has been refilled.
 	probeBudgetFullAt clock.Instant
-	// firstClaim is the first of the last lease duration that has needed its root's header, or nil.
-	firstClaim *rootClaim
 	// claimsDoubtedUntil is one lease duration after its headers last refuted the root of a duty response. It is
 	// zero once a later response has named a tested root.
 	claimsDoubtedUntil clock.Instant

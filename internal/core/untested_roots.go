@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/core/chainview"
 )
 
 // A root is opaque, so a duty response cannot show that it names the root of the right boundary. A root is tested once a
@@ -13,14 +12,22 @@ import (
 //
 // Invariant: an untested root is usable only while no evidence is against it, and no test is expected.
 
-// needsRootTest reports whether the root of the upstream's report is unusable until it is tested.
-func (m *Machine) needsRootTest(upstream int, boundary duty.Epoch, report *chainview.UpstreamRoot) bool {
-	isDoubted := report.IsInconsistent || m.views.IsFirstHeadPending(upstream) || m.hasRefutedClaim()
-	if !isDoubted || m.isInEpochBefore(boundary, report.Root) {
+// needsRootTest reports whether the root in use of v is unusable until it is tested.
+func (m *Machine) needsRootTest(v *rootVote) bool {
+	root := v.choice.Root
+	if root.IsZero() || m.isInEpochBefore(v.boundary, root) {
 		return false
 	}
-	headRoot, _ := m.blocks.FindLastBefore(m.views.GetHead(upstream).Block, m.spec.FirstSlot(boundary), 1<<upstream)
-	return headRoot != report.Root
+	isDoubted, firstSlot := m.hasRefutedClaim(), m.spec.FirstSlot(v.boundary)
+	for upstream := range m.upstreams {
+		if headRoot, _ := m.blocks.FindLastBefore(m.views.GetHead(upstream).Block, firstSlot, 1<<upstream); headRoot == root {
+			return false
+		}
+		if report := &v.election.Reports[upstream]; report.Root == root {
+			isDoubted = isDoubted || report.IsInconsistent || m.views.IsFirstHeadPending(upstream)
+		}
+	}
+	return isDoubted
 }
 
 // isInEpochBefore reports whether root, which precedes boundary, is known not to precede the previous boundary too.

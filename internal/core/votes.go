@@ -57,9 +57,6 @@ func (m *Machine) tallyVotes() {
 			isFirstRoot := index == 0 && e.Reports[upstream].IsFirstRootAwaited
 			e.Reports[upstream] = m.views.GetUpstreamRoot(upstream, v.boundary)
 			root := e.Reports[upstream].Root
-			if m.needsRootTest(upstream, v.boundary, &e.Reports[upstream]) {
-				e.Reports[upstream].MayBeInvalid = true
-			}
 			if isKnown := root == v.choice.Root && v.choice.Supporters == 0; isFirstRoot && !root.IsZero() && !isKnown {
 				m.views.NoteUnknownBranch(upstream)
 			}
@@ -73,6 +70,9 @@ func (m *Machine) tallyVotes() {
 		}
 		e.RetainAbsentVotes()
 		v.choice = e.ChooseRoot()
+		if m.needsRootTest(v) {
+			e.Suspend(&v.choice)
+		}
 		if v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
 			v.replacedAt = m.now.Elapsed
 			m.views.NoteReplacedRoot(v.boundary, e.Previous.Root)

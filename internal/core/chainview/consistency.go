@@ -16,9 +16,10 @@ func (s *Views) MarkInconsistent(upstream int) {
 }
 
 // returnsToFormerHead reports whether header shows the head that an earlier header had left, with no event in between.
+// A header that was requested before the last event can be older than it.
 func (v *view) returnsToFormerHead(header *exchange.HeadHeader, sentAt clock.Instant) bool {
 	isFormerHead := header.Block == v.formerHead.Block && header.Block != v.head.Block && !header.Block.IsZero()
-	return isFormerHead && v.probeMovedHeadAt != 0 && sentAt >= v.headMovedAt
+	return isFormerHead && v.probeMovedHeadAt > v.announcedAt && sentAt >= v.headMovedAt
 }
 
 // rootSequence holds the last two roots that an upstream's events and responses have named for one boundary.

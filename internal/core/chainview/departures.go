@@ -1,6 +1,8 @@
 package chainview
 
 import (
+	"cmp"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/blocktree"
@@ -53,13 +55,16 @@ type DepartureRequests struct {
 	Since     clock.Instant
 }
 
+// getHeadBlock returns the block of a head before the boundary of e. The sync status names none, but a duty response does.
+func (v *view) getHeadBlock(e *evidence) duty.Root { return cmp.Or(v.head.Block, e.servedRoot) }
+
 // findDepartedBlock returns the view's highest head if its head is below that. After a start it returns finalRoot,
 // the root in use of boundary, if the head precedes that boundary. Otherwise it returns zero.
 func (s *Views) findDepartedBlock(v *view, boundary duty.Epoch, finalRoot duty.Root) duty.Root {
-	switch {
-	case v.headObservedAt == 0:
+	switch head := v.getHeadBlock(v.findEvidence(boundary)); {
+	case v.headObservedAt == 0, head.IsZero():
 		return duty.Root{}
-	case v.head.Slot < s.spec.FirstSlot(boundary) && v.head.Block != finalRoot && !finalRoot.IsZero():
+	case v.head.Slot < s.spec.FirstSlot(boundary) && head != finalRoot && !finalRoot.IsZero():
 		return finalRoot
 	case v.head.Slot < v.highestHead.Slot && !v.head.Block.IsZero():
 		return v.highestHead.Root
@@ -76,14 +81,11 @@ func (s *Views) UpdateDepartureCheck(upstream int, boundary duty.Epoch, finalRoo
 	if block := s.findDepartedBlock(v, boundary, finalRoot); block != check.block {
 		*check = departureCheck{block: block}
 	}
-	if v.head.Block.IsZero() && !check.block.IsZero() {
-		check.state = departureUntestable
-	}
 	switch check.state {
 	case departureUnchecked:
 		return DepartureRequests{Block: check.block}
 	case departureRefused:
-		return DepartureRequests{Block: v.head.Block}
+		return DepartureRequests{Block: v.getHeadBlock(v.findEvidence(boundary))}
 	case departureSuspected:
 		return s.reviewSuspicion(v, check)
 	default:
@@ -128,7 +130,7 @@ func (s *Views) ApplyHeaderByRoot(upstream int, block duty.Root, isServed bool) 
 	for index := range v.evidence {
 		check := &v.evidence[index].departure
 		isOfLeftBlock := check.state == departureUnchecked && block == check.block
-		isOfHead := check.state == departureRefused && block == v.head.Block
+		isOfHead := check.state == departureRefused && block == v.getHeadBlock(&v.evidence[index])
 		switch {
 		case isOfLeftBlock && isServed:
 			check.state = departureSuspected

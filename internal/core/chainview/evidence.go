@@ -483,6 +483,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	if from == fromDuties && v.headObservedAt != 0 {
 		leaseStart = min(observedAt, v.headObservedAt) // Repeated fetches must not replace the probes, which show the head.
 	}
+	if observedAt >= e.inconsistentUntil {
+		e.inconsistentUntil = 0
+	}
 	e.observedAt = max(e.observedAt, observedAt)
 	// An event that is too old for a lease must not turn an awaited view into a lapsed one, for which no duty waits.
 	if leaseEnd := leaseStart.Add(s.GetLeaseDuration()); leaseEnd > s.now || e.leaseEnd != 0 || from == fromProbe || from == fromDuties {

@@ -86,6 +86,9 @@ func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
 	finalAt := s.getFinalityTime(v, e)
 	hasMatured := (e.observedAt < finalAt && finalAt <= s.now) || s.getCatchUpProbeTime(v, e) <= s.now
 	neededSince := max(v.invalidatedAt, v.probeRequestedAt, s.getOpposingTimeout(e))
+	if e.inconsistentUntil <= s.now {
+		neededSince = max(neededSince, e.inconsistentUntil)
+	}
 	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < neededSince || hasMatured
 }
 

@@ -80,7 +80,8 @@ type UpstreamRoot struct {
 	AbandonedRoot duty.Root
 	// IsMisnamed is true if another view shows that the upstream names each root one boundary late.
 	IsMisnamed bool
-	// IsInconsistent is true if the upstream has contradicted itself or its own headers in the last lease duration.
+	// IsInconsistent is true if the upstream has contradicted itself or its own headers, and has not confirmed a
+	// root from one lease duration later on.
 	IsInconsistent bool
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
@@ -98,13 +99,15 @@ type UpstreamRoot struct {
 	// WasValidated is true if a head without the optimistic flag has had Root.
 	WasValidated bool
 	// MayBeInvalid is true if the upstream is optimistic, and no validated head is known to have led to Root.
-	// The machine also sets it for a root that needs a test.
 	MayBeInvalid bool
 	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.
 	IsFlagUnchecked bool
 	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
 	IsFailing     bool
 	InvalidatedAt clock.Instant
+	// IsAnswering is true if a header has arrived within AnswerTimeout, no probe has failed since, and the head is no
+	// later than HeadSlot. A later head, as after an outage, can have another root.
+	IsAnswering bool
 	// IsUnreachable is true if the last probe has failed, and no lease has begun since.
 	IsUnreachable bool
 }
@@ -136,7 +139,7 @@ type evidence struct {
 	candidateRoot duty.Root
 	departure     departureCheck
 	namedRoots    rootSequence
-	// inconsistentUntil is when the upstream's last contradiction of itself stops counting against it.
+	// inconsistentUntil is the date from which evidence ends the upstream's last contradiction of itself, or zero.
 	inconsistentUntil clock.Instant
 	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
 	servedRoot duty.Root

@@ -141,7 +141,7 @@ type view struct {
 	headRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
-	isStreamOpen bool
+	isStreamOpen    bool
 	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a head from that slot on.
 	// A lower head can be that of a node that has restarted behind, and replays old blocks and reorgs.
 	interruptedSlot duty.Slot
@@ -281,6 +281,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
+		IsAnswering:        !v.isFailing && s.now < v.headerAnsweredAt.Add(AnswerTimeout) && v.head.Slot <= e.headSlot,
 		IsUnreachable:      v.isFailing && (e.leaseEnd <= s.now || e.observedAt < v.probeFailedAt),
 		MayBeInvalid:       v.optimism == Optimistic && v.isBranchUnvalidated && !e.wasValidated,
 		IsFlagUnchecked:    v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
@@ -296,7 +297,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsFirstRootAwaited: e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
 		AbandonedRoot:      s.getAbandonedRoot(v, e),
 		IsMisnamed:         s.isMisnamedByOtherView(v),
-		IsInconsistent:     s.now < e.inconsistentUntil,
+		IsInconsistent:     e.inconsistentUntil != 0,
 		WasValidated:       e.wasValidated,
 		IsStallPresumed:    v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
 		IsStallAmbiguous: s.isStallAmbiguous(v, e),

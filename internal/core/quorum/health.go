@@ -20,16 +20,17 @@ func isTrusted(r *chainview.UpstreamRoot) bool {
 
 // lacksMandate reports whether the root of next can be that of a fork. Against views on another branch it needs
 // the unimpaired votes of a majority of all upstreams, or as many as any other root including the first upstream's. A
-// stalled view counts too, because it can be behind on the canonical branch. Against any other unimpaired view the root
+// stalled or restarted view opposes too, because it can be behind on the canonical branch. Against any other unimpaired view the root
 // needs one unimpaired vote.
 func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 	var voters, opponents UpstreamSet
 	isOpposed := false
 	for index, b := range ballots {
 		switch r := &e.Reports[index]; {
-		case isImpaired(r), e.silentVoters.Contains(index):
-		case b.rank != rankAbsent && e.isOpponent(index, next):
+		case r.Optimism == chainview.Optimistic, r.IsInconsistent, e.silentVoters.Contains(index):
+		case (b.rank != rankAbsent || r.IsAnswering) && e.isOpponent(index, next):
 			opponents |= 1 << index
+		case r.MayBeReplayed:
 		case b.isCounted && b.root == next.Root:
 			if r.WasValidated || !HasLeftRootOptimistically(r, e.Previous.Root) {
 				voters |= 1 << index
@@ -94,7 +95,8 @@ func (e *Election) isOpponent(upstream int, next *Choice) bool {
 	case !isOnRootInUse && r.Optimism == chainview.Flagged && !r.WasValidated:
 		return false // Probes will show whether the flag lasts.
 	default:
-		return isDissenting(r, next, next.supportedSlot) && e.getRank(upstream) == rankCurrent
+		holdsFinalRoot := isOnRootInUse && e.Previous.IsFinal // Its own head can precede the boundary.
+		return (holdsFinalRoot || isDissenting(r, next, next.supportedSlot)) && e.getRank(upstream) == rankCurrent
 	}
 }
 

@@ -69,8 +69,8 @@ type Choice struct {
 	Supporters, Voters UpstreamSet
 	// supportedSlot is the slot of the supporters' newest head.
 	supportedSlot duty.Slot
-	// isContradicted is true if a view has left Root or its ancestor during a suspension, and Root has had no
-	// supporter since. Only a supporter ends such a suspension. One by rivals also ends when they are refuted.
+	// isContradicted is true if, during this suspension, a view has left Root or its ancestor, or the vote has been
+	// undecidable. Only a supporter ends such a suspension. One by rivals also ends when they are refuted.
 	isContradicted bool
 }
 
@@ -128,7 +128,7 @@ func (e *Election) ChooseRoot() Choice {
 	if !next.IsDecided && (next.Root != e.Previous.Root || !e.Previous.IsFinal) {
 		next.IsFinal = false // The awaited views may yet outvote the root, also with a provisional one.
 	}
-	if next.Supporters != 0 {
+	if next.Supporters != 0 && (next.Ancestor.IsZero() || e.holdsEarlierRoot(next.Supporters)) {
 		next.Ancestor = e.Earlier.Root
 	} else if e.EarlierReports == nil && e.Previous.State == Orphaned && next.Root == e.Previous.Root {
 		next.Ancestor = unknownRoot // The vote that has replaced the ancestor has ended.
@@ -150,8 +150,9 @@ func (e *Election) ChooseRoot() Choice {
 	case next.IsContested:
 		next.State = Disputed
 	}
-	if next.State == Suspended && next.Supporters == 0 {
-		next.isContradicted = e.Previous.isContradicted || e.Earlier.isContradicted || e.hasDeparture(next.Root)
+	if next.State == Suspended {
+		wasContradicted := e.Previous.isContradicted || e.Earlier.isContradicted
+		next.isContradicted = wasContradicted || isUndecidable || e.hasDeparture(next.Root)
 	}
 	if next.State == Awaiting || next.State == Disputed || next.State == Suspended {
 		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
@@ -180,6 +181,17 @@ func (e *Election) matchesAll(upstreams UpstreamSet, predicate func(*chainview.U
 		}
 	}
 	return true
+}
+
+// holdsEarlierRoot reports whether one of upstreams holds the previous boundary's root in use. Only such a view links a
+// root to another ancestor.
+func (e *Election) holdsEarlierRoot(upstreams UpstreamSet) bool {
+	for index := range e.EarlierReports {
+		if upstreams.Contains(index) && e.EarlierReports[index].Root == e.Earlier.Root {
+			return true
+		}
+	}
+	return e.EarlierReports == nil
 }
 
 func (e *Election) isOrphaned(next *Choice) bool {
@@ -264,10 +276,11 @@ func isDissenting(r *chainview.UpstreamRoot, next *Choice, supportedSlot duty.Sl
 	return hasLeft && (!mayPrecede(r, next.Root) || r.HeadSlot >= supportedSlot)
 }
 
-// mayPrecede reports whether the root of r can be an ancestor of root: it is provisional, and no chain_reorg has led
-// there from root or from beyond the boundary.
+// mayPrecede reports whether the root of r can be an ancestor of another root of its boundary: it is provisional, slots
+// are left after it, and no chain_reorg has led there from root or from beyond the boundary.
 func mayPrecede(r *chainview.UpstreamRoot, root duty.Root) bool {
-	return !r.IsFinal && !r.IsReorged && (root.IsZero() || r.OrphanedHead != root)
+	hasLeftRoot := r.IsReorged || (!root.IsZero() && r.OrphanedHead == root)
+	return !r.IsFinal && !r.IsLastBlock && !hasLeftRoot
 }
 
 // CheckInvariants returns an error if next, the outcome of this election, has a new root that no leased view holds.
@@ -281,6 +294,14 @@ func (e *Election) CheckInvariants(next *Choice) error {
 		return fmt.Errorf("quorum: root %s follows %s in state %d, and no leased view holds it", next.Root, e.Previous.Root, next.State)
 	}
 	return nil
+}
+
+// Suspend follows ChooseRoot if the root is unusable for a reason that the reports do not show.
+func (e *Election) Suspend(next *Choice) {
+	if next.State != Orphaned {
+		next.State = Suspended
+		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
+	}
 }
 
 // CanFire reports whether duties that depend on root fire.

@@ -202,7 +202,6 @@ func (e *Election) staysSuspended(next *Choice) bool {
 // hasDeparture reports whether a view has left root for one that no restart behind explains.
 func (e *Election) hasDeparture(root duty.Root) bool {
 	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		isOtherBranch := !mayPrecede(&r, root) || r.IsLastBlock
-		return (r.AbandonedRoot == root && !root.IsZero()) || (isOtherBranch && cmp.Or(r.Root, root) != root)
+		return (r.AbandonedRoot == root && !root.IsZero()) || (!mayPrecede(&r, root) && cmp.Or(r.Root, root) != root)
 	})
 }

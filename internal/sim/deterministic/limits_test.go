@@ -31,9 +31,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_sync_committee_waits_for_a_retry": {
 		bugName: "first-sync-committee-is-late", ruleNames: "P3/unresolved_without_cause",
 	},
-	"probe_precedes_a_late_block_without_headers": {
-		bugName: "unresolved-without-headers", ruleNames: "P3/unresolved_without_cause",
-	},
 
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},

@@ -11,6 +11,6 @@ clocks: {max_error: 500ms, max_rate_ppm: 0, operator_errors: [-500ms, -500ms, -5
 daemon: {max_drift: 500ms, retention: 20m0s, knows_network: true, max_procs: 2}
 upstreams: {count: 4, per_operator: 4, lists: [[0], [1], [2], [3], [3], [3]], latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{max_latency: 1s}, {max_latency: 1s}, {max_latency: 1s}, {clock_offset: 500ms, import_delay: 280ms, max_latency: 1s, zero_sync_distance: true, v1_only: true}]}
 subscribers: {definitions: true}
-queries: {rate: 1.3333333333333333, key_skew: 1.1, cluster_fraction: 0.1}
+queries: {rate: 8, key_skew: 1.1, cluster_fraction: 0.1}
 faults:
     - {kind: kill, slot: 0, targets: [5]}

@@ -1,5 +1,5 @@
 name: rate_limited_upstream_without_a_stream_leaves_a_fork
-seed: 6
+seed: 48
 first_slot: 99
 slot_count: 21
 warmup: 24s
