@@ -158,9 +158,15 @@ func (f *Firer) hasVoteReopened(p *pendingRecord) bool {
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
 func (f *Firer) publishRecords() {
 	var aborted []record.Record
-	for len(f.pending) > 0 && f.pending[0].Header.Slot == f.cursor.slot && f.canPublishRecord(&f.pending[0]) {
+	for len(f.pending) > 0 && f.pending[0].Header.Slot == f.cursor.slot {
 		p := &f.pending[0]
+		isWaiting := !f.canPublishRecord(p)
+		if isWaiting && !f.hasRedeliveryTimedOut(p) {
+			break
+		}
 		switch header := &p.Header; {
+		case isWaiting:
+			f.voidRecord(p, duty.ReasonDeadline)
 		case !p.canFire() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse:
 			f.voidRecord(p, duty.ReasonReorg)
 		case f.hasSuspensionTimedOut(p):

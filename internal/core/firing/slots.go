@@ -118,7 +118,7 @@ func (f *Firer) getCursorDeadline() clock.Instant {
 	now := f.now.Elapsed
 	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getIncarnationDelay()), now.Add(f.getTakeoverDelay()), now.Add(f.getDeadlineDelay(f.cursor.slot)))
 	if len(f.pending) > 0 {
-		next = next.GetNext(now, now.Add(f.getLastCommitDelay(f.cursor.slot)))
+		next = next.GetNext(now, now.Add(f.getLastCommitDelay(f.cursor.slot)), f.pending[0].reservedAt.Add(voteWaitTimeout))
 	}
 	for _, slot := range f.listSlots() {
 		next = next.GetNext(now, now.Add(f.getStartDelay(slot)), now.Add(f.getPrepareDelay(slot)))
