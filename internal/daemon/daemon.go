@@ -141,6 +141,7 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloads.requestReload(ctx) }) // The result is logged.
 	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)
 	go d.reportStart()
+	go collectBeforeDueTimes(ctx, d.scheduler.GetStatus, collectIfNear)
 	go d.pollValidators(ctx)
 	current := d.scheduler.current.Load()
 	err := runUnlessStartIsCancelled(ctx, current)
