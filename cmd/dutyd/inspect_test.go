@@ -137,6 +137,31 @@ func TestQuorumCountsOnlyClustersWithASigner(t *testing.T) {
 		"1 without a signer", "beta     quorum_lost  -1      -          #1", "no signer for 1 clusters")
 }
 
+func TestClusterThatATokenHidesIsUnknown(t *testing.T) {
+	t.Parallel()
+	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
+	observer, quorum := newNode(t, beaconURL), "quorum --threshold 1 --auth-token-files all,tenant"
+	for range 2 {
+		n := newNode(t, beaconURL)
+		for _, name := range []string{"all", "tenant"} {
+			n.writeFile(name, "secret-"+name)
+			observer.writeFile(name, "secret-"+name)
+		}
+		n.writeFile("access.yaml", "- {token-file: tenant, role: read, clusters: [alpha]}\n")
+		n.runCommand("init")
+		_, url := n.startDaemon("--auth-token-file all --access-file access.yaml")
+		harness.WaitForOK(t, url+"/readyz")
+		n.startSigner("--auth-token-file all")
+		quorum += " " + url
+	}
+	for _, flags := range []string{"", " --cluster alpha --cluster beta"} {
+		harness.AssertContains(t, observer.runFailingCommand(quorum+flags), "2: 1 unknown, 1 healthy", "its token shows only 1 clusters")
+	}
+	harness.AssertContains(t, observer.runFailingCommand(quorum+" --cluster beta"), "1: 1 unknown")
+	harness.AssertContains(t, observer.runCommand(quorum+" --cluster alpha"), "1: 1 healthy")
+	harness.AssertContains(t, observer.runFailingCommand("quorum "+beaconURL+","+beaconURL), "separate them with spaces")
+}
+
 func TestExporterRereadsTheOperatorsTokens(t *testing.T) {
 	t.Parallel()
 	n := newNodeWithUpstream(t)

@@ -30,7 +30,7 @@ func newMaintenanceCommand() *cobra.Command {
 	var m maintenanceCommand
 	command := &cobra.Command{
 		Use:   "maintenance --duration DURATION",
-		Short: "Print or await the next time at which this node can stop without a proposal, a fenced epoch or a lost quorum",
+		Short: "Print or await the next safe time to restart or reboot this node",
 		Long: `Print or await the next time at which this node can stop without a proposal, a fenced epoch or a lost quorum.
 
 It also prints an upper bound of the duties that the stop still costs. It stops nothing itself.
@@ -88,7 +88,7 @@ func (m *maintenanceCommand) completeConfig(command *cobra.Command) error {
 	if err != nil {
 		return fmt.Errorf("--operators: %w", err)
 	}
-	config.Operators = append([]inspect.Target{{URL: "this node", Client: m.session.Client}}, targets...)
+	config.Operators = append(targets, inspect.Target{URL: "this node", Client: m.session.Client})
 	return nil
 }
 

@@ -29,7 +29,7 @@ func TestMaintenanceCountsTheOtherOperators(t *testing.T) {
 	waiting.WaitForOutput("so it needs --max-proposals")
 
 	command += " --max-proposals 100"
-	harness.AssertContains(t, nodes[0].runFailingCommand(command), "2 clusters would have no quorum", "("+urls[1]+" is about to stop)")
+	harness.AssertContains(t, nodes[0].runFailingCommand(command), "2 clusters would have no known quorum", "("+urls[1]+" is about to stop)")
 	waiting.Kill()
 	harness.WaitUntil(t, "a safe plan", func() bool { return nodes[0].newCommand(command).Run() == nil })
 	plan := decodeJSON[maintenance.Plan](t, nodes[0].runCommand(command+" --wait --json"))

@@ -50,6 +50,9 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 			if len(urls) == 0 {
 				return errors.New("quorum has no argument, expected one URL per operator")
 			}
+			if strings.Contains(urls[0], ",http") {
+				return errors.New("URL 1 contains several URLs; separate them with spaces")
+			}
 			exporter.ReadTargets = func() ([]inspect.Target, error) { return newTargets(urls, tokenFiles, caFile) }
 			targets, err := exporter.ReadTargets()
 			if err != nil {

@@ -91,7 +91,9 @@ func listClusterRows(quorum *inspect.Quorum) [][]string {
 // listOperatorRows puts the operators that are down first, and then those with another problem.
 func listOperatorRows(operators []inspect.Operator) [][]string {
 	getRank := func(index int) int {
-		return slices.Index([]bool{!operators[index].Up, describeProblem(&operators[index]) != "", true}, true)
+		operator := &operators[index]
+		hasFault := !operator.Ready || operator.Error != "" || operator.ClustersWithoutSigner > 0
+		return slices.Index([]bool{!operator.Up, hasFault, true}, true)
 	}
 	compare := func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) }
 	header := []string{"#", "OPERATOR", "UP", "READY", "SIGNERS", "FENCED UNTIL", "ROOT", "CLOCK OFFSET", "PROBLEM"}
@@ -122,6 +124,9 @@ func describeProblem(operator *inspect.Operator) string {
 	if operator.ClustersWithoutSigner > 0 && operator.IsReplica {
 		problems = append(problems, "it is a replica, so list its gateway instead")
 	}
+	if operator.TokenClusterCount > 0 {
+		problems = append(problems, fmt.Sprintf("its token shows only %d clusters", operator.TokenClusterCount))
+	}
 	return strings.Join(problems, "; ")
 }
 
@@ -131,7 +136,7 @@ func listShortfallRows(shortfalls []inspect.Shortfall) [][]string {
 	return listFirstRows(header, len(shortfalls), compareNewestFirst, func(index int) []string {
 		shortfall, quorumState := &shortfalls[index], "lost"
 		if len(shortfall.Validators) == 0 {
-			quorumState = "unknown: no operator resolved these duties, so any were lost"
+			quorumState = "unknown: no operator has resolved or recorded this slot's duties"
 		} else if !shortfall.Certain {
 			quorumState = "unknown: not every operator's outcome is known"
 		}

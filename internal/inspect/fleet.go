@@ -45,6 +45,8 @@ type fleetCluster struct {
 	members *operatorSet
 	// holderSets has the distinct holders of its validators with duties.
 	holderSets []*operatorSet
+	// hiddenCount is the number of further members that it can have, but that the report cannot see.
+	hiddenCount int
 }
 
 // pageSize is the number of consecutive validator indices that share one entry of fleet.pages.
@@ -62,7 +64,7 @@ type fleet struct {
 	clusters []*fleetCluster
 }
 
-func newFleet(nodes []*nodeState) *fleet {
+func newFleet(nodes []*nodeState, threshold int) *fleet {
 	f := &fleet{nodes: nodes, empty: &operatorSet{}, pages: map[duty.ValidatorIndex]*[pageSize]int32{}}
 	for _, node := range nodes {
 		f.addList(node)
@@ -76,6 +78,7 @@ func newFleet(nodes []*nodeState) *fleet {
 	for rank, cluster := range f.clusters {
 		cluster.rank = int32(rank)
 	}
+	f.countHiddenOperators(threshold)
 	return f
 }
 

@@ -37,9 +37,10 @@ func (q *Quorum) summarizeClusters(f *fleet) {
 		available, withoutSigner := f.findFewestAvailable(source, agreed)
 		cluster := Cluster{
 			ID: source.id, Margin: len(available.members) - q.Threshold, Operators: source.members.listURLs(),
-			Available: available.listURLs(), Dissenting: agreed.dissenting.listURLs(), WithoutSigner: withoutSigner.listURLs(),
+			Available: available.listURLs(), Dissenting: agreed.dissenting.listURLs(),
+			WithoutSigner: withoutSigner.listURLs(),
 		}
-		cluster.State = getClusterState(cluster.Margin, unlistedCount)
+		cluster.State = getClusterState(cluster.Margin, unlistedCount+source.hiddenCount)
 		if len(source.holderSets) == 0 && len(available.members) > 0 {
 			cluster.State = ClusterIdle
 		}
@@ -50,7 +51,7 @@ func (q *Quorum) summarizeClusters(f *fleet) {
 	}
 }
 
-// getClusterState takes the number of operators that can sign, but whose list could not be read.
+// getClusterState takes the number of operators that may be available, but whose list the report lacks.
 func getClusterState(margin, unlistedCount int) ClusterState {
 	switch {
 	case margin > 0:

@@ -59,7 +59,7 @@ func (m *Monitor) FetchMargins(ctx context.Context) (Quorum, error) {
 }
 
 func (m *Monitor) updateClusters(quorum *Quorum, nodes []*nodeState) {
-	quorum.summarizeClusters(newFleet(nodes))
+	quorum.summarizeClusters(newFleet(nodes, quorum.Threshold))
 	unlistedCount := 0
 	isUnread := map[string]bool{}
 	for _, node := range nodes {
@@ -117,7 +117,7 @@ func (m *Monitor) checkCompleteness(quorum *Quorum) error {
 	}
 	for _, cluster := range quorum.Clusters {
 		if cluster.State == ClusterUnknown {
-			return fmt.Errorf("the margin of cluster %q depends on a list that could not be read", cluster.ID)
+			return fmt.Errorf("the margin of cluster %q depends on a list that is unread or that a token hides", cluster.ID)
 		}
 	}
 	return nil
@@ -141,14 +141,17 @@ type listVersion struct {
 	// snapshotVersion starts again with each process, so counts and fenceEnd show a change across a restart.
 	snapshotVersion uint64
 	counts          duty.ValidatorCounts
-	epoch           duty.Epoch
-	fenceEnd        int64
+	// scope holds the token's clusters, which a reload of the node can change.
+	scope    string
+	epoch    duty.Epoch
+	fenceEnd int64
 	// fencedSlot is the current slot during a fence, because fenceEnd is only that of the last of several.
 	fencedSlot duty.Slot
 }
 
 func getListVersion(status *duty.NodeStatus) listVersion {
 	version := listVersion{snapshotVersion: status.SnapshotVersion, counts: status.Validators, epoch: status.Epoch}
+	version.scope = strings.Join(status.Clusters, "\n")
 	if end := status.Store.FencedUntil; !end.IsZero() {
 		version.fenceEnd = end.UnixNano()
 		version.fencedSlot = status.Slot

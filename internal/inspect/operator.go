@@ -30,6 +30,8 @@ type Operator struct {
 	// operator in Cluster.WithoutSigner.
 	SignerCount           int `json:"signer_count"`
 	ClustersWithoutSigner int `json:"clusters_without_signer"`
+	// TokenClusterCount is the number of clusters to which the token is limited, or 0 if it has all.
+	TokenClusterCount int `json:"token_cluster_count,omitempty"`
 	// IsStopping is the result of QuorumOptions.IsStopping.
 	IsStopping bool `json:"-"`
 	// IsReplica is true if a gateway reads the node, so that the operator's signers are those of the gateway.
@@ -145,7 +147,9 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	if wall := status.Clock.Wall; !wall.IsZero() {
 		n.ClockOffsetSeconds = wall.Sub(sentAt.Add(time.Since(sentAt) / 2)).Seconds()
 	}
+	slices.Sort(status.Clusters)
 	n.status, n.Up = status, true
+	n.TokenClusterCount = len(status.Clusters)
 	n.Ready, n.NotReadyReasons = status.Ready, status.NotReadyReasons
 	n.ReadyTypes = listReadyTypes(&status)
 	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
@@ -159,8 +163,10 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 		n.listState = previous
 		return nil
 	}
-	if n.validators, err = n.fetchValidators(ctx, options.Clusters); err != nil {
-		return fmt.Errorf("read its validators: %w", err)
+	if clusterIDs, isEmpty := n.selectClusters(options.Clusters); !isEmpty {
+		if n.validators, err = n.fetchValidators(ctx, clusterIDs); err != nil {
+			return fmt.Errorf("read its validators: %w", err)
+		}
 	}
 	n.hasValidators = true
 	return nil

@@ -60,7 +60,7 @@ const (
 	ClusterNoMargin   ClusterState = "no_margin"   // It needs every operator that is left.
 	ClusterQuorumLost ClusterState = "quorum_lost" // Fewer operators than the threshold can fire the same duties.
 	ClusterIdle       ClusterState = "idle"        // The operators that have looked up its validators show none with duties.
-	ClusterUnknown    ClusterState = "unknown"     // Its margin depends on a ready operator whose validators could not be read.
+	ClusterUnknown    ClusterState = "unknown"     // Its margin depends on an operator whose validators are unread or hidden.
 )
 
 // Cluster describes the validators with one cluster ID. Those without an ID form the cluster "".
@@ -150,7 +150,8 @@ func fetchNodes(
 			if node.status.Slot+1 < quorum.Slot {
 				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
 			}
-			return node.fetchWindow(ctx, options.Clusters, min(firstSlot, quorum.Slot-1), quorum.Slot-1)
+			clusterIDs, _ := node.selectClusters(options.Clusters)
+			return node.fetchWindow(ctx, clusterIDs, min(firstSlot, quorum.Slot-1), quorum.Slot-1)
 		})
 	}
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.recheckStatus(ctx) })
@@ -199,7 +200,7 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
-	joined := newFleet(nodes)
+	joined := newFleet(nodes, q.Threshold)
 	q.summarizeClusters(joined)
 	q.summarizeOperators(nodes)
 	q.DutiesWithoutQuorum = joined.listShortfalls(q.Threshold)

@@ -239,7 +239,7 @@ func (s *shortfallFinder) findKnownOutcomes(events []nodeEvent) {
 
 // countUnknownOutcomes counts the operators that may have fired the duty.
 func (s *shortfallFinder) countUnknownOutcomes(short *shortDuty, dutyType duty.Type) int {
-	count := s.downCount
+	count := s.downCount + short.validator.cluster.hiddenCount
 	for _, m := range short.validator.cluster.members.members {
 		if short.known.hasNode(m.node) {
 			continue

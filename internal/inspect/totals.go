@@ -49,6 +49,10 @@ func (q *Quorum) computeTotals() Totals {
 // CheckMargins returns an error if a cluster with duties cannot lose another operator.
 func (q *Quorum) CheckMargins() error {
 	counts := q.computeTotals().ClusterCounts
+	if counts[ClusterUnknown] > 0 && len(q.Operators) < q.Threshold {
+		return fmt.Errorf("%d URLs cannot reach --threshold %d; list every operator of the clusters",
+			len(q.Operators), q.Threshold)
+	}
 	if counts[ClusterQuorumLost]+counts[ClusterNoMargin] > 0 {
 		return fmt.Errorf("of %d clusters, %d have no quorum and %d have no margin",
 			len(q.Clusters), counts[ClusterQuorumLost], counts[ClusterNoMargin])

@@ -29,7 +29,7 @@ type Config struct {
 	Node Node
 	// Gateway is set if Node is a replica. Operators is then not read, because the gateway keeps running.
 	Gateway Node
-	// Operators is empty, or starts with Node. A later one can be Node again.
+	// Operators is empty, or ends with Node. An earlier one can be Node too.
 	Operators     []inspect.Target
 	QuorumOptions inspect.QuorumOptions
 	Logger        *slog.Logger
@@ -60,7 +60,7 @@ func NewPlanner(ctx context.Context, config Config) (*Planner, error) {
 	if len(config.Operators) > 0 {
 		config.QuorumOptions.IsStopping = func(url string, status *duty.NodeStatus) bool {
 			identity := getIdentity(status)
-			if url == config.Operators[0].URL || identity == p.identity {
+			if url == config.Operators[len(config.Operators)-1].URL || identity == p.identity {
 				p.ownURLs.Store(url, true)
 				return true
 			}

@@ -14,13 +14,13 @@ import (
 // maxAbsenceCount bounds the operators that an obstacle names.
 const maxAbsenceCount = 4
 
-// checkOperators returns why a cluster of this node, which is the monitor's first target, can lose its quorum.
+// checkOperators returns why a cluster of this node, which is the monitor's last target, can lose its quorum.
 func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 	quorum, err := p.monitor.FetchMargins(ctx) // With a report, an error can concern only other nodes' clusters.
 	if len(quorum.Operators) == 0 {
 		return []string{fmt.Sprintf("the operators' margins are unknown: %v", err)}
 	}
-	own := &quorum.Operators[0]
+	own := &quorum.Operators[len(quorum.Operators)-1]
 	if own.Error != "" {
 		return []string{"this node's clusters are unknown: " + own.Error}
 	}
@@ -35,7 +35,7 @@ func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 		return nil
 	}
 	example := endangered[0]
-	obstacle := fmt.Sprintf("%d clusters would have no quorum, such as %q with %d of the %d operators that it needs",
+	obstacle := fmt.Sprintf("%d clusters would have no known quorum, such as %q with %d of the %d operators that it needs",
 		len(endangered), example.ID, len(example.Available), quorum.Threshold)
 	others := slices.DeleteFunc(quorum.Operators, func(operator inspect.Operator) bool {
 		_, isOwn := p.ownURLs.Load(operator.URL)
@@ -52,11 +52,15 @@ func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 
 // describeAbsences says why operators do not count for cluster. One that is down cannot say whether it is a member.
 func describeAbsences(operators []inspect.Operator, cluster *inspect.Cluster) (absences []string) {
+	var hidden []string // They come last, because most of them are no members.
 	for _, operator := range operators {
 		cause := "is not ready"
 		switch {
 		case operator.Error != "":
 			cause = "is unreadable: " + operator.Error
+		case operator.TokenClusterCount > 0 && !slices.Contains(cluster.Operators, operator.URL):
+			hidden = append(hidden, operator.URL+" has a token that is limited to other clusters")
+			continue
 		case !slices.Contains(cluster.Operators, operator.URL), slices.Contains(cluster.Available, operator.URL):
 			continue
 		case operator.IsStopping:
@@ -68,7 +72,7 @@ func describeAbsences(operators []inspect.Operator, cluster *inspect.Cluster) (a
 		}
 		absences = append(absences, operator.URL+" "+cause)
 	}
-	return absences
+	return append(absences, hidden...)
 }
 
 // checkReplicas returns why the gateway can lose its quorum without this replica.
