@@ -36,14 +36,14 @@ The code is that of `cce67b9d`. Times are in milliseconds.
 | | 600 | 3,875 | 4,657 | 15,891 | 246; 478; 1,385 | **16** | 32; 43; 2; 23 | 50 nodes start on 4 cores. The last two were ready after 4.4 s, but reported a failing store for a slot (below). |
 | Reorg until the new attesters | 200 | 213 | 437 | 982 | 52; 169; 572 | **4.1** | 18; 23; 7; 52 | Slow answers, and the largest node's 21 MB |
 | | 600 | 367 | 771 | 1,196 | 53; 168; 747 | **6.9** | 40; 39; 3; 18 | Processors, and the largest nodes |
-| Attestation, due time to signer; median slot | 200 | 2.4 | 4.0 | 16 | 1.8; about 3; 38 | 1.3 | 3; 5; 0; 92 | A slower machine: three of the five most frequent are on the host whose bare sync had a p99 of 29 |
-| | 600 and 200 gateways | 3.3 | 10 | 36 | 1.8; about 3; 37 | 1.9 | 7; 10; 0; 83 | More work: the two largest frequent ones have 43,413 and 76,890 validators, and a gateway sends one event per duty |
+| Attestation, due time to signer; median slot | 200 | 2.4 | 4.0 | 16 | 1.8; not measured; 38 | 1.3 | 3; 5; 0; 92 | A slower machine: three of the five most frequent are on the host whose bare sync had a p99 of 29 |
+| | 600 and 200 gateways | 3.3 | 10 | 36 | 1.8; not measured; 37 | 1.9 | 7; 10; 0; 83 | More work: the two largest frequent ones have 43,413 and 76,890 validators, and a gateway sends one event per duty |
 
 The median attestation of 200 nodes spends 0.1 ms waking up and encoding, 1.1 in its sync and 1.2 on its way. A gateway adds 0.6. Between due times the machines wait for the clock.
 
 | Single requests | Typical | Slowest 1% | Slowest | Limit: typical; 1% on the median and the worst machine |
 |-|-|-|-|-|
-| Query of a node | 2.1 | 11 | 107 | 1.9; 4.4 and 18 |
+| Query of a node | 2.1 | 11 | 107 | 1.9; 4.8 and 18 |
 | Query of a gateway, which asks the replicas | 2.8 | 33 | 205 | 1.8; 13 and 28 |
 | Exit of a node | 3.5 | 9.5 | 12 | Not measured |
 
