@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -67,7 +66,6 @@ func TestFilteredQueryAnswersAlikeForAForeignAndAnUnlistedValidator(t *testing.T
 }
 
 func TestEventIDsOfAClusterDoNotDependOnOtherClusters(t *testing.T) {
-	knownbug.ExpectFailure(t, "event-ids-count-other-clusters", "the sequence numbers are")
 	var sequences [2][]uint32
 	for index, validatorCount := range []int{4, 640} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {

@@ -14,22 +14,33 @@ const (
 	sequencesPerType = 1 << 24
 	// sequencesPerAheadRecord leaves numbers below each such record for the misses that are published while it waits.
 	sequencesPerAheadRecord = 1 << 16
+	// ticksPerSlot is the resolution of the time in the other IDs, which stay below sequencesPerAheadRecord.
+	ticksPerSlot = 1 << 10
 )
 
-// allocateEventID returns the ID of an event that follows those of the cursor's slot that have been published.
-func (f *Firer) allocateEventID() duty.EventID {
-	f.cursor.sequence++
+// allocateEventID returns the ID of an event that follows those of the cursor's slot that have been published. The number
+// follows from the time and the type. A count would show the subscriber of one cluster that others had duties.
+func (f *Firer) allocateEventID(header *duty.Event) duty.EventID {
+	slotDuration := header.SlotEnd.Sub(header.SlotStart)
+	tick := uint32(min(max(f.now.Wall.Sub(header.SlotStart), 0), slotDuration) * ticksPerSlot / slotDuration)
+	f.cursor.sequence = 1 + max(f.cursor.sequence, tick*uint32(duty.TypeCount)+f.getTypeRank(header.Type, header.Slot))
 	return duty.EventID{Slot: f.cursor.slot, Incarnation: f.cursor.incarnation, Sequence: f.cursor.sequence}
+}
+
+// getTypeRank returns the number of types that are published before dutyType in slot.
+func (f *Firer) getTypeRank(dutyType duty.Type, slot duty.Slot) (rank uint32) {
+	for other := range duty.TypeCount {
+		if order := f.getIdealTime(other, slot).Compare(f.getIdealTime(dutyType, slot)); order < 0 || order == 0 && other < dutyType {
+			rank++
+		}
+	}
+	return rank
 }
 
 // allocateAheadID returns the ID of a record that is saved ahead. slot is the cursor's slot or the next one.
 func (f *Firer) allocateAheadID(dutyType duty.Type, slot duty.Slot) duty.EventID {
 	id := duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation, Sequence: sequencesPerAheadRecord}
-	for other := range duty.TypeCount {
-		if order := f.getIdealTime(other, slot).Compare(f.getIdealTime(dutyType, slot)); order < 0 || order == 0 && other < dutyType {
-			id.Sequence += sequencesPerType
-		}
-	}
+	id.Sequence += f.getTypeRank(dutyType, slot) * sequencesPerType
 	if slot == f.cursor.slot {
 		id.Sequence = max(id.Sequence, (f.cursor.sequence/sequencesPerAheadRecord+2)*sequencesPerAheadRecord)
 	}

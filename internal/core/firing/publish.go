@@ -110,7 +110,7 @@ func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
 			index--
 		}
 	} else {
-		r.Header.ID = f.allocateEventID()
+		r.Header.ID = f.allocateEventID(&r.Header)
 		f.markFired(&r.Header)
 	}
 	f.pending = slices.Insert(f.pending, index, pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed})
@@ -182,7 +182,7 @@ func (f *Firer) publishRecords() {
 		f.pending = slices.Delete(f.pending, 0, 1)
 	}
 	for _, r := range aborted {
-		r.Header.ID = f.allocateEventID()
+		r.Header.ID = f.allocateEventID(&r.Header)
 		f.publishOutcome(r, r.Rows)
 	}
 	f.renumberBlockingRecords()
@@ -196,7 +196,7 @@ func (f *Firer) publishFirstRecord() (isPublished bool) {
 	f.applyClusterMoves(p)
 	reason, aborted := f.excludeRows(p)
 	for _, r := range aborted {
-		r.Header.ID = f.allocateEventID()
+		r.Header.ID = f.allocateEventID(&r.Header)
 		f.pending = append(f.pending, pendingRecord{Record: r})
 	}
 	p = &f.pending[0] // append can have moved it.
