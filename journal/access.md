@@ -38,8 +38,8 @@ It ended no stream without a change, and exactly 1,000 after 1,000 revocations.
 - The gate opened for any listed validator, which showed a tenant the node's other proposals. `payload_attributes` events show the same.
 - A gateway's ID can be computed from slot, type and validator. Where a stream resumed after such a cursor showed whether that validator had fired.
 - `POST /v1/reload` reads the token files before it can authenticate. With thousands of files, that let anyone occupy a core.
-- **Still open:** a node's sequence numbers count all clusters' events. Renumbering by type and time changes stored IDs and their order, in the state machine.
-  A keyed mapping needs a key that survives a lost disk.
+- A node's sequence numbers counted all clusters' events, so a gap showed another cluster's proposal. A keyed mapping would need a key that survives a lost disk.
+  The number now follows from the firing's type and its time, in 1,024ths of the slot. Only events that are published out of their due order within one such tick still shift each other.
 
 **A wrong guess.** A scoped request for a block first waited up to 3 s for its proposer to resolve. That can cost a block to protect a fee recipient that the block
 then publishes, so such a request now passes. Lodestar's client logged no refusal in six runs with a scoped token. Two of the four before that change lost one slot's duty each, which was not traced.
