@@ -109,10 +109,6 @@ func newHandoverCommand() *cobra.Command {
 }
 
 func formatHandover(result handover.Result) string {
-	if result.WasComplete {
-		return fmt.Sprintf("The new node already has these %d validators. Check that its list names them.\n",
-			result.ValidatorCount)
-	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Moved %d validators. The new node fires them from slot %d.\n", result.ValidatorCount,
 		result.FirstSlot)

@@ -27,6 +27,10 @@ const (
 	ticketCheckInterval = time.Second
 )
 
+// ErrNothingToMove is no success, because a finished move looks like one whose nodes are swapped. A script that went on
+// to its next step would then start the validators on a second node.
+var ErrNothingToMove = errors.New("nothing was moved")
+
 // Node is one side of a move. An error that wraps duty.ErrRejected means that the call has changed nothing.
 type Node interface {
 	duty.HandoverNode
@@ -45,8 +49,6 @@ type Move struct {
 // Result describes a finished move.
 type Result struct {
 	ValidatorCount int `json:"validator_count"`
-	// WasComplete is true if the new node had the validators before this run, which then knows no further field.
-	WasComplete bool `json:"was_complete"`
 	// FirstSlot is the new node's first slot. Neither node fires in the LostSlotCount slots before it.
 	FirstSlot     duty.Slot `json:"first_slot,omitzero"`
 	LostSlotCount uint64    `json:"lost_slot_count"`
@@ -75,7 +77,10 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 		m.Selection) // The old node reports an error, unless it has released them.
 	if present, err := selection.SelectValidators(slices.Values(to.validators), m.Selection); err == nil &&
 		len(selected) == 0 {
-		return Result{ValidatorCount: len(present), WasComplete: true}, nil
+		return Result{}, fmt.Errorf("%w: the --to node fires all %d validators, and the --from node none. "+
+			"If an earlier run has moved them, check that the list of the --to node names them. "+
+			"Otherwise --from and --to are swapped: do not add them to the list of the --from node",
+			ErrNothingToMove, len(present))
 	}
 	if shared := selection.CollectNames(slices.Values(to.validators)).ListContained(selected); len(shared) > 0 {
 		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now",

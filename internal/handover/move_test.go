@@ -276,8 +276,8 @@ func TestInterruptedCommandIsCompletedByTheNextRun(t *testing.T) {
 					t.Fatalf("the result is %+v, expected the slots until %d to be lost, and %d fenced validators",
 						result, test.rerunSlot, test.expectedFencedCount)
 				}
-				if result, err = runCommand(a, b, "cluster-1"); err != nil || !result.WasComplete {
-					t.Fatalf("a third run returns %+v and %v, expected a complete move", result, err)
+				if result, err = runCommand(a, b, "cluster-1"); !errors.Is(err, handover.ErrNothingToMove) {
+					t.Fatalf("a third run returns %+v and %v, expected nothing to move", result, err)
 				}
 				f.sleepUntil(nextEpochSlot+34, 0)
 				if test.expectedFencedCount == 0 {
