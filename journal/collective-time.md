@@ -83,3 +83,29 @@ replica that fires but cannot be heard counts as live in that figure. None of 96
 
 **The reorg breaks first: 45,516 duties of its slot lost their quorum.** One epoch's attester responses are 3.9 GB, and the nodes received 0.92 GB a second, so their bytes alone
 take 4.3 s. The next epoch's responses, which are due minutes later, share those links: the largest node had both within 1.1 s of each other.
+
+## After the changes to fetching
+
+`7228cef4` has [fewer serial requests, the committees route for long lists, and no prefetch beside a set that is due](fetch-time.md). It ran once on new machines of the same sizes.
+Their hosts were busier: 10% of the processors' time was stolen, against 3 to 4%. The figures of `cce67b9d` are in parentheses.
+
+| Phase | Size | Half | 90% | Last | Ratio to the limit: half; last | User; kernel; disk; idle or stolen, % |
+|-|-|-|-|-|-|-|
+| Start until ready | 120,000 on 200 nodes | 1,355 (1,690) | 1,679 (2,112) | 2,405 (2,769) | **5.5; 2.2** | 19; 23; 4; 53 |
+| | 1,200,000 on 600 | 4,915 (6,193) | 9,991 (11,981) | 18,191 (25,567) | Bound by bytes | 26; 35; 1; 38 |
+| Reorg until the new attesters | 120,000 on 200 | 189 (213) | 412 (437) | 725 (982) | **3.6**; 1.3 | 17; 21; 5; 57 |
+| | 1,200,000 on 600 | 928 (1,807) | 2,099 (4,574) | 3,310 (10,366) | Bound by bytes | 32; 34; 3; 32 |
+| Attestation; median slot | 120,000 on 200 | 2.9 (2.4) | 10 (4.0) | 33 (16) | 1.5; 0.7 | 3; 7; 0; 90 |
+| | 1,200,000 on 600 | 6.4 (4.9) | 22 (17) | 232 (222) | **3.2; 4.8** | 8; 12; 0; 80 |
+
+**At ten times the size the reorg now loses no duty.** The firings are slower than before, and so is their floor: the median machine's bare sync had a p99 of 8.7 ms, against 4.0. These runs cannot show
+whether the code has a part in that. The checker again found slow queries, 193 of 479,688, where the bare round trip had a p99 of up to 26 ms.
+
+## What stands in the way
+
+| Gap | Cause | Measurement |
+|-|-|-|
+| A reorg's median, 3.6 times the limit | The limit asks three upstreams at once. A node asks one, and hedges later, because a long list's response has up to 27 MB. | The median of one request is 150 ms, and the phase takes 189. |
+| A start, 5.5 times the limit | Four serial round trips, each to one upstream, and 17 processes that start on each machine's 4 cores | The machines are 42% busy, and a task waits for a processor 35% of the time. |
+| A start at ten times the size | Not traced. The lookup of every validator is the only large response that the committees route does not replace. | Four of the last five nodes have over 360,000 validators. |
+| The largest gateways' firings | One event per duty, which is [what makes them safe](gateway-events.md) | 232 ms for up to 24,000 events, through a tunnel |
