@@ -110,7 +110,10 @@ func (l *eventLogger) logProposal(published *record.Record, validator duty.Valid
 		level = slog.LevelError
 		attributes = append(attributes, "reason", event.Reason, "voided", event.Voided)
 	}
-	attributes = append(attributes, "sync_duration", published.SyncDuration, "clock_earliest", event.ClockEarliest,
-		"clock_latest", event.ClockLatest, "dependent_root", event.DependentRoot)
+	if published.SyncDuration > 0 { // A gateway's event and most misses have no sync.
+		attributes = append(attributes, "sync_duration", published.SyncDuration)
+	}
+	attributes = append(attributes, "clock_earliest", event.ClockEarliest, "clock_latest", event.ClockLatest,
+		"dependent_root", event.DependentRoot)
 	l.logger.Log(context.Background(), level, "proposal "+string(event.Status), attributes...)
 }
