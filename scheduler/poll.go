@@ -19,7 +19,9 @@ func (s *Scheduler) PollValidators(
 	return s.replaceKeepingAccepted(validators, digest)
 }
 
-// HasHistoryLoss reports whether Run has found that the store can be older than an earlier process, as after a reboot or
-// a restore. It is valid once Run calls Config.LoadValidators. A loader whose source fails must then not select the
-// stored list, which can name validators that have moved to another node.
-func (s *Scheduler) HasHistoryLoss() bool { return s.actor.HasHistoryLoss() }
+// GetStoredValidatorCount returns the size of the stored list, and is valid once Run calls Config.LoadValidators.
+// isCurrent is false without one, or if the store can be older than an earlier process, as after a reboot or a restore.
+// A loader whose source fails must then not select the stored list, which can name validators that have moved since.
+func (s *Scheduler) GetStoredValidatorCount() (count int, isCurrent bool) {
+	return s.actor.GetStoredValidatorCount()
+}

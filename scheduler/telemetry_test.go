@@ -124,7 +124,7 @@ func TestListThatResolvesToNoValidatorIsReadyAndReported(t *testing.T) {
 		recorder := f.recordTelemetry()
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+20, 0)
-		harness.AssertContains(t, recorder.readMetrics(), "dutyd_ready 1", `dutyd_validators{state="unknown"} 2`)
+		harness.AssertContains(t, recorder.readMetrics(), "\ndutyd_ready 1\n", `dutyd_validators{state="unknown"} 2`)
 		if count := strings.Count(recorder.readLogs(), `such as key shares" count=2`); count != 1 || strings.Contains(recorder.readLogs(), "not ready") {
 			t.Errorf("expected one line that names key shares, and a ready node:\n%s", recorder.readLogs())
 		}

@@ -210,7 +210,7 @@ func TestPollAppliesAChangedAccessFile(t *testing.T) {
 	}
 	entries := harness.ReadFile(t, filepath.Join(n.directory, "access.yaml"))
 	n.writeFile("access.yaml", entries+"- {token-file: added, role: read}\n")
-	waitForMetrics("reader", "dutyd_reload_failed 1")
+	waitForMetrics("reader", "\ndutyd_reload_failed 1\n")
 	n.writeFile("added", "added")
 	waitForMetrics("added", "dutyd_reload_failed 0", "dutyd_tls_certificate_expiry_timestamp_seconds 1.")
 	n.writeFile("access.yaml", "[]")

@@ -89,7 +89,7 @@ func TestReloadAppliesAValidListAndKeepsTheOldOneOnError(t *testing.T) {
 	}
 
 	_, metrics := harness.FetchURL(url + "/metrics")
-	harness.AssertContains(t, metrics, "dutyd_reload_failed 1")
+	harness.AssertContains(t, metrics, "\ndutyd_reload_failed 1\n")
 
 	n.writeFile("validators.txt", "0,alpha\n")
 	daemon.SendSignal(syscall.SIGHUP)

@@ -24,7 +24,8 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 		harness.WaitUntil(t, metric+" with "+strings.Join(expectedClusters, ", "), func() bool {
 			_, metrics := harness.FetchURL(url + "/metrics")
 			_, list := harness.FetchURL(url + "/v1/validators")
-			isExpected := strings.Contains(metrics, metric) && strings.Count(list, `"cluster"`) == len(expectedClusters)
+			// A HELP line can start with the same words.
+			isExpected := strings.Contains(metrics, "\n"+metric+"\n") && strings.Count(list, `"cluster"`) == len(expectedClusters)
 			for _, cluster := range expectedClusters {
 				isExpected = isExpected && strings.Contains(list, cluster)
 			}
@@ -37,6 +38,8 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 	process.WaitForOutput(`validators polled" total=3 added=2 removed=1`)
 	harness.SwapVolume(t, directory, nil)
 	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
+
+	harness.AssertContains(t, n.runCommand("status"), "poll_failed: the previous validator list stays in use")
 
 	process.Stop(syscall.SIGTERM)
 	process, url = n.startDaemon(flags)

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/display"
 )
 
@@ -14,6 +15,8 @@ func newReloadCommand() *cobra.Command {
 	}
 	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
 		changes, err := session.Reload(command.Context())
-		return printResult(&session, display.FormatChanges, changes, err)
+		return printResult(&session, func(changes duty.ValidatorChanges) string {
+			return display.FormatChanges(changes) + "The tokens and the certificate are now those of their files.\n"
+		}, changes, err)
 	})
 }

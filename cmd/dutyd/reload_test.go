@@ -106,7 +106,7 @@ func TestReloadReplacesTheToken(t *testing.T) {
 		assertCode(http.MethodPost, "/v1/reload", current, http.StatusUnprocessableEntity)
 		metrics, err := io.ReadAll(sendRequest(http.MethodGet, "/metrics", current).Body)
 		require.NoError(t, err)
-		harness.AssertContains(t, string(metrics), "dutyd_reload_failed 1")
+		harness.AssertContains(t, string(metrics), "\ndutyd_reload_failed 1\n")
 	}
 	process.WaitForOutput("the previous tokens stay in use")
 }

@@ -62,8 +62,8 @@ type Actor struct {
 	// stepDeadline is the clock.Instant after which the next step follows a pause. It is stored after the snapshot.
 	stepDeadline atomic.Int64
 
-	// hasHistoryLoss is set before Open calls Config.LoadValidators.
-	hasHistoryLoss atomic.Bool
+	// storedValidatorCount is set before Open calls Config.LoadValidators, unless the stored list can be outdated.
+	storedValidatorCount atomic.Pointer[int]
 	// isListLoaded is false until Open has called Config.LoadValidators.
 	isListLoaded    atomic.Bool
 	initialRemovals initialRemovals

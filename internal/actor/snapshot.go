@@ -29,8 +29,13 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 	}
 }
 
-// HasHistoryLoss reports whether Open has found one. It is safe for concurrent use.
-func (a *Actor) HasHistoryLoss() bool { return a.hasHistoryLoss.Load() }
+// GetStoredValidatorCount returns the size of the list that Open has found. It is safe for concurrent use.
+func (a *Actor) GetStoredValidatorCount() (count int, isCurrent bool) {
+	if stored := a.storedValidatorCount.Load(); stored != nil {
+		return *stored, true
+	}
+	return 0, false
+}
 
 // IsListLoaded reports whether the snapshot has the validator list. It is safe for concurrent use.
 func (a *Actor) IsListLoaded() bool { return a.isListLoaded.Load() }

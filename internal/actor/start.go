@@ -59,7 +59,9 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 		return fmt.Errorf("load store: %w", err)
 	}
 	start.OpenedUptime = openedUptime
-	a.hasHistoryLoss.Store(start.HistoryLoss != "")
+	if start.HistoryLoss == "" && start.ListOrigin == stored.ListLoaded {
+		a.storedValidatorCount.Store(new(start.List.Registry.GetValidatorCount()))
+	}
 	list, err := a.loadList(&start)
 	if err != nil {
 		return err

@@ -55,7 +55,7 @@ func Run(ctx context.Context, options Options) error {
 	d := &daemon{options: options, logger: newLogger(logs, &options)}
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
 	d.reloader = newReloader(&d.options, d.logger)
-	d.reloader.scheduler = d.scheduler
+	d.reloader.scheduler, d.scheduler.listPoller = d.scheduler, &d.reloader.listPoller
 	d.reloads, d.registry = newReloadQueue(d.reloader.reloadFiles), newMetricsRegistry(options.Version, logs, d.reloader)
 	LockMemory(d.logger)
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
@@ -126,7 +126,7 @@ func (d *daemon) createScheduler() (err error) {
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {
-		d.loader.hasHistoryLoss = created.HasHistoryLoss
+		d.loader.getStoredCount = created.GetStoredValidatorCount
 		d.scheduler.setScheduler(created)
 	}
 	return err

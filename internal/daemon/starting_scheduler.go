@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
@@ -14,6 +15,8 @@ type startingScheduler struct {
 	ctx     context.Context
 	current atomic.Pointer[scheduler.Scheduler]
 	created chan struct{}
+	// listPoller is nil or adds its failure to the status.
+	listPoller *poller
 }
 
 func (s *startingScheduler) setScheduler(created *scheduler.Scheduler) {
@@ -80,7 +83,13 @@ func (s *startingScheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Sl
 
 func (s *startingScheduler) GetStatus() duty.NodeStatus {
 	if current := s.current.Load(); current != nil {
-		return current.GetStatus()
+		status := current.GetStatus()
+		if s.listPoller != nil && s.listPoller.hasFailed.Load() {
+			status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{
+				Kind: duty.WarningPollFailed, Message: "the previous validator list stays in use; the log has the cause",
+			})
+		}
+		return status
 	}
 	return duty.NodeStatus{NotReadyReasons: []string{"starting: the validator list is being read"}, Subscribers: []duty.SubscriberStatus{}}
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,8 @@ type validatorLoader struct {
 	logger    *slog.Logger
 	// poller has the outcome of the polls, and of a start that has used the stored list.
 	poller *poller
-	// hasHistoryLoss must be set before the first load of a node that polls.
-	hasHistoryLoss func() bool
+	// getStoredCount must be set before the first load of a node that polls.
+	getStoredCount func() (count int, isCurrent bool)
 	// firstDigest yields the digest of the start's files once, and is then closed.
 	firstDigest chan validatorfile.Digest
 	// digestInUse is that of the scheduler's list. It is nil after a load whose outcome the loader does not learn.
@@ -79,13 +80,17 @@ func (l *validatorLoader) loadAtStart(source *ValidatorSource, digest, storedDig
 		l.logger.Info("validators loaded", "path", source.getName(), "unchanged", true)
 		return nil, digest, nil
 	}
-	if !hasStoredList || source.getPollInterval() == 0 || l.hasHistoryLoss() {
+	if !hasStoredList || source.getPollInterval() == 0 {
+		return l.readList(context.Background(), source, false)
+	}
+	storedCount, isCurrent := l.getStoredCount()
+	if !isCurrent {
 		return l.readList(context.Background(), source, false)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), startFetchTimeout)
 	defer cancel()
 	validators, digest, err := l.readList(ctx, source, true)
-	if err != nil {
+	if err = cmp.Or(err, checkCompleteness(source, len(validators), storedCount)); err != nil {
 		l.poller.reportOutcome(err)
 		return nil, storedDigest, nil
 	}

@@ -39,7 +39,7 @@ func startPollFixture(t *testing.T, source ValidatorSource, storedDigest [32]byt
 	f := &pollFixture{t: t}
 	polls := &poller{logger: slog.New(slog.NewTextHandler(&f.log, nil))}
 	f.loader = newValidatorLoader(func() *ValidatorSource { return &source }, "release", polls)
-	f.loader.hasHistoryLoss = func() bool { return false }
+	f.loader.getStoredCount = func() (int, bool) { return 5, true }
 	var err error
 	f.validators, f.digest, err = f.loader.loadValidators(storedDigest)
 	return f, err
@@ -168,6 +168,10 @@ func TestPollAppliesOnlyACompleteResponseOfASigner(t *testing.T) {
 	respondWith("[]")
 	if _, _, err := f.loader.loadValidators([32]byte{}); !errors.Is(err, errEmptyList) {
 		t.Errorf("a reload of an empty response returns %v", err)
+	}
+	respondWith(formatKeys("[%s]", `"%s"`, 1, 2))
+	if restarted, err := startPollFixture(t, source, f.digest); err != nil || restarted.digest != f.digest {
+		t.Errorf("a restart with 2 of 5 keys returns %v, expected the stored list", err)
 	}
 	require.NoError(t, os.WriteFile(source.ValidatorsTokenFile, []byte("outdated"), 0o600))
 	f.expectPoll(5, "check the token")

@@ -42,7 +42,7 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		rows = append(rows, []string{"Store", describeStore(&status.Store)})
 		rows = append(rows, []string{"Reboot", describeReboot(&status.Store)})
 	}
-	if !status.Ready && len(status.ReadyTypes) > 0 {
+	if count := len(status.ReadyTypes); !status.Ready && count > 0 && count+len(status.DisabledTypes) < int(duty.TypeCount) {
 		rows = slices.Insert(rows, 1, []string{"Ready for", fmt.Sprintf("only %v", status.ReadyTypes)})
 	}
 	if len(status.DisabledTypes) > 0 {

@@ -33,7 +33,7 @@ func ParseResponse(response *http.Response, logger *slog.Logger) ([]duty.Validat
 		return nil, Digest{}, fmt.Errorf("%s %w", name, err)
 	}
 	list := newValidatorList()
-	list.startFile("response of " + response.Request.URL.Hostname())
+	list.startFile(response.Request.URL.Hostname() + " response")
 	reader := bufio.NewReaderSize(textfile.NewDecoder(bytes.NewReader(body)), maxLineLength)
 	switch {
 	case isJSON(reader):
