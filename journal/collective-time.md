@@ -86,7 +86,7 @@ take 4.3 s. The next epoch's responses, which are due minutes later, share those
 
 ## After the changes to fetching
 
-`7228cef4` has [fewer serial requests, the committees route for long lists, and no prefetch beside a set that is due](fetch-time.md). It ran once on new machines of the same sizes.
+`7228cef4` has fewer serial requests, [the committees route](committees-route.md) for long lists, and no prefetch beside a set that is due. It ran once on new machines of the same sizes.
 Their hosts were busier: 10% of the processors' time was stolen, against 3 to 4%. The figures of `cce67b9d` are in parentheses.
 
 | Phase | Size | Half | 90% | Last | Ratio to the limit: half; last | User; kernel; disk; idle or stolen, % |
