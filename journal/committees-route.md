@@ -18,7 +18,16 @@ eight rows must agree. The argument needs nothing of the server that sent the co
 
 Two branches can share a seed if their proposers revealed the same values. Their shufflings are then equal unless their active sets differ, which takes a fork of over four epochs.
 
-What the route does not check: the public keys of the other validators, which come from the lookup. The sample ends with the highest active index, because two branches' deposits differ from some index on.
+## Public keys
+
+The route does not check the keys of the other validators, which come from the lookup. The first version used it for every set, and took the highest active index into the sample, because
+two branches' deposits differ from some index on. A model reviewer swapped two keys in the middle of a lookup, and they fired without end.
+
+| Option | Verdict |
+|-|-|
+| One whole attester response per list | Misses an upstream that was wrong in both answers, and is repaired later. |
+| A sample that rotates | Wrong keys last for as many epochs as a rotation has. |
+| **Every prefetch uses the attester route** | Chosen. Wrong keys last until the next prefetch, so at most an epoch. It gives up the saving in a steady epoch, where no duty waits. |
 
 ## Failures
 
@@ -34,7 +43,7 @@ refused costs one round trip per set, and one that hangs costs one hedge delay. 
 ROUTE120| 400,000 | Attester duties | 104 | 370, 388 | 432, 445 |
 | | **Committees** | 9.0 | 186, 187 | 228, 236 |
 
-The committees win, and apply from 100,000 validators. Their bytes are equal at 35,000, but a second request adds to the tail of the latency, and the chain's size is unknown to dutyd.
-The other design is not under `experiments/`, because it still ships as the fallback, and the benchmark selects it by refusing the route.
+The committees win, and serve a start or a reorg from 100,000 validators. Their bytes are equal at 35,000, but a second request adds to the tail of the latency, and the chain's size is unknown to dutyd.
+The other design is not under `experiments/`, because it still ships for the prefetch and as the fallback, and the benchmark selects it by refusing the route.
 
 No real beacon node has served this route to dutyd, and the seeds' lists are too short to reach it. If a real server differs, the sample differs too, and the attester request decides.

@@ -28,6 +28,8 @@ type attempt struct {
 	// rowCount counts the rows of all batches.
 	rowCount            int
 	completedBatchCount int
+	// lastBatchSize is the number of validators in the last duty request that has succeeded.
+	lastBatchSize int
 }
 
 // Execute performs request. In LookUpValidators and FetchDuties it calls onStarted, which can be nil, at each batch's

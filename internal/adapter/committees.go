@@ -23,7 +23,7 @@ const (
 // canReadCommittees is true only for a need's first attempt, so a route that hangs or fails costs one hedge delay at most.
 func (a *attempt) canReadCommittees() bool {
 	request, indices := &a.request, a.request.Registry.GetIndices()
-	if _, isProvider := a.client.(upstream.CommitteeProvider); !isProvider || !a.isConcurrent || !request.IsFirstAttempt {
+	if _, isProvider := a.client.(upstream.CommitteeProvider); !isProvider || !a.isConcurrent || !request.MayReadCommittees {
 		return false
 	}
 	isWholeList := request.Endpoint == dutyset.AttesterEndpoint && request.Indices == nil

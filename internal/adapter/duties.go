@@ -55,6 +55,7 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 	if err != nil {
 		return wrapInvalidResponse(err)
 	}
+	set.IsOneResponse = request.Endpoint == dutyset.SyncEndpoint && a.lastBatchSize == len(request.Registry.GetIndices())
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
 		set = request.Base.Merge(set, request.Registry)
 	}
@@ -167,6 +168,7 @@ func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex,
 		return wrapInvalidResponse(fmt.Errorf("%d rows are for validators that were not requested", ignoredCount))
 	}
 	progress.IDCount, progress.Root = progress.IDCount+len(indices), root
+	a.lastBatchSize = len(indices)
 	return nil
 }
 

@@ -24,6 +24,7 @@ func (a *attempt) confirmCommittee(ctx context.Context) error {
 		return err
 	}
 	if set, err := builder.BuildSet(duty.Root{}); err == nil && set.HasSameSyncCommittee(request.Committee) {
+		set.IsOneResponse = true
 		a.response.Set = set
 		return nil
 	}

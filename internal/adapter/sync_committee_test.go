@@ -56,7 +56,7 @@ func TestCommitteeIsRenewedByItsMembersUnlessTheyDiffer(t *testing.T) {
 		client := &committeeClient{members: test.members}
 		response := adapter.Execute(t.Context(), client, request, nil)
 		require.NoError(t, response.Err)
-		if set := response.Set; !set.HasSameSyncCommittee(expected) || set.Epoch != request.Epoch || !set.HasRequestedAll(request.Registry) {
+		if set := response.Set; !set.HasSameSyncCommittee(expected) || set.Epoch != request.Epoch || !set.IsOneResponseFor(request.Registry) {
 			t.Errorf("%s: the set is %+v, expected %+v in epoch %d", name, set, expected, request.Epoch)
 		}
 		if len(client.requestedIndices) != test.requestedCount {
@@ -80,5 +80,25 @@ func TestContradictedCommitteeIsReplacedBehindARateLimit(t *testing.T) {
 	require.NoError(t, response.Err)
 	if !response.Set.HasSameSyncCommittee(expected) {
 		t.Errorf("the set is %+v, expected %+v", response.Set, expected)
+	}
+}
+
+// A part of such a committee can be another chain's, and the members of the other parts would confirm it for a whole period.
+func TestCommitteeOfSeveralResponsesIsNotRenewedByItsMembers(t *testing.T) {
+	request, whole := newRenewalRequest(t, []duty.ValidatorIndex{7, 5})
+	request.Committee = nil
+	split, merged := request, request
+	split.MaxIDCount = validatorCount / 2
+	merged.Indices, merged.Base = []duty.ValidatorIndex{9}, whole
+	stored, _, err := dutyset.DecodeSet(whole.Encode(), request.Registry)
+	require.NoError(t, err)
+	for name, set := range map[string]*dutyset.Set{
+		"whole": whole, "stored": stored,
+		"split":  adapter.Execute(t.Context(), &committeeClient{members: []duty.ValidatorIndex{7, 5}}, split, nil).Set,
+		"merged": adapter.Execute(t.Context(), &committeeClient{}, merged, nil).Set,
+	} {
+		if actual := set.IsOneResponseFor(request.Registry); actual != (name == "whole") {
+			t.Errorf("the %s committee counts as one response: %t", name, actual)
+		}
 	}
 }

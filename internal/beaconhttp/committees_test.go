@@ -39,7 +39,7 @@ func newLongListRequest(t *testing.T) (exchange.Request, *beacontest.Node) {
 	require.NoError(t, err)
 	return exchange.Request{
 		Kind: exchange.FetchDuties, Spec: testSpec, Registry: dutysettest.ApplyLookup(registry, rows),
-		Endpoint: dutyset.AttesterEndpoint, Epoch: 8, IsFirstAttempt: true,
+		Endpoint: dutyset.AttesterEndpoint, Epoch: 8, MayReadCommittees: true,
 	}, node
 }
 
@@ -80,14 +80,14 @@ func TestCommitteesYieldTheSetOfTheAttesterEndpointOrAreNotUsed(t *testing.T) {
 			switch {
 			case received.Method == http.MethodPost:
 				largestBody.Store(max(largestBody.Load(), received.ContentLength))
-				node.ServeHTTP(writer, received)
+				node.ServeHTTP(writer, received.WithContext(t.Context())) // It would panic to abort a cancelled sample.
 			case test.body == "":
 				http.NotFound(writer, received)
 			default:
 				_, _ = writer.Write([]byte(test.body))
 			}
 		})
-		request.IsFirstAttempt = !test.isRetry
+		request.MayReadCommittees = !test.isRetry
 		response := adapter.ExecuteConcurrently(t.Context(), client.Client, request, func() {})
 		if response.Err != nil || !bytes.Equal(response.Set.Encode(), expected) {
 			t.Errorf("%s: error %v, or another set than the attester endpoint's", name, response.Err)
@@ -104,7 +104,7 @@ func TestSampleOfTheCommitteesDetectsOtherPublicKeys(t *testing.T) {
 	lastActiveKey, otherKey := beacontest.GetPublicKey(chainValidatorCount-2).String(), getPublicKey(1).String()
 	client := newHandlerClient(t, func(writer http.ResponseWriter, received *http.Request) {
 		recorder := httptest.NewRecorder()
-		node.ServeHTTP(recorder, received)
+		node.ServeHTTP(recorder, received.WithContext(t.Context()))
 		_, _ = writer.Write([]byte(strings.Replace(recorder.Body.String(), lastActiveKey, otherKey, 1)))
 	})
 	response := adapter.ExecuteConcurrently(t.Context(), client.Client, request, func() {})

@@ -30,6 +30,9 @@ type Set struct {
 	Epoch duty.Epoch
 	// DependentRoot is the root in the upstream's response. It is zero for SyncEndpoint.
 	DependentRoot duty.Root
+	// IsOneResponse is true for a sync committee that is neither merged, nor of several batches, nor from the store. Otherwise
+	// the rows of some validators say nothing about the others.
+	IsOneResponse bool
 
 	endpoint  Endpoint
 	firstSlot duty.Slot
@@ -94,9 +97,9 @@ func (s *Set) ListCommitteeMembers() []duty.ValidatorIndex {
 	return indices
 }
 
-// HasRequestedAll reports whether the set's request has certainly named exactly the confirmed validators of registry.
-func (s *Set) HasRequestedAll(registry *Registry) bool {
-	return s.members == registry.members && len(s.omitted) == 0
+// IsOneResponseFor reports whether one response has certainly decided on exactly the confirmed validators of registry.
+func (s *Set) IsOneResponseFor(registry *Registry) bool {
+	return s.IsOneResponse && s.members == registry.members && len(s.omitted) == 0
 }
 
 // ListDoubted returns, in increasing index, the validators that a lookup must check: those that are active without an

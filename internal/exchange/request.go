@@ -67,16 +67,17 @@ type Request struct {
 	Indices []duty.ValidatorIndex
 	// Base holds the duties of the validators outside Indices. A response with the same root is merged with it.
 	Base *dutyset.Set
-	// Committee is nil, or the sync committee that the response is expected to repeat. It has a member, and has covered all
-	// validators of Registry. The upstream is then asked only for those members, unless it contradicts them.
+	// Committee is nil, or the sync committee that the response is expected to repeat. It has a member, and is one response
+	// for all validators of Registry. The upstream is then asked only for those members, unless it contradicts them.
 	Committee *dutyset.Set
 	// BlockRoot is the argument of FetchHeaderByRoot.
 	BlockRoot duty.Root
 	// StateRoot is the state of LookUpInState.
 	StateRoot duty.Root
 
-	// IsFirstAttempt is true if no other request has been sent for the same need.
-	IsFirstAttempt bool
+	// MayReadCommittees lets FetchDuties take a long list's attesters from the committees, which have no public keys. It
+	// holds only for the first attempt at a set that a start or a reorg lacks, so each prefetch checks every key.
+	MayReadCommittees bool
 
 	// Negotiation.PrepareRequest sets the remaining fields.
 

@@ -239,7 +239,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 	attempt := &Attempt{Request: need.Request, Root: need.Root, SentAt: now, job: j, timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request)))}
 	attempt.yieldsAt, attempt.isUnmeasured = attempt.timeoutAt, c.successCount == 0
 	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(need, j, best) > now
-	attempt.IsFirstAttempt = !j.hasSent
+	attempt.MayReadCommittees = attempt.MayReadCommittees && !j.hasSent
 	j.hasSent = true
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)

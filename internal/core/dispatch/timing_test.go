@@ -156,3 +156,13 @@ func TestTrailingResponseOfAnotherUpstreamIsCancelledUnlessItIsFaster(t *testing
 		}
 	}
 }
+
+func TestOnlyTheFirstAttemptMayReadTheCommittees(t *testing.T) {
+	f, need := newFixture(1), newNeed(1, 0)
+	need.Request.MayReadCommittees = true
+	f.setNeeds(need)
+	f.advanceBy(300 * time.Millisecond)
+	if f.assertSentCount(t, 2); !f.sent[0].MayReadCommittees || f.sent[1].MayReadCommittees {
+		t.Errorf("the requests are %+v, expected MayReadCommittees only in the first", f.sent)
+	}
+}

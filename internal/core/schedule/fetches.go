@@ -146,6 +146,7 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	default:
 		fetch.DueAt = max(getInstant(now, s.getEpochTime(0.5)), dueInNextEpoch)
 	}
+	fetch.Request.MayReadCommittees = duties.epoch == s.epoch || duties.usableSince != 0
 	fetch.Request.Committee = s.findExpectedCommittee(duties)
 	// A vote must not inherit the rows of a committee that it is to check.
 	if duties.IsRootless && (!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
@@ -166,7 +167,7 @@ func (s *Schedule) findExpectedCommittee(duties *epochDuties) *dutyset.Set {
 	if previous == nil || previous.activeSet == nil || previous.syncVotes.isOpen() {
 		return nil
 	}
-	if set := previous.activeSet.Set; set.GetDutyCount() > 0 && set.HasRequestedAll(s.validators.registry) {
+	if set := previous.activeSet.Set; set.GetDutyCount() > 0 && set.IsOneResponseFor(s.validators.registry) {
 		return set
 	}
 	return nil

@@ -1,6 +1,7 @@
 package schedule_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/schedule"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -62,5 +64,20 @@ func TestPrefetchOfALongListIsEarlyAndFollowsTheCurrentEpoch(t *testing.T) {
 		if actual := measurePrefetchDelay(newScheduleWithoutSets(t, test.validatorCount), test.offset); actual != test.expected {
 			t.Errorf("%+v: the next attesters are requested after %s", test, actual)
 		}
+	}
+}
+
+// Only the attester endpoint shows a public key that the lookup has wrong.
+func TestPrefetchNeverReadsTheCommittees(t *testing.T) {
+	now := clock.Reading{Estimate: testSpec.EpochStart(testEpoch + 1).Add(-time.Minute), Elapsed: clock.Instant(time.Hour)}
+	fetches, _ := newScheduleWithoutSets(t, 4).AppendFetches(nil, &now, 0)
+	actual := map[duty.Epoch]bool{}
+	for _, fetch := range fetches {
+		if fetch.Request.Kind == exchange.FetchDuties && fetch.Request.Endpoint == dutyset.AttesterEndpoint {
+			actual[fetch.Request.Epoch] = fetch.Request.MayReadCommittees
+		}
+	}
+	if expected := map[duty.Epoch]bool{testEpoch: true, testEpoch + 1: false}; !maps.Equal(actual, expected) {
+		t.Errorf("MayReadCommittees by epoch is %v, expected %v", actual, expected)
 	}
 }
