@@ -40,7 +40,7 @@ refused costs one round trip per set, and one that hangs costs one hedge delay. 
 
 | Validators | Route | Download, MB | Until fresh answers, ms | Daemon's CPU, ms |
 |-|-|-|-|-|
-ROUTE120| 400,000 | Attester duties | 104 | 370, 388 | 432, 445 |
+| 400,000 | Attester duties | 104 | 370, 388 | 432, 445 |
 | | **Committees** | 9.0 | 186, 187 | 228, 236 |
 
 The committees win, and serve a start or a reorg from 100,000 validators. Their bytes are equal at 35,000, but a second request adds to the tail of the latency, and the chain's size is unknown to dutyd.
