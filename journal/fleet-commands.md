@@ -10,6 +10,13 @@ With no signer attached, `dutyd quorum` said `healthy`. The status now shows eac
   but after a restart of dutyd it need not repeat them for two epochs, and some clients probe with one index. So it counts for all clusters in those epochs, and then for the ones that it has named.
 - Filters use the operator's own cluster ID, which can differ from the others'. So the signers' types are resolved per validator, and are part of the set of its holders.
 
+## Tokens that hide clusters
+
+A model that had read only the manual gave one of four operators a token of two clusters. The report then had 9,998 clusters without a margin and 20,514 lost duties, all false.
+Calling every such operator a possible member is exact, but in a collective most tokens hide most clusters, so each lost quorum would become `unknown`, and its alert with it.
+They now count only while the visible members and the unread operators are too few for a margin. A cluster with a hidden member can therefore still read worse than it is, beside an
+unrelated operator that is down, or if it has more than `--threshold` + 1 operators. It never reads better.
+
 ## Where the time went
 
 1,000,000 validators in 250,000 clusters, on loopback, 18 shared threads with a load average of 20 to 60. The floor is one HTTP response of the same size.

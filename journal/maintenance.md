@@ -60,4 +60,4 @@ It counts a late duty as lost. In 1,200 cases no bound was exceeded. Of 12,277 p
   node has stopped, so the test now requires only that it fires.
 
 Not covered: the status shows a set as resolved a few milliseconds before it is stored. A restart in that instant, across the epoch's start, would be fenced. A prefetch comes in an epoch's
-first minute, so that takes a downtime of over five minutes.
+first minute, so that takes a downtime of over five minutes, or a reorg just before the stop.

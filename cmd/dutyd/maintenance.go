@@ -88,7 +88,8 @@ func (m *maintenanceCommand) completeConfig(command *cobra.Command) error {
 	if err != nil {
 		return fmt.Errorf("--operators: %w", err)
 	}
-	config.Operators = append(targets, inspect.Target{URL: "this node", Client: m.session.Client})
+	targets = append(targets, inspect.Target{URL: "this node", Client: m.session.Client})
+	config.Operators = targets
 	return nil
 }
 

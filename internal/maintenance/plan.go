@@ -68,6 +68,8 @@ func newNodePlan(node *nodeState, options *Options) Plan {
 	plan, status := newPlan(), &node.status
 	if !canFireAllTypes(status) {
 		plan.addObstacles("this node is not ready: " + strings.Join(status.NotReadyReasons, "; "))
+	} else if status.Store.Error != "" { // A node that cannot save its duty sets stays ready.
+		plan.addObstacles("the next start can lack duty sets: " + status.Store.Error)
 	}
 	if status.Clock.Suspect != "" {
 		plan.addObstacles("the next start can reject this node's clock: " + status.Clock.Suspect)

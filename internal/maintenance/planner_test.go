@@ -149,3 +149,12 @@ func TestFencedNodeHasNoSafeWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusThatEndangersTheNextStartIsAnObstacle(t *testing.T) {
+	runWithFixture(t, 1, chainValidatorCount, nil, func(t *testing.T, f *fixture) {
+		node := f.readNodeState()
+		node.status.Store.Error = "disk is full"
+		node.status.Clock.Suspect = "clock is slow"
+		assertObstacle(t, newNodePlan(node, &Options{Duration: second}), "can lack duty sets: disk is full", "clock is slow")
+	})
+}
