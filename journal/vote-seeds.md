@@ -102,7 +102,7 @@ payload committee beside a second upstream. Each prevents a wrong answer that ha
 | 10885, 11110 | An optimistic fork continues the last canonical block through 8 empty slots, so the healthy upstream looks stalled. Neither root should now be used, but outcome 2 asks for duties. |
 | 10677, 10878, 10981, 13131, 13151 | A stale root for up to a few slots while most upstreams are impaired in different ways |
 | 10627 | A lagging backend answers an empty payload committee while the view's head is in its epoch. |
-| 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. By reading the code, they queue behind a saved record whose root is suspended. |
+| 10013, 10573, 11077, 11093 | Sync duties wait 3 s or more for the vote. They queued behind a recovered record, which is [fixed](restart-rules.md#a-search-with-dense-restarts). |
 | 10041, 13406 | A new store fetches no duties while the only heads are over an epoch old, on a young chain. Outcome 2 asks for them. |
 | 9800821 | A silent return to a branch whose last known block is higher still counts as a stall. |
 
