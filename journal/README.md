@@ -96,6 +96,7 @@ the fix, its cost and its test.
 | | [Reliable CI](reliable-ci.md) | A false alarm after a reload, and what else real-time tests depended on |
 | | [Soak runs](soak.md) | The defects that long runs with random faults found |
 | | [Operator's trial](operator-trial.md) | An outsider runs the Beacon API, the Gloas notices, backups, token reloads and the exporter from the manual |
+| | [Trial of the operator's tools](operator-tools-trial.md) | An outsider runs scoped tokens, explain, quorum, maintenance, handover, polled lists and the chart from the manual |
 | | [Audit](audit.md) | An independent record and checker on separate machines, and what they found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, its ablation, those that remain by choice, and the review of changed tests |
