@@ -66,7 +66,8 @@ A later profile was taken with client and server in one process on two processor
 | A directory of high bits replaces most steps of each binary search | 36; 47 | 46; 56 |
 | A body of the form `["1","2"]` skips the JSON decoder | 29; 36 | 38; 47 |
 
-The rest is writes (a fifth), hex and decimal digits (a third) and cache misses.
+The rest is writes (a fifth), hex and decimal digits (a third) and cache misses. That list had no clusters. With 30,000 random ones, the table of clients took as long as
+the response, and delayed the next request. Looking up each cluster once lowered a shuffled request from 69 to 53 ms of processor time (p50: 85 to 66), in two alternating runs.
 
 ## Clients beside firings
 

@@ -75,7 +75,7 @@ func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequ
 	}
 }
 
-// recordAttesters takes about 20 ns per index, so it follows the response, at a lower priority.
+// recordAttesters takes up to 150 ns per index, so it follows the response, at a lower priority.
 func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
 	view, host := h.Node.GetView(), getHost(request)
 	if query.dutyType != duty.Attester || query.epoch > view.GetEpoch()+1 {
@@ -83,9 +83,10 @@ func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
 	}
 	go func() {
 		var ids []string
+		seen := map[duty.ClusterKey]struct{}{}
 		for batch := range slices.Chunk(query.indices, dutyset.BatchLength) {
 			h.work.RunTask(func() {
-				ids = view.Registry.AppendClusterIDs(ids[:0], batch)
+				ids = view.Registry.AppendClusterIDs(ids[:0], batch, seen)
 				h.Clients.addClusters(host, ids, query.epoch)
 			})
 		}
