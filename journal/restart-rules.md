@@ -116,7 +116,7 @@ Of the first 3,000, none has a repeat that the design does not give up, and 26 f
 | 1371 | A recovered attestation waited for the confirmation of its root, and the slot's later duties waited behind its ID. | Fixed: only a new record needs that confirmation. |
 | 52, 756, 1101, 2205, 2868 | The fence of a history loss was not stored before a standby took over, so the primary set it again. | The checker counts the standby's commit as the primary's. |
 | 161, 1344, 1717 | A standby bound another chain, and its backup was restored. | `first-start-binds-a-wrong-chain`, which the checker does not expect of that disk |
-| 2697 | A reorg of the next boundary, 68 ms after a start, was followed by the revocation of the permitted root, probably because it looked like a second backend. | Open |
+| 2697 | A reorg of the next boundary, 68 ms after a start, was followed by the revocation of the permitted root, probably because it looked like a second backend. In a reduced plan, that needs a reorg within 60 ms of the start. | Open: `reorg-at-a-start-blocks-the-epoch` |
 | 1022, 2496 | After a stalled sync, its duration made the next proposal's commit seem imminent, and the abort waited up to a sixth of a slot for it. A crash in between left the record `fired`. | Fixed: an abort waits for no commit. That lowered no seed's firings among 600 from 50003601. The first guess was an abort that the corruption had destroyed. |
 | 130, 713, and the long seeds 10573 and 11077 | A recovered record waited for a suspended root, and a sync duty waited behind its ID, for up to 4 s. | Fixed: after 1 s the record expires, if a duty waits. On 399 seeds from 50004201, the early, late and failing totals are equal. It is lost only if the earlier process had not delivered it. With `--commit-lead`, a second kill within that second still leaves the waiting duty `unconfirmed`. |
 | 337, 1470 | Incorrect roots or an optimistic fork delay duties or supply wrong ones. | Open, in the vote |

@@ -24,6 +24,7 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
+	"boundary_reorg_follows_a_start": {bugName: "reorg-at-a-start-blocks-the-epoch", ruleNames: lostFiringRules},
 	// No attestation may repeat, so P2/fired_twice is not among these rules.
 	"first_start_after_a_standby_binds_another_chain": {
 		bugName: "first-start-binds-a-wrong-chain", ruleNames: `((P2/(orphaned|wrong)_\w+|P[35]/\w+) ?)+`,
