@@ -163,7 +163,8 @@ func buildAttestationsBody(s nodeState, r *http.Request) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	return object{"version": s.chain.getForkName(s.chain.GetEpoch(block.Slot)), "data": s.chain.listAttestations(block)}, nil
+	version := s.chain.getForkName(s.chain.GetEpoch(block.Slot))
+	return object{"version": version, "data": s.chain.listAttestations(block)}, nil
 }
 
 // buildBlockBody has only the votes of the previous slot's sync and payload committees.
@@ -202,7 +203,8 @@ func (s nodeState) checkState(r *http.Request, epoch, periodLength duty.Epoch) e
 	default:
 		stateEpoch = s.chain.GetEpoch(slot)
 	}
-	if period, statePeriod := epoch/periodLength, stateEpoch/periodLength; period+1 < statePeriod || period > statePeriod+1 {
+	period, statePeriod := epoch/periodLength, stateEpoch/periodLength
+	if period+1 < statePeriod || period > statePeriod+1 {
 		return newStatusError(http.StatusBadRequest, "epoch %d is too far from the state's epoch %d", epoch, stateEpoch)
 	}
 	return nil

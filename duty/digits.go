@@ -8,8 +8,8 @@ import (
 	"strconv"
 )
 
-// The functions in this file compute eight characters at once, one in each byte of a word. With encoding/hex and strconv
-// alone, digits were half of the time of a large response. See journal/beacon-api.md.
+// The functions in this file compute eight characters at once, one in each byte of a word. With encoding/hex and
+// strconv alone, digits were half of the time of a large response. See journal/beacon-api.md.
 
 // eachByte repeats a byte in a word when multiplied by it.
 const eachByte = 0x0101010101010101

@@ -16,7 +16,9 @@ import (
 //
 // The error wraps [duty.ErrRejected] for a future slot, and for a validator or cluster that is neither listed nor has a
 // record in slot. It wraps [duty.ErrUnavailable] until the chain is known, and after a stop.
-func (s *Scheduler) Explain(ctx context.Context, slot duty.Slot, options duty.ExplainOptions) (duty.Explanation, error) {
+func (s *Scheduler) Explain(
+	ctx context.Context, slot duty.Slot, options duty.ExplainOptions,
+) (duty.Explanation, error) {
 	report, err := s.log.ReadSlot(ctx, slot)
 	if err != nil {
 		return duty.Explanation{}, err
@@ -67,7 +69,8 @@ func selectDuties(registry *dutyset.Registry, options duty.ExplainOptions) (expl
 	if !options.Validator.PublicKey.IsZero() { // Records hold only indices.
 		selection.Clusters = clusterset.New([]string{""})
 	}
-	return selection, fmt.Errorf("validator %s is not listed in the selected clusters or not on the chain", options.Validator)
+	return selection, fmt.Errorf("validator %s is not listed in the selected clusters or not on the chain",
+		options.Validator)
 }
 
 // addPendingDuties adds the duties of the slot in progress that have no record yet.

@@ -35,7 +35,8 @@ func TestExplainFollowsADutyThroughAGatewayAndItsReplicas(t *testing.T) {
 	url := harness.StartProcess(t, host.newCommand("gateway --replicas "+strings.Join(urls, ","))).WaitForURL()
 	api, err := client.New(url, client.Options{})
 	require.NoError(t, err)
-	subscription, err := api.Subscribe(t.Context(), duty.SubscribeOptions{Name: "signer", Types: []duty.Type{duty.Attester}})
+	options := duty.SubscribeOptions{Name: "signer", Types: []duty.Type{duty.Attester}}
+	subscription, err := api.Subscribe(t.Context(), options)
 	require.NoError(t, err)
 	defer subscription.Close()
 	readAttestation(t, subscription, duty.Fired) // The gateway can have started in this slot.
@@ -59,7 +60,8 @@ func TestExplainFollowsADutyThroughAGatewayAndItsReplicas(t *testing.T) {
 	gatewayFiring := firing + `; missed \(store_error\) on ` + urls[2]
 	expectRow(output, "attester", index, cluster, gatewayFiring, "in_time: signer", included)
 	expectRow(output, "aggregator", index, cluster, ".*", "not_delivered", `unknown \(candidate\)`)
-	expectRow(runExplain(urls[0], "--cluster "+cluster), "attester", index, cluster, firing, "in_time: dutyd gateway", included)
+	expectRow(runExplain(urls[0], "--cluster "+cluster),
+		"attester", index, cluster, firing, "in_time: dutyd gateway", included)
 	expectRow(runExplain(urls[2], ""), "attester", index, cluster, `missed \(store_error\)`, "-", included)
 
 	var explanation duty.Explanation

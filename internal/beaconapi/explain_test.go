@@ -328,8 +328,8 @@ func TestExplainNamesTheGate(t *testing.T) {
 		var attestations []string
 		for _, index := range f.listAssigned(duty.Attester, explainedSlot) {
 			if !slices.Contains(f.getChain().GetConfig().LostVotes, beacontest.LostVote{Validator: index, Slot: explainedSlot}) {
-				attestations = append(attestations, fmt.Sprintf(`{"attester_index":"%d","data":{"slot":"%d"},"signature":"0x%0192d"}`,
-					index, explainedSlot, 0))
+				attestations = append(attestations, fmt.Sprintf(
+					`{"attester_index":"%d","data":{"slot":"%d"},"signature":"0x%0192d"}`, index, explainedSlot, 0))
 			}
 		}
 		f.expectResponse(f.sendRequest(poolPath, "["+strings.Join(attestations, ",")+"]"), http.StatusOK, "")
@@ -370,7 +370,8 @@ func TestExplainSelectsClustersAndValidators(t *testing.T) {
 				t.Errorf("%+v has error %v, expected a rejection", options, err)
 			}
 		}
-		if _, err := f.scheduler.Explain(t.Context(), explainedSlot+3, duty.ExplainOptions{}); !errors.Is(err, duty.ErrRejected) {
+		_, err := f.scheduler.Explain(t.Context(), explainedSlot+3, duty.ExplainOptions{})
+		if !errors.Is(err, duty.ErrRejected) {
 			t.Errorf("a future slot has error %v, expected a rejection", err)
 		}
 	})

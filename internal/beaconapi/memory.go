@@ -22,8 +22,8 @@ var errMemoryLimit = newError(http.StatusServiceUnavailable, "the requests in pr
 	maxBufferedBytes>>20)
 
 // memoryBudget bounds the bytes that requests hold. A request is refused only if the others are both smaller and
-// younger than slowRequestAge. So no client that stalls an upload or a download, and no hung upstream, keeps memory from
-// another request.
+// younger than slowRequestAge. So no client that stalls an upload or a download, and no hung upstream, keeps memory
+// from another request.
 type memoryBudget struct {
 	mutex     sync.Mutex
 	freeBytes int
@@ -45,8 +45,9 @@ func newMemoryBudget(byteCount int) *memoryBudget {
 	return &memoryBudget{freeBytes: byteCount, accounts: map[*memoryAccount]struct{}{}}
 }
 
-// openAccount returns the context of a request's reservations. An eviction cancels it with the cause errMemoryLimit, and
-// interrupts the transfers of writer, which can be nil. The caller must call closeAccount before its handler returns.
+// openAccount returns the context of a request's reservations. An eviction cancels it with the cause errMemoryLimit,
+// and interrupts the transfers of writer, which can be nil. The caller must call closeAccount before its handler
+// returns.
 func (b *memoryBudget) openAccount(
 	ctx context.Context, writer http.ResponseWriter,
 ) (accountContext context.Context, closeAccount func()) {

@@ -19,7 +19,8 @@ func getSlotStart(slot duty.Slot) time.Time { return time.Unix(12*int64(slot), 0
 
 // newEvent returns a slot event if sequence is 0, and otherwise an attester event.
 func newEvent(slot duty.Slot, sequence uint32, status duty.Status) duty.Event {
-	event := duty.Event{Kind: duty.DutyEvent, Type: duty.Attester, Slot: slot, Status: status, SlotEnd: getSlotStart(slot + 1)}
+	event := duty.Event{Kind: duty.DutyEvent, Type: duty.Attester, Slot: slot, Status: status}
+	event.SlotEnd = getSlotStart(slot + 1)
 	event.ID = duty.EventID{Slot: slot, Incarnation: incarnation, Sequence: sequence}
 	if sequence == 0 {
 		event.Kind = duty.SlotEvent

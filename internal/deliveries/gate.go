@@ -70,7 +70,9 @@ func (h *History) updateGateSlot(slot duty.Slot, update func(*gateSlot)) {
 
 // RecordGateRequest declares that a client of clusters has asked for dutyType in slot. status is duty.Released if the
 // gate has passed the request after a firing, and duty.Late if it came after the deadline.
-func (h *History) RecordGateRequest(dutyType duty.Type, slot duty.Slot, clusters []duty.ClusterKey, status duty.Status) {
+func (h *History) RecordGateRequest(
+	dutyType duty.Type, slot duty.Slot, clusters []duty.ClusterKey, status duty.Status,
+) {
 	h.updateGateSlot(slot, func(entry *gateSlot) {
 		for _, cluster := range clusters {
 			request := gateRequest{dutyType, cluster}

@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// indexDirectory narrows the search for a validator index to one bucket of equal high bits. It takes at most 4 bytes per
-// validator, and is built by its first use. See journal/beacon-api.md.
+// indexDirectory narrows the search for a validator index to one bucket of equal high bits. It takes at most 4 bytes
+// per validator, and is built by its first use. See journal/beacon-api.md.
 type indexDirectory struct {
 	once  sync.Once
 	shift int
@@ -36,7 +36,8 @@ func (d *indexDirectory) build(sorted []duty.ValidatorIndex) {
 }
 
 // searchBatch sets the position of each index of batch, or any valid position if it is absent. There must be a member.
-// The binary searches advance together and have no branch, so that neither a cache miss nor a misprediction stalls them.
+// The binary searches advance together and have no branch, so that neither a cache miss nor a misprediction stalls
+// them.
 func (m *members) searchBatch(batch []duty.ValidatorIndex, positions *[BatchLength]int) {
 	d, sorted := &m.directory, m.indices
 	d.once.Do(func() { d.build(sorted) })

@@ -35,7 +35,9 @@ func (l *Log) ReadSlot(ctx context.Context, slot duty.Slot) (report SlotReport, 
 	case slot > current.headSlot:
 		return report, fmt.Errorf("%w: slot %d has not begun, expected at most %d", duty.ErrRejected, slot, current.headSlot)
 	}
-	cursor, err := l.Subscribe(duty.SubscribeOptions{Name: duty.ObserverPrefix + "explain", FromSlot: &slot, ToSlot: &slot})
+	cursor, err := l.Subscribe(duty.SubscribeOptions{
+		Name: duty.ObserverPrefix + "explain", FromSlot: &slot, ToSlot: &slot,
+	})
 	if err != nil {
 		return report, err
 	}

@@ -15,10 +15,11 @@ func TestFurtherExplanationsWaitForTheirTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var startedCount atomic.Int64
 		results := make(chan duty.Explanation)
-		handler := newServer(Options{Explain: func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error) {
+		explain := func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error) {
 			startedCount.Add(1)
 			return <-results, nil
-		}}, limits{}).newHandler()
+		}
+		handler := newServer(Options{Explain: explain}, limits{}).newHandler()
 		for range maxExplanationCount + 1 {
 			request := httptest.NewRequest(http.MethodGet, "http://localhost/v1/explain/1", nil)
 			go handler.ServeHTTP(httptest.NewRecorder(), request.WithContext(attachConnection(t.Context(), &connection{})))

@@ -149,7 +149,9 @@ func (c *chain) listOrphans(blocks branch, lastSlot duty.Slot) []orphan {
 	lists, _ := mapConcurrently(emptySlots, func(slot duty.Slot) ([]headerObject, error) {
 		return fetchArray[headerObject](c, fmt.Sprint("/eth/v1/beacon/headers?slot=", slot), "data")
 	})
-	heads := slices.DeleteFunc(c.heads.listHeads(c.slot, lastSlot), func(h seenHead) bool { return blocks.hasRoot(h.Root) })
+	heads := slices.DeleteFunc(c.heads.listHeads(c.slot, lastSlot), func(head seenHead) bool {
+		return blocks.hasRoot(head.Root)
+	})
 	orphans, _ := mapConcurrently(heads, func(head seenHead) (orphan, error) {
 		found, err := c.fetchHeader(head.Root)
 		found.Block = head.Block
@@ -165,8 +167,9 @@ func (c *chain) listOrphans(blocks branch, lastSlot duty.Slot) []orphan {
 	return orphans
 }
 
-// hasFollowedEmptySlots reports whether this process has had its head on both sides of each empty slot from firstSlot to
-// lastSlot: on the block before it until that slot began, and on the block after it. Otherwise it can have missed an orphan.
+// hasFollowedEmptySlots reports whether this process has had its head on both sides of each empty slot from firstSlot
+// to lastSlot: on the block before it until that slot began, and on the block after it. Otherwise it can have missed an
+// orphan.
 func (c *chain) hasFollowedEmptySlots(blocks branch, firstSlot, lastSlot duty.Slot) bool {
 	next := firstSlot
 	for _, block := range blocks {

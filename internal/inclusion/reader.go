@@ -48,7 +48,9 @@ type Reader struct {
 
 // NewReader returns a reader that takes orphaned blocks from heads too. It decodes in short calls of runTask.
 func NewReader(fetch FetchFunc, heads *HeadHistory, runTask func(task func()), logger *slog.Logger) *Reader {
-	return &Reader{fetch: fetch, heads: heads, reads: semaphore.NewWeighted(maxReadCount), runTask: runTask, logger: logger}
+	return &Reader{
+		fetch: fetch, heads: heads, reads: semaphore.NewWeighted(maxReadCount), runTask: runTask, logger: logger,
+	}
 }
 
 // unknownError is a cause of duty.Unknown other than duty.ReasonUpstreamError.

@@ -61,7 +61,9 @@ func TestExplainNamesAnOrphanedBlockAndAnAbsentSigner(t *testing.T) {
 	ctx, startCtx, cancel := newRunContexts(t, explainEndSlot)
 	apiURL := &url.URL{Scheme: "http", Host: harness.FindFreeAddress(t)}
 	reverseProxy := httputil.NewSingleHostReverseProxy(apiURL)
-	reverseProxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	reverseProxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) {
+		w.WriteHeader(http.StatusBadGateway)
+	}
 	proxy := &blockDelayProxy{api: reverseProxy}
 	proxy.delayedSlot.Store(-1)
 	// The node's own process is the validator client, and reaches the node only through dutyd.
