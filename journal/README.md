@@ -51,7 +51,7 @@ the fix, its cost and its test.
 | | [Indistinguishable inputs](indistinguishable-inputs.md) | The two situations of each wrong answer that remains |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |
 | | [Style review](style-review.md) | The code beside raft's conventions, and which lists refuse an unset key |
-| | [Committees route](committees-route.md) | A long list's attesters after a start or a reorg, bound to their root by a sample |
+| | [Committees route](committees-route.md) | A long list's attesters after a reorg, bound to their root by a sample |
 | | [Request controller](request-controller.md) | Hedges and concurrency from observed latency and rejections; replaces the overload rules below |
 | | [Upstream client](upstream-client.md) | The public client interface, fallbacks behind a rate limit, and the JSON decoders |
 | | [Batches and hedges](batches-and-hedges.md) | The batch size and the hedge schedule |

@@ -27,7 +27,8 @@ two branches' deposits differ from some index on. A model reviewer swapped two k
 |-|-|
 | One whole attester response per list | Misses an upstream that was wrong in both answers, and is repaired later. |
 | A sample that rotates | Wrong keys last for as many epochs as a rotation has. |
-| **Every prefetch uses the attester route** | Chosen. Wrong keys last until the next prefetch, so at most an epoch. It gives up the saving in a steady epoch, where no duty waits. |
+| Every prefetch uses the attester route | Wrong keys of a first lookup fired until the first prefetch. Before, none did. |
+| **So does the first set of a list** | Chosen. It gives up the saving in a steady epoch, where no duty waits, and 0.25 s of a first start at 400,000. |
 
 ## Failures
 
@@ -43,7 +44,7 @@ refused costs one round trip per set, and one that hangs costs one hedge delay. 
 | 400,000 | Attester duties | 104 | 370, 388 | 432, 445 |
 | | **Committees** | 9.0 | 186, 187 | 228, 236 |
 
-The committees win, and serve a start or a reorg from 100,000 validators. Their bytes are equal at 35,000, but a second request adds to the tail of the latency, and the chain's size is unknown to dutyd.
+The committees win, and serve a reorg from 100,000 validators. Their bytes are equal at 35,000, but a second request adds to the tail of the latency, and the chain's size is unknown to dutyd.
 The other design is not under `experiments/`, because it still ships for the prefetch and as the fallback, and the benchmark selects it by refusing the route.
 
 No real beacon node has served this route to dutyd, and the seeds' lists are too short to reach it. If a real server differs, the sample differs too, and the attester request decides.

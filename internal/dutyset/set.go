@@ -38,8 +38,7 @@ type Set struct {
 	firstSlot duty.Slot
 	// members are the validators that the request covered.
 	members *members
-	// omitted lists the validators that the registry held active, but that the response has no attestation for,
-	// and those that the request excluded.
+	// omitted lists the requested validators that an attester response has no row for, and those that the request excluded.
 	omitted []duty.ValidatorIndex
 	// doubted lists the validators whose lifetime in the registry of the request an attester response has not borne out.
 	// It is not stored.
@@ -97,9 +96,12 @@ func (s *Set) ListCommitteeMembers() []duty.ValidatorIndex {
 	return indices
 }
 
+// HasMembersOf reports whether the set is certainly for exactly the confirmed validators of registry, with their public keys.
+func (s *Set) HasMembersOf(registry *Registry) bool { return s.members == registry.members }
+
 // IsOneResponseFor reports whether one response has certainly decided on exactly the confirmed validators of registry.
 func (s *Set) IsOneResponseFor(registry *Registry) bool {
-	return s.IsOneResponse && s.members == registry.members && len(s.omitted) == 0
+	return s.IsOneResponse && s.HasMembersOf(registry) && len(s.omitted) == 0
 }
 
 // ListDoubted returns, in increasing index, the validators that a lookup must check: those that are active without an

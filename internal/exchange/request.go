@@ -76,7 +76,7 @@ type Request struct {
 	StateRoot duty.Root
 
 	// MayReadCommittees lets FetchDuties take a long list's attesters from the committees, which have no public keys. It
-	// holds only for the first attempt at a set that a start or a reorg lacks, so each prefetch checks every key.
+	// holds only for the first attempt at a set that is needed at once. The first set and each prefetch check every key.
 	MayReadCommittees bool
 
 	// Negotiation.PrepareRequest sets the remaining fields.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -146,7 +147,7 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	default:
 		fetch.DueAt = max(getInstant(now, s.getEpochTime(0.5)), dueInNextEpoch)
 	}
-	fetch.Request.MayReadCommittees = duties.epoch == s.epoch || duties.usableSince != 0
+	fetch.Request.MayReadCommittees = (duties.epoch == s.epoch || duties.usableSince != 0) && s.hasCheckedKeys(registry)
 	fetch.Request.Committee = s.findExpectedCommittee(duties)
 	// A vote must not inherit the rows of a committee that it is to check.
 	if duties.IsRootless && (!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
@@ -158,6 +159,15 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 		fetch.Request.Indices, fetch.Request.Base = duties.activeSet.ListUncovered(registry), duties.activeSet.Set
 	}
 	return fetch
+}
+
+// hasCheckedKeys reports whether an attester response has named the public keys of registry. The first set of its validators
+// cannot be from the committees, so any set shows that.
+func (s *Schedule) hasCheckedKeys(registry *dutyset.Registry) bool {
+	hasSameMembers := func(k *keyedSet) bool { return k.HasMembersOf(registry) }
+	return slices.ContainsFunc(s.duties, func(duties *epochDuties) bool {
+		return duties.endpoint == dutyset.AttesterEndpoint && slices.ContainsFunc(duties.sets, hasSameMembers)
+	})
 }
 
 // findExpectedCommittee returns the previous epoch's sync committee if its members' rows are enough to renew it, or nil.

@@ -68,16 +68,23 @@ func TestPrefetchOfALongListIsEarlyAndFollowsTheCurrentEpoch(t *testing.T) {
 }
 
 // Only the attester endpoint shows a public key that the lookup has wrong.
-func TestPrefetchNeverReadsTheCommittees(t *testing.T) {
+func TestOnlyASetThatIsNeededAtOnceAndIsNotTheFirstMayReadTheCommittees(t *testing.T) {
 	now := clock.Reading{Estimate: testSpec.EpochStart(testEpoch + 1).Add(-time.Minute), Elapsed: clock.Instant(time.Hour)}
-	fetches, _ := newScheduleWithoutSets(t, 4).AppendFetches(nil, &now, 0)
-	actual := map[duty.Epoch]bool{}
-	for _, fetch := range fetches {
-		if fetch.Request.Kind == exchange.FetchDuties && fetch.Request.Endpoint == dutyset.AttesterEndpoint {
-			actual[fetch.Request.Epoch] = fetch.Request.MayReadCommittees
+	for _, hasOrphanedSet := range []bool{false, true} {
+		s, actual := newScheduleWithoutSets(t, 4), map[duty.Epoch]bool{}
+		if hasOrphanedSet {
+			set, err := dutyset.NewBuilder(testSpec, s.GetRegistry(), dutyset.AttesterEndpoint, testEpoch).BuildSet(duty.Root{2})
+			require.NoError(t, err)
+			s.AddSet(dutyset.AttesterEndpoint, testEpoch, set, false)
 		}
-	}
-	if expected := map[duty.Epoch]bool{testEpoch: true, testEpoch + 1: false}; !maps.Equal(actual, expected) {
-		t.Errorf("MayReadCommittees by epoch is %v, expected %v", actual, expected)
+		fetches, _ := s.AppendFetches(nil, &now, 0)
+		for _, fetch := range fetches {
+			if fetch.Request.Kind == exchange.FetchDuties && fetch.Request.Endpoint == dutyset.AttesterEndpoint {
+				actual[fetch.Request.Epoch] = fetch.Request.MayReadCommittees
+			}
+		}
+		if expected := map[duty.Epoch]bool{testEpoch: hasOrphanedSet, testEpoch + 1: false}; !maps.Equal(actual, expected) {
+			t.Errorf("MayReadCommittees by epoch is %v, expected %v", actual, expected)
+		}
 	}
 }
