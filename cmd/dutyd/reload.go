@@ -16,7 +16,7 @@ func newReloadCommand() *cobra.Command {
 	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
 		changes, err := session.Reload(command.Context())
 		return printResult(&session, func(changes duty.ValidatorChanges) string {
-			return display.FormatChanges(changes) + "The tokens and the certificate are now those of their files.\n"
+			return display.FormatChanges(changes) + "Any token and certificate files were reread too.\n"
 		}, changes, err)
 	})
 }
