@@ -55,7 +55,7 @@ func (s *Set) getBinding(registry *Registry) *binding {
 }
 
 func (s *Set) newBinding(registry *Registry) *binding {
-	omitted := slices.DeleteFunc(slices.Clone(s.omitted), func(index duty.ValidatorIndex) bool { return !registry.IsActive(index, s.Epoch) })
+	omitted := registry.selectActive(s.omitted, s.Epoch)
 	b := &binding{registryToken: registry.token, omitted: omitted, uncovered: slices.Clone(omitted), slots: make([]boundSlot, len(s.slots))}
 	b.omittedExits = s.findOmittedExits(registry)
 	for position := range registry.findPositionsNotIn(s.members) {
@@ -74,6 +74,18 @@ func (s *Set) newBinding(registry *Registry) *binding {
 		b.uncoveredClusters[registry.clusters[position]] = true
 	}
 	return b
+}
+
+// selectActive returns the elements of indices, which is sorted, that are active in epoch.
+func (r *Registry) selectActive(indices []duty.ValidatorIndex, epoch duty.Epoch) (active []duty.ValidatorIndex) {
+	position := 0
+	for _, index := range indices {
+		position = r.seekIndex(position, index)
+		if position < len(r.indices) && r.indices[position] == index && r.lifetimes[position].containsEpoch(epoch) {
+			active = append(active, index)
+		}
+	}
+	return active
 }
 
 // CoversRegistry reports whether the set determines the duties of all confirmed validators of registry.

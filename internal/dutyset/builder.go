@@ -135,8 +135,8 @@ func (b *Builder) BuildSet(dependentRoot duty.Root) (*Set, error) {
 	return set, nil
 }
 
-// checkAttesters rejects a second attestation of a validator, and records the active validators that have none,
-// and the inactive ones that have one.
+// checkAttesters rejects a second attestation of a validator, and records the validators that have none, active or not:
+// a later lookup can correct their lifetimes.
 func (b *Builder) checkAttesters() error {
 	set := b.set
 	hasDuty := make([]bool, len(set.members.indices))
@@ -148,15 +148,17 @@ func (b *Builder) checkAttesters() error {
 			hasDuty[r.position] = true
 		}
 	}
-	var inactiveAttesters []duty.ValidatorIndex
+	set.doubted = slices.Clone(set.omitted)
 	for position, index := range set.members.indices {
-		if isActive := b.registry.lifetimes[position].containsEpoch(set.Epoch); isActive && !hasDuty[position] {
+		if !hasDuty[position] {
 			set.omitted = append(set.omitted, index)
-		} else if !isActive && hasDuty[position] {
-			inactiveAttesters = append(inactiveAttesters, index)
+		}
+		if b.registry.lifetimes[position].containsEpoch(set.Epoch) != hasDuty[position] {
+			set.doubted = append(set.doubted, index)
 		}
 	}
-	set.doubted = slices.Compact(slices.Sorted(slices.Values(append(inactiveAttesters, set.omitted...))))
+	slices.Sort(set.doubted)
+	set.doubted = slices.Compact(set.doubted)
 	return nil
 }
 
