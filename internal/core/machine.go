@@ -226,7 +226,8 @@ func (m *Machine) reconcileState() {
 	m.updateJustification()
 	m.firer.ProcessDueWork()
 	m.maintainStreams()
-	m.dispatchNeeds(m.listNeeds())
+	m.dispatcher.Dispatch(m.now.Elapsed, m.listNeeds(), &m.effects.Changes)
+	m.chargeProbeBudgets()
 	m.saveState()
 	m.effects.Fatal = m.findFatalError()
 }

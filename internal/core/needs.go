@@ -40,6 +40,7 @@ func (m *Machine) listNeeds() []dispatch.Need {
 			m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, 0, 0, true))
 		}
 	}
+	m.postponeProbes(list.needs)
 	for index := range list.fetches {
 		fetch := &list.fetches[index]
 		if fetch.Request.Kind != exchange.FetchDuties || m.identity.IsSlotDurationProven() {

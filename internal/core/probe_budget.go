@@ -10,8 +10,8 @@ import (
 // A response that contradicts a view starts a new probe, which has no backoff. A load balancer with backends on two
 // branches can do that without an end.
 //
-// Invariant: whatever an upstream answers, it gets probeBurstCount requests for its head or a root, one more per
-// probeInterval, and those of one step.
+// Invariant: whatever an upstream answers, no probe is sent once its requests for the head or a root exceed
+// probeBurstCount plus one per probeInterval.
 const (
 	// probeBurstCount covers several probes that need all their repetitions for both boundaries.
 	probeBurstCount = 200
@@ -22,8 +22,9 @@ func isProbeRequest(kind exchange.RequestKind) bool {
 	return kind == exchange.FetchHead || kind == exchange.ProbeRoot
 }
 
-// dispatchNeeds sends the requests for needs, apart from the probes of an upstream whose budget is spent.
-func (m *Machine) dispatchNeeds(needs []dispatch.Need) {
+// postponeProbes removes the sources of the probes among needs whose upstream has spent its budget. It must not get the
+// requests of a branch check: further responses would each add a check while those wait.
+func (m *Machine) postponeProbes(needs []dispatch.Need) {
 	for index := range needs {
 		if need := &needs[index]; isProbeRequest(need.Request.Kind) && len(need.Sources) > 0 {
 			readyAt := m.upstreams[need.Scope.Upstream].probeBudgetFullAt.Add(-probeBurstCount * probeInterval)
@@ -33,7 +34,10 @@ func (m *Machine) dispatchNeeds(needs []dispatch.Need) {
 			}
 		}
 	}
-	m.dispatcher.Dispatch(m.now.Elapsed, needs, &m.effects.Changes)
+}
+
+// chargeProbeBudgets counts the requests of this step, those of branch checks too.
+func (m *Machine) chargeProbeBudgets() {
 	for index := range m.effects.Requests {
 		if request := &m.effects.Requests[index]; isProbeRequest(request.Kind) {
 			u := &m.upstreams[request.Upstream]
