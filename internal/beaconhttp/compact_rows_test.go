@@ -30,13 +30,19 @@ func FuzzCompactRows(f *testing.F) {
 	})
 }
 
-// executeBothDecoders returns the results of rows with and without a space before each comma. The latter arrive a byte at a time.
+// executeBothDecoders returns the results of rows with and without a space before each comma. The latter must give one
+// result whether they arrive at once or a byte at a time.
 func executeBothDecoders(t *testing.T, request exchange.Request, rows ...string) (general, compact exchange.Response) {
 	openCompactBody := func() io.Reader {
 		return iotest.OneByteReader(strings.NewReader(formatResponse(strings.Join(rows, ","))))
 	}
 	general = newBodyClient(t, formatResponse(strings.Join(rows, " ,"))).Execute(t.Context(), request, nil)
-	return general, newReaderClient(t, openCompactBody).Execute(t.Context(), request, nil)
+	compact = newReaderClient(t, openCompactBody).Execute(t.Context(), request, nil)
+	buffered := newBodyClient(t, formatResponse(strings.Join(rows, ","))).Execute(t.Context(), request, nil)
+	if !reflect.DeepEqual(buffered.Set, compact.Set) || !reflect.DeepEqual(buffered.Registry, compact.Registry) {
+		t.Errorf("the result of one read is %+v, expected %+v as of single bytes", buffered, compact)
+	}
+	return general, compact
 }
 
 // FuzzCompactLookupRows is FuzzCompactRows for rows with a nested object and unused members. The layout is that of the first row.
