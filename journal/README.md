@@ -102,6 +102,7 @@ the fix, its cost and its test.
 | | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, its ablation, those that remain by choice, and the review of changed tests |
 | | [Exemption review](exemption-review.md) | A verdict on each exemption of the checker and each weakened test |
 | | [Review of the limits](review-of-limits.md) | A second model's verdict on each pair of indistinguishable situations, and on the lists of changed tests |
+| | [Review of the tools and the speed work](review-of-tools-and-speed.md) | A second model's verdict on the faster fetching, the handover and the changed tests, and three wrong answers that it found |
 | | [Checker comparison](checker-comparison.md) | What only the old checker reports, the new one's errors, and seeds that no scheduler could pass |
 | | [Independent checker](independent-checker.md) | Judging from the ground truth and three outcomes, with five totals that have no exemption |
 | | [Convergence](convergence.md) | After its faults end, a node must answer as a new one does |
