@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-	dto "github.com/prometheus/client_model/go"
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
 
 	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/httpapi"
@@ -56,11 +54,17 @@ func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options Ex
 	})
 	accessPoller := &poller{subject: "tokens and certificates", logger: options.Logger}
 	go accessPoller.pollUntilCancelled(ctx, options.AccessPollInterval, held.reloadFiles)
-	collector, registry, mux := newQuorumCollector(), prometheus.NewRegistry(), http.NewServeMux()
-	registry.MustRegister(collector)
-	mux.Handle("GET /metrics", httpapi.ProtectHandler(&held.Guard, func(grant *access.Grant) http.Handler {
-		return promhttp.HandlerFor(scopedGatherer{registry, grant}, promhttp.HandlerOpts{})
-	}))
+	compress, err := gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed))
+	if err != nil {
+		return err
+	}
+	collector, mux := newQuorumCollector(), http.NewServeMux()
+	mux.Handle("GET /metrics", compress(httpapi.ProtectHandler(&held.Guard, func(grant *access.Grant) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+			_ = collector.report.Load().writeMetrics(writer, grant) // An error means that the client has disconnected.
+		})
+	})))
 	server := &http.Server{Handler: mux, ReadTimeout: exporterTimeout, WriteTimeout: exporterTimeout}
 	context.AfterFunc(ctx, func() { server.Close() })
 	options.Logger.Info("dutyd started", "command", "quorum", "url", held.formatURL(listener))
@@ -78,28 +82,4 @@ func (o *ExporterOptions) reloadTargets(monitor *inspect.Monitor) error {
 	}
 	monitor.SetTargets(targets)
 	return nil
-}
-
-// scopedGatherer gives a token with clusters only their series, and the two that say whether those are current.
-type scopedGatherer struct {
-	all   prometheus.Gatherer
-	grant *access.Grant
-}
-
-func (g scopedGatherer) Gather() ([]*dto.MetricFamily, error) {
-	families, err := g.all.Gather()
-	if !g.grant.IsScoped() {
-		return families, err
-	}
-	isGranted := func(label *dto.LabelPair) bool {
-		return label.GetName() == "cluster_id" && g.grant.HasCluster(label.GetValue())
-	}
-	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
-		if name := family.GetName(); name != "dutyd_quorum_complete" && name != "dutyd_quorum_report_age_seconds" {
-			family.Metric = slices.DeleteFunc(family.Metric, func(series *dto.Metric) bool {
-				return !slices.ContainsFunc(series.GetLabel(), isGranted)
-			})
-		}
-		return len(family.Metric) == 0
-	}), err
 }

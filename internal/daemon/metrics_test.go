@@ -1,16 +1,21 @@
 package daemon
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/inspect"
 	"bifrost.internal/dutyd/internal/telemetry"
@@ -35,10 +40,14 @@ func newGatewayGatherer(t *testing.T) prometheus.GathererFunc {
 
 func TestManualListsEveryMetric(t *testing.T) {
 	registry := newMetricsRegistry("version", &logWriter{}, &reloader{})
-	exporter := newQuorumCollector()
 	quorum := inspect.Quorum{Operators: []inspect.Operator{{}}, Clusters: []inspect.Cluster{{WithoutSigner: []string{""}}}}
-	exporter.report.Store(&quorumReport{Quorum: quorum})
-	registry.MustRegister(exporter)
+	exporter := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		var text bytes.Buffer
+		require.NoError(t, (&quorumReport{Quorum: quorum}).writeMetrics(&text, &access.Grant{}))
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(&text)
+		return slices.Collect(maps.Values(families)), err
+	})
 	observer := telemetry.New(slog.New(slog.DiscardHandler), func() duty.NodeStatus {
 		return duty.NodeStatus{
 			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{{Type: duty.Attester, DependentRoot: duty.Root{1}}, {Type: duty.Proposer, DependentRoot: duty.Root{2}}},
@@ -48,7 +57,7 @@ func TestManualListsEveryMetric(t *testing.T) {
 	_, err := observer.Register(registry)
 	require.NoError(t, err)
 	observer.ObserveRequest("upstream", exchange.Request{}, exchange.Response{}, 0)
-	families, err := prometheus.Gatherers{registry, newGatewayGatherer(t)}.Gather()
+	families, err := prometheus.Gatherers{registry, exporter, newGatewayGatherer(t)}.Gather()
 	require.NoError(t, err)
 
 	var reference string

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"bifrost.internal/dutyd/internal/inspect"
 )
 
@@ -17,28 +15,11 @@ type quorumReport struct {
 	startedAt  time.Time
 }
 
-// quorumCollector exports the last report.
-type quorumCollector struct {
-	report                            atomic.Pointer[quorumReport]
-	margin, dissenting, withoutSigner *prometheus.Desc
-	operatorUp, complete, age         *prometheus.Desc
-}
+// quorumCollector holds the last report.
+type quorumCollector struct{ report atomic.Pointer[quorumReport] }
 
 func newQuorumCollector() *quorumCollector {
-	describe := func(name, help string, labels ...string) *prometheus.Desc {
-		return prometheus.NewDesc("dutyd_quorum_"+name, help, labels, nil)
-	}
-	c := &quorumCollector{
-		margin: describe("margin",
-			"Operators that the cluster can still lose. Absent if it is idle or its margin is unknown.", "cluster_id"),
-		dissenting: describe("dissenting_operators",
-			"Operators of the cluster that are not on its most common chain and root.", "cluster_id"),
-		withoutSigner: describe("operators_without_signer",
-			"Operators of the cluster at which no signer receives some of its duties. Absent if there is none.", "cluster_id"),
-		operatorUp: describe("operator_up", "1 if the operator has sent its status.", "url"),
-		complete:   describe("complete", "0 if the report can lack a cluster or its margin. The log says why."),
-		age:        describe("report_age_seconds", "Time since the requests of the report began."),
-	}
+	c := &quorumCollector{}
 	c.report.Store(&quorumReport{startedAt: time.Now()})
 	return c
 }
@@ -69,38 +50,5 @@ func (c *quorumCollector) updateReports(ctx context.Context, monitor *inspect.Mo
 			logChange("report", "")
 		}
 		time.Sleep(monitor.GetInterval())
-	}
-}
-
-// Describe implements prometheus.Collector.
-func (c *quorumCollector) Describe(descriptors chan<- *prometheus.Desc) {
-	for _, descriptor := range []*prometheus.Desc{c.margin, c.dissenting, c.withoutSigner, c.operatorUp, c.complete, c.age} {
-		descriptors <- descriptor
-	}
-}
-
-// Collect implements prometheus.Collector. Cluster IDs are valid UTF-8, because they were decoded from JSON.
-func (c *quorumCollector) Collect(samples chan<- prometheus.Metric) {
-	emit := func(descriptor *prometheus.Desc, value float64, labels ...string) {
-		sample, err := prometheus.NewConstMetric(descriptor, prometheus.GaugeValue, value, labels...)
-		if err != nil {
-			sample = prometheus.NewInvalidMetric(descriptor, err)
-		}
-		samples <- sample
-	}
-	report := c.report.Load()
-	emit(c.complete, convertBoolToGauge(report.isComplete))
-	emit(c.age, time.Since(report.startedAt).Seconds())
-	for _, operator := range report.Operators {
-		emit(c.operatorUp, convertBoolToGauge(operator.Up), operator.URL)
-	}
-	for _, cluster := range report.Clusters {
-		if cluster.State != inspect.ClusterIdle && cluster.State != inspect.ClusterUnknown {
-			emit(c.margin, float64(cluster.Margin), cluster.ID)
-			emit(c.dissenting, float64(len(cluster.Dissenting)), cluster.ID)
-		}
-		if len(cluster.WithoutSigner) > 0 {
-			emit(c.withoutSigner, float64(len(cluster.WithoutSigner)), cluster.ID)
-		}
 	}
 }
