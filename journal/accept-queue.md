@@ -57,3 +57,26 @@ five alternating runs on a loaded host with `GOMAXPROCS=2`:
 
 The last is in `experiments/acceptqueue`. It was not adopted: it leaves no slack under the 50 ms of a query, and it holds up to 4,096 descriptors outside the
 connection limit, which the store can need. A backlog of 2,048 with a bound on those descriptors is the next thing to measure.
+
+## Draining the queue
+
+`bench -cases storm`, on two processors of a busy machine; the worst of three storms, in one run each. A raw `accept4` costs about 3 µs, and serving a connection 50 to 100. So each
+`Accept` now moves the kernel's queue into the process, up to the connection limit, and serves the newest first. A query after a pause then passes the abandoned connections, which
+removes the reason for a short backlog.
+
+| | Backlog 511 | Backlog 4,096 | Also drained, newest first |
+|-|-|-|-|
+| The last of 10,000 subscribers is connected | 8,612 | 1,372 | 899 |
+| Slowest query on an established connection meanwhile | 33 | 89 | 13 |
+| Slowest query on a new one | 2,914 | 1,176 | 576 |
+| The last of 2,000 queries on new connections | 2,055 | 140 | 161 |
+| A query after a pause with a full queue | 9 | 82 | 21 |
+
+| 10,000 subscribers with TLS | Before | Handshakes in a low-priority queue | In the queue of `Accept` |
+|-|-|-|-|
+| Established queries: p99; slowest | 64; 165 | 18; 96 | 6; 42 |
+| Query on a new connection, p50 | 112 | 2,437 | 6 |
+| RSS, MiB | 221 | 360 | 205 |
+
+With a queue of their own, accepting outran the handshakes, and thousands of them waited in order with their buffers. A query that connects while a storm is still arriving is buried
+under it. Telling the two apart needs the request, which TLS hides. The descriptor table now starts at 8,192, which is 48 KiB more of the kernel's memory per process.

@@ -37,3 +37,90 @@ The 11% of waiting is the barrier after each batch of 32 goroutines.
 
 **Why the last were last.** They were last in the queue: from half to last the curve is a straight line, as the limit's is. The worst instants at 400,000 are those of
 the reorg's slot, where fetches (35%) and the collector (17%) held both processors for 60 ms before the first stream was served.
+
+## After the dispatcher writes events itself (`797ee829`)
+
+From here on, times are from an otherwise idle machine with 32 AMD EPYC cores, which ran four such cases side by side. A write costs 17 µs there, so its limit is higher.
+Commas separate alternating runs. Shares are still from the Xeon.
+
+| 400,000 validators | Before | After | Limit |
+|-|-|-|-|
+| Slot: 90%; last | 162, 166, 195; 210, 237, 230 | 118, 111, 117; 133, 120, 128 | 76-79; 82-88 |
+| Attestation: 90%; last | 38, 41, 46; 41, 45, 51 | 40, 29, 31; 44, 33, 33 | 21-24; 23-28 |
+| Aggregation: 90%; last | 47, 49, 51; 51, 53, 56 | 38, 35, 37; 41, 38, 40 | 21-24; 24-27 |
+| Query: typical; slowest 1% from; slowest | 0.4; 20, 26, 20; 110, 88, 65 | 0.4; 6.1, 5.8, 6.5; 37, 24, 34 | 0.4; 10-11; 23-31 |
+| Queries over 50 ms | 670, 697, 89 | 0, 0, 0 | 0 |
+| A slot event's computing; sending; waiting | 61%; 28%; 11% | 48%; 37%; 15% | |
+
+## Now (`0d3faa9e`)
+
+Each cell is the median of three runs, except the ratios and the slowest query.
+
+| Validators | Event | Half | 90% | Last | Limit: half; 90%; last | p99 ÷ limit's | Computing | Sending | Waiting |
+|-|-|-|-|-|-|-|-|-|-|
+| 120,000 | Slot | 59 | 103 | 114 | 43; 77; 86 | 1.9, 1.5, 1.1 | 47% | 45% | 8% |
+| | Attestation | 12 | 18 | 20 | 7.0; 11; 14 | 2.5, 1.7, 2.1 | 41% | 27% | 32% |
+| | Aggregation | 13 | 20 | 22 | 5.9; 10; 12 | 3.5, 1.2, 1.8 | 53% | 24% | 23% |
+| 400,000 | Slot | 63 | 107 | 118 | 42; 78; 88 | 1.5, 1.9, 1.2 | 47% | 46% | 7% |
+| | Attestation | 19 | 33 | 37 | 12; 21; 25 | 4.2, 2.9, 1.2 | 50% | 25% | 25% |
+| | Aggregation | 22 | 36 | 40 | 12; 23; 25 | 1.9, 1.7, 2.3 | 50% | 33% | 17% |
+| 400,000, TLS and scopes | Slot | 68 | 122 | 134 | 49; 83; 96 | 2.0, 1.8, 1.3 | | | |
+| | Attestation | 24 | 38 | 41 | 14; 24; 27 | 3.0, 2.9, 1.8 | | | |
+| | Aggregation | 25 | 42 | 47 | 13; 24; 27 | 2.4, 2.0, 1.9 | | | |
+| 1,000,000 | Slot | 57 | 103 | 115 | 44; 77; 86 | 1.7, 2.0, 2.4 | | | |
+| | Attestation | 29 | 50 | 55 | 19; 33; 37 | 3.7, 1.8, 3.8 | | | |
+| | Aggregation | 37 | 60 | 67 | 21; 37; 41 | 3.0, 3.7, 5.3 | | | |
+
+The disk is under 1% of the samples, and 1 to 3 ms of a duty's waiting.
+
+| Validators | Typical query | Slowest 1% from | Slowest | Over 50 ms | Limit: typical; 1%; slowest | `861022f`: slowest; over 50 ms |
+|-|-|-|-|-|-|-|
+| 120,000 | 0.36 | 4.8 | 20, 35, 22 | 0, 0, 0 | 0.39; 9.5; 23 | 119, 131, 81; 1,280, 923, 462 |
+| 400,000 | 0.37 | 6.6 | 37, 29, 22 | 0, 0, 0 | 0.40; 11; 30 | 208, 337, 383; 13,400, 14,479, 15,111 |
+| 400,000, TLS and scopes | 0.37 | 7.4 | 33, 31, 29 | 0, 0, 0 | 0.37; 11; 32 | |
+| 1,000,000 | 0.42 | 12 | 76, 70, 51 | 9, 97, 1 | 0.41; 11; 23 | |
+
+On the busy Xeon, under `perf`, one run at 400,000 had 6 queries over 50 ms. There `ca7908d` had 151, 22 and 140 at 120,000, and slot events at a p99 of 202 to 254. It has no
+metrics per cluster, so its load is lighter.
+
+## Each change's gain
+
+| Change | Measured | Without | With |
+|-|-|-|-|
+| The dispatcher writes events itself, with one timer for all heartbeats, a backoff check only after a write, and one clock read per event. These were not separated. | The second table, which includes the next row | | |
+| The decoding of a large set waits for the deliveries | 400,000: slot p99 | 286, 202, 160 | 143, 183, 138 |
+| A collection that is near runs 200 ms before a due time | 400,000: slowest query | 43, 52, 38 | 37, 29, 22 |
+| | Slot p99; attestation; aggregation | 160, 144, 209; 68, 62, 75; 77, 111, 53 | 143, 183, 138; 118, 80, 39; 60, 46, 73 |
+| | The collector's share of an attestation's time (Xeon, one run) | 2% to 6% | 0 |
+| A token's clusters are found by binary search | TLS, 100,000 clusters in the token: user time; expired events (Xeon, one run) | 97% of a core; 3,495 | 56%; 0 |
+| The exporter writes text instead of an object per series | A scrape of 100,000; 250,000 clusters (Xeon) | 569, 576, 522; 1,527, 1,477, 1,398 | 29, 31, 30; 84, 82, 70 |
+| The Go client's pool has 64 connections | The last of 1,250 queries, p50; maximum of 20 (Xeon) | 88, 95, 90; 235, 239, 242 | 25, 28, 29; 31, 38, 38 |
+| | With 16; 32 connections, maximum | | 49, 53, 42; 40, 39, 40 |
+| An exit skips the streams' bookkeeping, and closes the poller last | Exit with 10,000 streams (Xeon; limit 85 to 99) | 137, 134, 141 | 133, 129, 151 |
+| It closes them in their order, from a shared counter | | 133, 129, 151 | 120, 122, 120 |
+
+The early collection's gain in p99 is within the noise of three runs. It stays for the queries, and because the bound is real: in six runs with `GOGC=1000` the median
+p99 of slot events, attestations and aggregations was 128, 50 and 47, against 158, 74 and 60. [The accept queue](accept-queue.md#draining-the-queue) has the storms.
+
+## What failed
+
+- **Deliveries that never yield,** as the limit's: 516 queries over 50 ms, and no faster slot event. With only one of the two writers yielding, the slowest query took 33 and 58.
+- **Moving a writer off a shared processor** (`experiments/spreadworkers`). Traces on the Xeon show both writers' threads on one processor for 20 to 100 ms while the other idles,
+  in about a third of the instants. The first attempt moved both threads, back and forth. The second changed nothing on the idle machine: slot p99 was 118 to 208 against 128 to 227, in six runs.
+- **The first guess about collections.** Three runs with `GOGC=400` showed almost no gain, and I dropped the idea until six with 1,000 did.
+- Not built: a cache of encoded headers, for at most 5%; `io_uring`, because entering the kernel is a small part of a write.
+
+## What stands in the way
+
+The last stream of a typical instant is at 1.3 to 1.8 times the limit. The target of 1.5 for p99 is missed, and a run's p99 is its worst instant.
+
+1. **Sending.** On two processors the limit itself needs 84 to 111 ms for 10,000 streams, so 13% to 25% of slot events arrive over 100 ms after their due time. Only more processors or fewer streams change that.
+2. **Work per stream.** Reading the log, the clock and encoding are a quarter of a slot event's busy time and a third of a duty's, spread over cache misses with none above 4%. The limit does none of it.
+3. **The reorg's instant.** A duty that resolves late fires while the next epoch's set is decoded. In the trace of the slowest attestation, its first stream had it 82 ms after the firing. Both processors alternated
+   between decoding and the actor, which takes a step for every 512 rows. Decoding waits for deliveries, but not for a commit.
+4. **The kernel's placement of threads,** above: most of the waiting.
+
+At 1,000,000 validators the node breaks. Up to 97 queries take over 50 ms, and in one run of three, 5,289 events of duties that had resolved late after the reorg expired on their way.
+More than 11,900 streams were not tried, because the open file limit was 20,000.
+
+**The exit** takes 1.3 times as long as closing the sockets, which alone takes 93 to 95 ms. 10 ms of the rest is the kernel's release of the process's memory.
