@@ -60,7 +60,7 @@ connection limit, which the store can need. A backlog of 2,048 with a bound on t
 
 ## Draining the queue
 
-`bench -cases storm`, on two processors of a busy machine; the worst of three storms, in one run each. A raw `accept4` costs about 3 µs, and serving a connection 50 to 100. So each
+`bench -cases storm`, on two processors of a busy machine; the worst of three storms, in one run each. A raw `accept4` costs under 5 µs, and serving a connection 50 to 100. So each
 `Accept` now moves the kernel's queue into the process, up to the connection limit, and serves the newest first. A query after a pause then passes the abandoned connections, which
 removes the reason for a short backlog.
 

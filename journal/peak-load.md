@@ -91,7 +91,7 @@ metrics per cluster, so its load is lighter.
 | The decoding of a large set waits for the deliveries | 400,000: slot p99 | 286, 202, 160 | 143, 183, 138 |
 | A collection that is near runs 200 ms before a due time | 400,000: slowest query | 43, 52, 38 | 37, 29, 22 |
 | | Slot p99; attestation; aggregation | 160, 144, 209; 68, 62, 75; 77, 111, 53 | 143, 183, 138; 118, 80, 39; 60, 46, 73 |
-| | The collector's share of an attestation's time (Xeon, one run) | 2% to 6% | 0 |
+| | The collector's share of a slot event's time (Xeon, one run) | 5% | 0 |
 | A token's clusters are found by binary search | TLS, 100,000 clusters in the token: user time; expired events (Xeon, one run) | 97% of a core; 3,495 | 56%; 0 |
 | The exporter writes text instead of an object per series | A scrape of 100,000; 250,000 clusters (Xeon) | 569, 576, 522; 1,527, 1,477, 1,398 | 29, 31, 30; 84, 82, 70 |
 | The Go client's pool has 64 connections | The last of 1,250 queries, p50; maximum of 20 (Xeon) | 88, 95, 90; 235, 239, 242 | 25, 28, 29; 31, 38, 38 |
@@ -100,11 +100,11 @@ metrics per cluster, so its load is lighter.
 | It closes them in their order, from a shared counter | | 133, 129, 151 | 120, 122, 120 |
 
 The early collection's gain in p99 is within the noise of three runs. It stays for the queries, and because the bound is real: in six runs with `GOGC=1000` the median
-p99 of slot events, attestations and aggregations was 128, 50 and 47, against 158, 74 and 60. [The accept queue](accept-queue.md#draining-the-queue) has the storms.
+p99 of slot events, attestations and aggregations was 128, 50 and 47, against 158, 74 and 60 (both with `experiments/spreadworkers`). [The accept queue](accept-queue.md#draining-the-queue) has the storms.
 
 ## What failed
 
-- **Deliveries that never yield,** as the limit's: 516 queries over 50 ms, and no faster slot event. With only one of the two writers yielding, the slowest query took 33 and 58.
+- **Deliveries that never yield,** as the limit's: 516 queries over 50 ms, for a slot p99 of 116 against 135 (one run each). With only one of the two writers yielding, the slowest query took 33 and 58.
 - **Moving a writer off a shared processor** (`experiments/spreadworkers`). Traces on the Xeon show both writers' threads on one processor for 20 to 100 ms while the other idles,
   in about a third of the instants. The first attempt moved both threads, back and forth. The second changed nothing on the idle machine: slot p99 was 118 to 208 against 128 to 227, in six runs.
 - **The first guess about collections.** Three runs with `GOGC=400` showed almost no gain, and I dropped the idea until six with 1,000 did.
@@ -114,7 +114,7 @@ p99 of slot events, attestations and aggregations was 128, 50 and 47, against 15
 
 The last stream of a typical instant is at 1.3 to 1.8 times the limit. The target of 1.5 for p99 is missed, and a run's p99 is its worst instant.
 
-1. **Sending.** On two processors the limit itself needs 84 to 111 ms for 10,000 streams, so 13% to 25% of slot events arrive over 100 ms after their due time. Only more processors or fewer streams change that.
+1. **Sending.** On two processors the limit itself needs 84 to 111 ms for 10,000 streams, so an event is `late` at any overhead: 13% to 25% of the node's, and up to 7% of the limit's. Only more processors or fewer streams change that.
 2. **Work per stream.** Reading the log, the clock and encoding are a quarter of a slot event's busy time and a third of a duty's, spread over cache misses with none above 4%. The limit does none of it.
 3. **The reorg's instant.** A duty that resolves late fires while the next epoch's set is decoded. In the trace of the slowest attestation, its first stream had it 82 ms after the firing. Both processors alternated
    between decoding and the actor, which takes a step for every 512 rows. Decoding waits for deliveries, but not for a commit.
