@@ -1,6 +1,6 @@
 # Review of the tools and the speed work
 
-A model that wrote none of this code reviewed the commits after `cce67b9d`: the fetch path, the handover, and each changed test. It wrote one of the fixes, `65eaee66`,
+A model that wrote none of this code reviewed the commits after `cce67b9d`, up to `d2a561da`: the fetch path, the handover, and each changed test. It wrote one of the fixes, `65eaee66`,
 which nobody else has reviewed. A verdict is from **reading only**, unless its row names a run. Access, `explain`, serving and the changes of the vote and the fences
 were read only through their changed tests.
 
@@ -15,7 +15,7 @@ Three wrong answers were found, each with a test that failed. All three are fixe
 | `a0852e29` | A sync committee's renewal | **Wrong.** If the answer for an added member had no row, the other members confirmed the merged committee until its period ended, instead of for two epochs. The test ran ten renewals. Fixed by `2923a696`. The period's boundary is right: nothing is renewed across it. |
 | `3ff75dee`, `ebb35e42`, `3325c600` | Sets before the lookup's vote | Keys are compared again, also for a response in flight. Lifetimes were not; see below. |
 | `1a6537de`, `07d2d1cf`, `bc26ff22` | Cancelled hedges, concurrent lookups | They change only which response arrives. One request supplies all rows of a batch. |
-| `dddd382f`, `2b186d0a` | Decoding by layout | Sound. The general decoder reads the first row and each that differs, every member of a row is required, and no parser accepts a backslash. Each of the two fuzzers ran for 30 s. |
+| `dddd382f`, `2b186d0a` | Decoding by layout | Sound. The general decoder reads the first row and each that differs, every member of a row is required, and no parser accepts a backslash. The two fuzzers passed 54,177 and 103,656 inputs. |
 
 **An omitted attester was judged by the lookup of the request.** A forked upstream's lookup shows a validator as exited, another upstream's response omits it, and the right lookup
 then replaces the first. The answer was `not_assigned`. I first blamed the early request, but the script also fails without it, so the fault is older.
