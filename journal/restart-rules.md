@@ -125,6 +125,9 @@ With those fixes, plans 3,001 to 8,000 have no such repeat either, and 45 fail. 
 fences them at its start, which the checker does not expect. Two more are the unsaved fence above. In 7502 a subscriber received an `expired` record that the listing of the
 corrupt store lacks, and in 3360 a corruption turned such a record into a miss. Neither was traced.
 
+At `e6e95c97`, 629 seeds of 1,000 slots from 17001 have no repeat and no lost record. 26 fail, 5 of them with a wrong firing or answer. Only 17218 was shrunk: both upstreams
+are 1.2 s slow at 2 s slots, and the slots stop after the time source has failed. That is probably `slow-upstream-after-reboot`, long after the boot.
+
 ## Result
 
 `TestEveryDutyFiresFromSixSecondsAfterARestart` runs 180 restarts in virtual time: 12 s slots, starts across a whole epoch, downtimes of 0.1 s to 192 s, clocks
