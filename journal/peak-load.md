@@ -116,8 +116,8 @@ The last stream of a typical instant is at 1.3 to 1.8 times the limit. The targe
 
 1. **Sending.** On two processors the limit itself needs 84 to 111 ms for 10,000 streams, so an event is `late` at any overhead: 13% to 25% of the node's, and up to 7% of the limit's. Only more processors or fewer streams change that.
 2. **Work per stream.** Reading the log, the clock and encoding are a quarter of a slot event's busy time and a third of a duty's, spread over cache misses with none above 4%. The limit does none of it.
-3. **The reorg's instant.** A duty that resolves late fires while the next epoch's set is decoded. In the trace of the slowest attestation, its first stream had it 82 ms after the firing. Both processors alternated
-   between decoding and the actor, which takes a step for every 512 rows. Decoding waits for deliveries, but not for a commit.
+3. **The reorg's instant.** A duty that resolves late fires while the next epoch's set is decoded. In one run its first stream had it 82 ms after the firing. That slot's trace shows decoding, a collection that the decoding
+   caused, and 110 ms of the actor, which takes a step for every 512 rows. Decoding waits for deliveries, but not for a commit. Fewer reports of progress are the next thing to try.
 4. **The kernel's placement of threads,** above: most of the waiting.
 
 At 1,000,000 validators the node breaks. Up to 97 queries take over 50 ms, and in one run of three, 5,289 events of duties that had resolved late after the reorg expired on their way.
