@@ -31,7 +31,7 @@ const (
 
 // getConnectionLead returns how long before the measured slots the streams connect.
 func (i *instance) getConnectionLead() time.Duration {
-	if i.Certificate != nil {
+	if i.Certificate != nil && i.Divisor == 1 {
 		return 5 * slotDuration
 	}
 	return 2 * slotDuration
