@@ -49,6 +49,7 @@ type Gateway struct {
 	streamOptions atomic.Pointer[duty.SubscribeOptions]
 	// replicaRegained is closed and replaced at each replicas.Effects.HasRegainedReplica.
 	replicaRegained atomic.Pointer[chan struct{}]
+	liveSlot        atomic.Pointer[liveSlot]
 	inputs          chan replicas.Input
 	// chainKnown is closed once streamOptions is valid.
 	chainKnown chan struct{}
@@ -76,6 +77,7 @@ func New(config Config) (*Gateway, error) {
 	g.queryHTTPClient = cmp.Or(config.HTTPClient, g.newHTTPClient(maxQueryConnectionCount))
 	g.rootCAs.Store(config.RootCAs)
 	g.replicaRegained.Store(new(make(chan struct{})))
+	g.liveSlot.Store(&liveSlot{replaced: make(chan struct{})})
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}

@@ -67,6 +67,7 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 		} else if events, found := f.histories[host]; found {
 			go func() {
 				writeEvents(writer, events...)
+				_, _ = io.WriteString(writer, ": end\n\n") // The gateway can have closed the stream.
 				writer.Close()
 			}()
 		}

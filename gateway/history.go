@@ -22,7 +22,8 @@ func (g *Gateway) rebuildSlot(slot duty.Slot) ([]record.Record, error) {
 	return replicas.RebuildSlot(status.Chain, slot, histories)
 }
 
-// collectHistories returns once each replica of ListVoters has answered or failed, or at the timeout.
+// collectHistories returns once each replica of ListVoters has answered or failed, or at the timeout, which
+// a duty of the live slot can shorten.
 func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (histories []replicas.SlotHistory) {
 	ctx, cancel := context.WithTimeout(g.lifetime, replicas.GetHistoryTimeout(status, g.config.MaxDrift))
 	defer cancel()
@@ -47,21 +48,45 @@ func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (his
 			}
 		}
 	})
+	limitFetches := func(timeout time.Duration) { time.AfterFunc(timeout, cancelFetches) }
+	var failed []replicas.Voter
 	for awaited := replicas.ListVoters(status); len(awaited) > 0; {
+		live := g.liveSlot.Load()
+		if timeout, isLimited := live.GetRebuildTimeout(slot, g.clock.Now().Wall, failed); isLimited {
+			limitFetches(timeout)
+		}
 		select {
 		case history := <-answers:
-			awaited = slices.DeleteFunc(awaited, func(voter replicas.Voter) bool { return voter.Index == history.Index })
+			isSender := func(voter replicas.Voter) bool { return voter.Index == history.Index }
+			awaited = slices.DeleteFunc(awaited, isSender)
+			failed = slices.DeleteFunc(failed, isSender)
+			if history.ID == "" || history.IsPartial {
+				failed = append(failed, history.Voter)
+			}
 			if history.ID != "" {
 				histories = append(histories, history)
 			}
 			if len(histories) == replicas.QuorumSize {
-				time.AfterFunc(replicas.LastHistoryTimeout, cancelFetches)
+				limitFetches(replicas.LastHistoryTimeout)
 			}
+		case <-live.replaced:
 		case <-ctx.Done():
 			return histories
 		}
 	}
 	return histories
+}
+
+// liveSlot is a replicas.LiveSlot with a channel that is closed when a different one is published.
+type liveSlot struct {
+	replicas.LiveSlot
+	replaced chan struct{}
+}
+
+func (g *Gateway) publishLiveSlot(current replicas.LiveSlot) {
+	if g.liveSlot.Load().LiveSlot != current {
+		close(g.liveSlot.Swap(&liveSlot{current, make(chan struct{})}).replaced)
+	}
 }
 
 // replayAttestations passes the events that options selects to the machine. It retries until it has all, or

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/replicas"
 	"bifrost.internal/dutyd/test/harness"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -55,7 +55,6 @@ func TestRebuildUsesAReplicaThatReturns(t *testing.T) {
 
 // Host c has not ended the previous slot, and host a fails after its vote.
 func TestLiveDutyDoesNotWaitForTheHistoryOfAFailedVoter(t *testing.T) {
-	knownbug.ExpectFailure(t, "rebuild-outlasts-a-failed-voter", "the live duty arrived")
 	synctest.Test(t, func(t *testing.T) {
 		f := &fakeReplicas{}
 		g, _ := startGateway(t, f)
@@ -69,6 +68,33 @@ func TestLiveDutyDoesNotWaitForTheHistoryOfAFailedVoter(t *testing.T) {
 		readUntilLiveDuty(t, subscription)
 		if elapsed := time.Since(start); elapsed >= 100*time.Millisecond {
 			t.Errorf("the live duty arrived %s after its second vote, expected less than 100ms", elapsed)
+		}
+	})
+}
+
+// Hosts a and b vote 10 s into the slot, during the rebuild. Host a then stalls, and host c has not ended the slot.
+func TestStalledVoterGetsHalfOfTheRemainingWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{}
+		g, _ := startGateway(t, f)
+		f.update(func() { f.histories = map[string][]duty.Event{"b": {f.newVote(slot - 1)}} })
+		time.Sleep(8900 * time.Millisecond)
+		subscription, err := g.OpenSubscription(t.Context(), duty.SubscribeOptions{FromSlot: new(slot - 1)})
+		require.NoError(t, err)
+		defer subscription.Close()
+		slotEvent := record.NewHeader(&f.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: 1})
+		slotEvent.Status = duty.Late
+		go func() {
+			time.Sleep(100 * time.Millisecond)
+			for _, host := range []string{"a", "b"} {
+				f.sendEvent(host, slotEvent)
+				f.sendVote(host)
+			}
+		}()
+		harness.AssertContains(t, fmt.Sprint(readUntilLiveDuty(t, subscription)), "[unconfirmed fired]")
+		window := g.GetStatus().Clock.Latest.Sub(f.spec.SlotStart(slot + 1)).Abs()
+		if waited := time.Since(f.spec.SlotStart(slot)) - 10*time.Second; waited != window {
+			t.Errorf("the live duty waited %s, expected as long as its remaining window of %s", waited, window)
 		}
 	})
 }

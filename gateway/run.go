@@ -60,6 +60,7 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	if effects.HasRegainedReplica {
 		close(*g.replicaRegained.Swap(new(make(chan struct{}))))
 	}
+	g.publishLiveSlot(g.machine.GetLiveSlot())
 	if effects.Chain != nil && !wasChainKnown {
 		close(g.chainKnown)
 	}

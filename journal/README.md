@@ -13,7 +13,7 @@ the fix, its cost and its test.
 | | [Cursor log](cursor-log.md) | One event log with a cursor per subscriber, instead of queues |
 | | [Beacon API](beacon-api.md) | Stock clients: a verified root for forwarded duties, head events after the vote, and a gate by slot |
 | | [Explaining a slot](explain.md) | Deliveries as runs of event IDs; an absence counts only between linked blocks |
-| | [Replicas](replicas.md) | Two votes of three unchanged nodes, instead of a shared log |
+| | [Replicas](replicas.md) | Two votes of three unchanged nodes, instead of a shared log, and the model of ended slots |
 | | [A gateway's events](gateway-events.md) | One event per validator instead of per batch, and what that costs a signer |
 | | [Clients' histories at a gateway](gateway-histories.md) | An independent record and checker under each fault of a replica, and eight findings |
 | | [Access](access.md) | A scope is the cluster filter; when a polled list is partial; why the chart never runs `init` |

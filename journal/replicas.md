@@ -45,6 +45,26 @@ come from counterexamples of the deterministic simulation, which are plans in `i
   proposal beside a paused replica.
 - **The replica ID is a file outside the store's format**, written without a sync. A new ID is always safe, because a URL counts once too.
 
+## The model with ended slots
+
+[`experiments/replicamodel`](../experiments/replicamodel/README.md) came after those rules. It confirms the cluster in the vote, the repeated
+slot and the wait of 50 ms: without each, it finds a repeat, a silent loss and a false miss. No path performs a duty twice. It also has four
+silent losses of an `expired` event that the product had, and `internal/replicas/order_test.go` has each.
+
+| Counterexample | Rule now |
+|-|-|
+| A replica returns while a cursor is inside a rebuilt slot. The next rebuild has a further duty before the cursor. | A cursor keeps its rebuild until it leaves the slot. |
+| The third history is partial and has no vote yet, which counted as proof of the order. | Only a complete history can abstain. |
+| A cursor comes from an overlapping gateway, and the slot is in memory in another order. This was a documented limit. | The slot repeats unless all three streams have its order. |
+| One history is complete, and a slow replica votes after the rebuild. A resumed stream does not get the slot event with `no_record`. | Each type then has an event without validators, also beside agreed duties. |
+
+The first correction of the third was wrong: three streams can agree on an order that a rebuild does not use. The order must be that one too.
+
+**A fired duty limits the rebuild of the previous slot.** If one of its two voters then failed, the rebuild waited up to 1 s for a slow clock.
+A fixed 40 ms after the first history would make the slot `no_record` whenever two replicas are distant. So two replicas that have ended the
+slot get half of the remaining window, and only a rebuild without two such replicas ends after 40 ms. Each slot event of a replica
+empties the cache of rebuilds, so that a later subscriber gets the whole slot.
+
 ## Queries
 
 Each query goes to all three replicas. With 120,000 validators, one client that asked for whole sets took the gateway to 878 MB, because the

@@ -20,6 +20,9 @@ type position struct {
 	lastRow rowPosition
 	// fromMemory is the progress through the slot's records in memory. The archive can order them differently.
 	fromMemory progress
+	// rebuilt is nil unless a per-validator log has read the slot from the archive. Another read can have other
+	// records before lastID, which the cursor would skip.
+	rebuilt *slotEvents
 	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's records.
 	isRequested bool
 	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered, whatever their sequence.

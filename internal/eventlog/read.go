@@ -132,6 +132,8 @@ func (b *batch) loadSlot(ctx context.Context) error {
 		b.events = slotEvents{slot: slot, records: b.current.getRecords(slot)}
 	case slot >= b.current.heldStart && slot < b.current.heldEnd:
 		return errNoEvent
+	case b.position.rebuilt != nil:
+		b.events = *b.position.rebuilt
 	case slot > b.groupEnd:
 		return errGroupEnded
 	default:
@@ -141,6 +143,9 @@ func (b *batch) loadSlot(ctx context.Context) error {
 		}
 		if b.events = events; b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
 			b.events.err = errNotStored
+		}
+		if b.log.isPerValidator && b.events.err == nil {
+			b.position.rebuilt = new(b.events)
 		}
 	}
 	b.isLoaded = true

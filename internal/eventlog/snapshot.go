@@ -90,7 +90,11 @@ func (s *snapshot) appendRecord(published *record.Record) {
 		if published.Header.ID.Slot > s.headSlot+1 {
 			s.skipSlots(published.Header.ID.Slot)
 		}
-		s.endedSlots = append(s.endedSlots, copyWithoutDefinitions(s.headRecords))
+		ended := copyWithoutDefinitions(s.headRecords)
+		for index := range ended {
+			ended[index].IsOrderUnknown = published.IsOrderUnknown
+		}
+		s.endedSlots = append(s.endedSlots, ended)
 		s.endedBytes += estimateBytes(s.headRecords)
 		s.headSlot, s.headRecords = published.Header.ID.Slot, nil
 	}
@@ -132,7 +136,6 @@ func copyWithoutDefinitions(records []record.Record) []record.Record {
 	copies := make([]record.Record, len(records))
 	for index := range records {
 		copies[index].Header, copies[index].UnresolvedClusters = records[index].Header, records[index].UnresolvedClusters
-		copies[index].IsOrderUnknown = records[index].IsOrderUnknown
 		if first := findRows(records, records[index].Rows); first < index {
 			copies[index].Rows = copies[first].Rows
 		} else {

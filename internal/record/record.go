@@ -32,6 +32,7 @@ type Record struct {
 	// IsRepublished is true if an earlier process has decided the record.
 	IsRepublished bool
 	// IsOrderUnknown is true in the records of a slot that a gateway may have delivered in another order.
+	// In a slot event, it describes the slot that the event ends.
 	IsOrderUnknown bool
 	// IsExpired is true in a Fired record that is delivered as duty.Expired, also before its deadline.
 	IsExpired bool

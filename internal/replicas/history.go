@@ -1,7 +1,6 @@
 package replicas
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -76,39 +75,6 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 		return records, record.ErrNoRecord
 	}
 	return records, nil
-}
-
-// compareRecords follows the usual order of a live slot, so that a cursor from there selects the same remainder.
-func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
-	if a.Header.Status != duty.Expired || b.Header.Status != duty.Expired {
-		return cmp.Compare(a.Header.ID.Sequence, b.Header.ID.Sequence) // It is 0 in an expired record.
-	}
-	return cmp.Or(
-		cmp.Compare(spec.Offset(a.Header.Type, a.Header.Epoch), spec.Offset(b.Header.Type, b.Header.Epoch)),
-		cmp.Compare(a.Header.Type, b.Header.Type),
-		a.Header.FiredAt.Compare(b.Header.FiredAt),
-	)
-}
-
-// isOrderKnown reports whether any gateway has delivered the slot's firings in the order of compareRecords. That holds
-// if all replicas have their records, and each that has voted has cast the same votes in that order.
-func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
-	firings := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool {
-		return r.Header.Status != duty.Expired
-	})
-	for _, history := range histories {
-		votes := slices.DeleteFunc(slices.Clone(history.Events), func(event duty.Event) bool {
-			return event.Status != duty.Fired && event.Status != duty.Expired
-		})
-		isEqual := slices.EqualFunc(votes, firings, func(vote duty.Event, firing record.Record) bool {
-			isSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
-			return isSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
-		})
-		if !history.hasAllRecords() || (len(votes) > 0 && !isEqual) {
-			return false
-		}
-	}
-	return len(histories) == Count
 }
 
 // slotTallies holds the tally of each type.

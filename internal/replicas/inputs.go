@@ -56,7 +56,9 @@ type Effects struct {
 	// HasRegainedReplica is true if a past slot may now be rebuilt from more histories.
 	HasRegainedReplica bool
 
-	notices *noticeSet
+	// hasNewHistory is true if a replica has ended a slot, for which a rebuild may not have waited.
+	hasNewHistory bool
+	notices       *noticeSet
 }
 
 // Apply passes the effects to a log of eventlog.NewPerValidator.
@@ -64,7 +66,7 @@ func (e *Effects) Apply(log *eventlog.Log, archive eventlog.Archive) {
 	if e.Chain != nil {
 		log.Start(e.Chain, archive)
 	}
-	if e.HasRegainedReplica {
+	if e.HasRegainedReplica || e.hasNewHistory {
 		log.DropCachedSlots()
 	}
 	log.Publish(e.Publish)

@@ -52,6 +52,8 @@ type slotState struct {
 	tallies slotTallies
 	// unpublished holds the duties that have two votes, until the slot's event is published.
 	unpublished []record.Record
+	// published holds them afterwards.
+	published []record.Record
 }
 
 // New returns a machine that knows no replica's status yet.
@@ -166,6 +168,7 @@ func (r Received) apply(m *Machine) {
 	case duty.SlotEvent:
 		sender.slot = event.Slot
 		sender.hasSentSlot = true
+		m.effects.hasNewHistory = true
 		m.removeUnusedSlots()
 	case duty.HeadNotice:
 		sender.head = duty.Block{Slot: event.Slot, Root: event.BlockRoot}
@@ -219,11 +222,13 @@ func (m *Machine) removeUnusedSlots() {
 }
 
 func (m *Machine) startSlot(slot duty.Slot) {
+	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.incarnation})
+	slotEvent := record.Record{Header: header}
 	if m.hasPublishedSlot() {
 		m.endSlot(m.getCurrentSlot())
+		slotEvent.IsOrderUnknown = !m.getSlotState(m.getCurrentSlot()).isOrderKnown(m.spec)
 	}
-	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.incarnation})
-	m.effects.Publish = append(m.effects.Publish, record.Record{Header: header})
+	m.effects.Publish = append(m.effects.Publish, slotEvent)
 	m.nextSlot = slot + 1
 	m.hasChangedNotices = true
 	m.removeUnusedSlots()
@@ -239,8 +244,8 @@ func (m *Machine) publishFirings() {
 		if !m.now.Latest.Before(fired.Header.SlotEnd) {
 			fired.Header.Status = duty.Expired
 		}
-		fired.IsOrderUnknown = slot == m.firstSlot // The previous process can have had the votes in another order.
 		m.effects.Publish = append(m.effects.Publish, fired)
+		m.slots[slot].published = append(m.slots[slot].published, fired)
 	}
 	m.slots[slot].unpublished = nil
 }

@@ -129,7 +129,9 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 		rows.Clusters = append(rows.Clusters, key.cluster)
 	}
 	// One complete replica can be on a fork, so the type can have duties that no report names.
-	if unnamed.named.hasQuorum() || (!known.complete.hasQuorum() && len(t.agreed) == 0) {
+	// Without upcoming notices, that also holds beside agreed duties: a slow replica can vote after the count.
+	canNameAll := known.complete.hasQuorum() || (known.isObserved && len(t.agreed) > 0)
+	if unnamed.named.hasQuorum() || !canNameAll {
 		records = append(records, newMiss(header, unnamed.getOutcome(known, duty.Root{}), nil))
 	}
 	return records

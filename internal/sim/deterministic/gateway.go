@@ -215,18 +215,24 @@ func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 	defer func() { p.currentRead = read }()
 	var histories []replicas.SlotHistory
 	var failed []replicas.Voter
+	isCancelled := false // The deadline then cancels the requests, whose partial histories count.
 	awaited, regainedCount := replicas.ListVoters(&status), p.regainedCount
 	for pending := p.shuffleVoters(replicas.ListHistorySources(&status)); ; {
 		if regainedCount != p.regainedCount {
 			pending, failed, regainedCount = append(pending, failed...), nil, p.regainedCount
 		}
+		if timeout, isLimited := p.machine.GetLiveSlot().GetRebuildTimeout(slot, p.readWallClock(), failed); isLimited {
+			deadline = min(deadline, p.now+timeout)
+			isCancelled = true
+		}
 		pending = slices.DeleteFunc(pending, func(voter replicas.Voter) bool {
 			answer, isPending := p.links[voter.Index].readSlot(slot)
-			isDue := !isPending || (p.now >= deadline && len(histories) == replicas.QuorumSize)
+			isDue := !isPending || (p.now >= deadline && isCancelled)
 			if answer != nil && isDue {
 				histories = append(histories, *answer)
 				if len(histories) == replicas.QuorumSize {
 					deadline = min(deadline, p.now+replicas.LastHistoryTimeout)
+					isCancelled = true
 				}
 			}
 			if !isPending {

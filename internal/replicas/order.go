@@ -1,0 +1,68 @@
+package replicas
+
+import (
+	"cmp"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// A cursor can come from any gateway process, live or from a rebuild. A stream can resume after it only in a slot
+// whose firings have one order in all of them. See experiments/replicamodel.
+
+// compareRecords follows the usual order of a live slot, so that a cursor from there selects the same remainder.
+func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
+	if a.Header.Status != duty.Expired || b.Header.Status != duty.Expired {
+		return cmp.Compare(a.Header.ID.Sequence, b.Header.ID.Sequence) // It is 0 in an expired record.
+	}
+	return cmp.Or(
+		cmp.Compare(spec.Offset(a.Header.Type, a.Header.Epoch), spec.Offset(b.Header.Type, b.Header.Epoch)),
+		cmp.Compare(a.Header.Type, b.Header.Type),
+		a.Header.FiredAt.Compare(b.Header.FiredAt),
+	)
+}
+
+// isOrderKnown reports whether any gateway has delivered the slot's firings in the order of compareRecords. That holds
+// if all replicas have their records, and each has cast the same votes in that order, or certainly none.
+func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
+	firings := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool {
+		return r.Header.Status != duty.Expired
+	})
+	for _, history := range histories {
+		votes := slices.DeleteFunc(slices.Clone(history.Events), func(event duty.Event) bool {
+			return event.Status != duty.Fired && event.Status != duty.Expired
+		})
+		isEqual := slices.EqualFunc(votes, firings, func(vote duty.Event, firing record.Record) bool {
+			isSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
+			return isSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
+		})
+		hasAbstained := len(votes) == 0 && !history.IsPartial
+		if !history.hasAllRecords() || (!isEqual && !hasAbstained) {
+			return false
+		}
+	}
+	return len(histories) == Count
+}
+
+// isOrderKnown is the same test for a slot that this process has ended. Its streams prove the absence of no vote.
+func (s *slotState) isOrderKnown(spec *duty.ChainSpec) bool {
+	histories := make([]SlotHistory, Count)
+	for index := range histories {
+		histories[index] = SlotHistory{Events: []duty.Event{{Kind: duty.SlotEvent}}, IsPartial: true}
+	}
+	for dutyType := range s.tallies {
+		for _, vote := range s.tallies[dutyType].reports {
+			histories[vote.Index].Events = append(histories[vote.Index].Events, vote.Event)
+		}
+	}
+	for _, history := range histories {
+		slices.SortStableFunc(history.Events, func(a, b duty.Event) int { return a.ID.Compare(b.ID) })
+	}
+	firings := slices.Clone(s.published)
+	for index := range firings {
+		firings[index].Header.Status = duty.Expired
+	}
+	isSorted := slices.IsSortedFunc(firings, func(a, b record.Record) int { return compareRecords(spec, &a, &b) })
+	return isSorted && isOrderKnown(histories, firings)
+}

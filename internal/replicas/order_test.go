@@ -1,0 +1,92 @@
+package replicas_test
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/replicas"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// The tests of this file are counterexamples of experiments/replicamodel.
+
+// newVotes returns a replica's votes for validator 1, with IDs in the order of dutyTypes.
+func newVotes(dutyTypes ...duty.Type) (votes []duty.Event) {
+	for index, dutyType := range dutyTypes {
+		votes = append(votes, withType(newVote(1), dutyType))
+		votes[index].ID.Sequence = uint32(index) + 1
+	}
+	return votes
+}
+
+func TestCursorOfAnotherGatewayResumesInMemoryOnlyIfTheOrderIsKnown(t *testing.T) {
+	ordered, reversed := newVotes(duty.Attester, duty.Aggregator), newVotes(duty.Aggregator, duty.Attester)
+	const attestation, aggregation, nextSlot = "attester expired [1]", "aggregator expired [1]", "102 on_time"
+	type streams = [replicas.Count][]duty.Event
+	for _, c := range []struct {
+		name     string
+		streams  streams
+		cursor   duty.Type
+		expected []string
+	}{
+		{"one order", streams{ordered, ordered, ordered}, duty.Attester, []string{aggregation, nextSlot}},
+		{"two orders", streams{ordered, ordered, ordered[1:]}, duty.Aggregator, []string{attestation, aggregation, nextSlot}},
+		{"an unread replica", streams{ordered, ordered}, duty.Aggregator, []string{attestation, aggregation, nextSlot}},
+		{
+			"not a rebuild's order", streams{reversed, reversed, reversed}, duty.Attester,
+			[]string{aggregation, attestation, nextSlot},
+		},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			f := newFixture(t)
+			for index, votes := range c.streams {
+				f.receive(index, votes...)
+			}
+			f.advanceTo(slot+1, slotEventOffset)
+			expectEvents(t, f.subscribe(duty.SubscribeOptions{Cursor: eventlog.NewDutyID(slot, c.cursor, 1)}), c.expected...)
+		})
+	}
+}
+
+func TestPartialHistoryWithoutVotesProvesNoOrder(t *testing.T) {
+	f, votes := startFixture(t, slot+1), newVotes(duty.Attester, duty.Aggregator)
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, votes...), newHistory(1, duty.ReasonDeadline, votes...),
+		newHistory(2, duty.ReasonDeadline),
+	}
+	f.histories[2].IsPartial = true
+	cursor := f.subscribe(duty.SubscribeOptions{Cursor: eventlog.NewDutyID(slot, duty.Aggregator, 1)})
+	expectEvents(t, cursor, "attester expired [1]", "aggregator expired [1]", "102 late")
+}
+
+func TestCursorFinishesItsRebuildWhenAReplicaReturns(t *testing.T) {
+	f := startFixture(t, slot+1)
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, newVote(1, 2)), newHistory(1, duty.ReasonDeadline, newVote(2)),
+	}
+	cursor := f.subscribe(duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)})
+	for range 2 { // The slot event, and the duty of validator 2.
+		_, _, err := cursor.Poll()
+		require.NoError(t, err)
+	}
+	f.histories = append(f.histories, newHistory(2, duty.ReasonDeadline, newVote(1, 2)))
+	f.step(replicas.Connected{Index: 2, ID: "id2"})
+	expectEvents(t, cursor, "attester unconfirmed no_quorum [1]")
+}
+
+// A cursor gets no slot event, so only a duty event can tell it that the slot has no_record.
+func TestRebuildWithoutTheSlowReplicaIsReportedAndRepeated(t *testing.T) {
+	f := startFixture(t, slot+1)
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, newVote(1)), newHistory(1, duty.ReasonDeadline, newVote(1)),
+	}
+	f.histories[1].IsPartial = true
+	options := duty.SubscribeOptions{
+		Cursor: eventlog.NewDutyID(slot, duty.Attester, 1), ToSlot: new(slot), Types: []duty.Type{duty.Attester},
+	}
+	expectEvents(t, f.subscribe(options), "attester unconfirmed no_quorum []")
+	f.histories[1].IsPartial = false
+	f.receive(1, newEvent(duty.SlotEvent, slot+1))
+	expectEvents(t, f.subscribe(options))
+}
