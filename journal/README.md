@@ -51,6 +51,7 @@ the fix, its cost and its test.
 | | [Indistinguishable inputs](indistinguishable-inputs.md) | The two situations of each wrong answer that remains |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |
 | | [Style review](style-review.md) | The code beside raft's conventions, and which lists refuse an unset key |
+| | [Fetch time](fetch-time.md) | Where a start and a reorg spend their time; concurrent lookups, gzip on slow links, and the floor of idle CPU |
 | | [Committees route](committees-route.md) | A long list's attesters after a reorg, bound to their root by a sample |
 | | [Request controller](request-controller.md) | Hedges and concurrency from observed latency and rejections; replaces the overload rules below |
 | | [Upstream client](upstream-client.md) | The public client interface, fallbacks behind a rate limit, and the JSON decoders |

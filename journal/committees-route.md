@@ -41,10 +41,12 @@ refused costs one round trip per set, and one that hangs costs one hedge delay. 
 
 | Validators | Route | Download, MB | Until fresh answers, ms | Daemon's CPU, ms |
 |-|-|-|-|-|
+| 120,000 | Attester duties | 31 | 103, 126 | 131, 145 |
+| | Committees | 9.0 | 108, 116 | 136, 153 |
 | 400,000 | Attester duties | 104 | 370, 388 | 432, 445 |
 | | **Committees** | 9.0 | 186, 187 | 228, 236 |
 
-The committees win, and serve a reorg from 100,000 validators. Their bytes are equal at 35,000, but a second request adds to the tail of the latency, and the chain's size is unknown to dutyd.
+At 120,000 they save only bytes. They win overall, and serve a reorg from 100,000 validators. Their bytes are equal at 35,000, but a second request adds to the tail of the latency, and the chain's size is unknown to dutyd.
 The other design is not under `experiments/`, because it still ships for the prefetch and as the fallback, and the benchmark selects it by refusing the route.
 
 No real beacon node has served this route to dutyd, and the seeds' lists are too short to reach it. If a real server differs, the sample differs too, and the attester request decides.
