@@ -76,6 +76,6 @@ end an expected failure are not listed.
 
 - It exits 0 with lost duties, and with firings under another root. It prints both counts.
 - An attestation under another root counts as performed, even in another slot. Only the count of other roots shows it.
-- An event counts from any time before its slot's end, so one before its slot or after its deadline does too.
+- An event counts from any time before its slot's end, so one before its slot or after its deadline does too. (An event before its slot is now an error.)
 - A second event with a known ID is dropped unread, as a signer would drop it.
-- A firing at an operator that does not hold the validator is not reported.
+- A firing at an operator that does not hold the validator is not reported. (It now counts as wrong.)

@@ -27,15 +27,15 @@ type outcomes struct {
 	// performed is indexed by operator. It holds the root under which each duty was performed.
 	performed []map[dutyIdentity]duty.Root
 
-	dutyCount, repeatCount, otherRootCount, wrongDefinitionCount, afterSlotCount int
+	dutyCount, repeatCount, otherRootCount, wrongDefinitionCount, outsideSlotCount int
 	// lostCounts has the canonical duties that an operator did not perform, and noQuorumCounts those that a cluster did not.
 	lostCounts, noQuorumCounts map[duty.Slot]int
 }
 
 func computeOutcomes(run *recordedRun) *outcomes {
 	o := &outcomes{recordedRun: run, lostCounts: map[duty.Slot]int{}, noQuorumCounts: map[duty.Slot]int{}}
-	for _, events := range run.signerEvents {
-		o.performed = append(o.performed, o.runSigner(events))
+	for operator, events := range run.signerEvents {
+		o.performed = append(o.performed, o.runSigner(operator, events))
 	}
 	for _, slot := range run.listSlots() {
 		for dutyType := range duty.TypeCount {
@@ -55,7 +55,7 @@ func (o *outcomes) getIdentity(dutyType duty.Type, slot duty.Slot, validator dut
 }
 
 // runSigner acts on each fired event that has a new ID.
-func (o *outcomes) runSigner(events []history.Event) map[dutyIdentity]duty.Root {
+func (o *outcomes) runSigner(operator int, events []history.Event) map[dutyIdentity]duty.Root {
 	performed, isKnown := map[dutyIdentity]duty.Root{}, map[duty.EventID]bool{}
 	for _, event := range events {
 		if event.Status != duty.Fired || isKnown[event.ID] {
@@ -63,8 +63,8 @@ func (o *outcomes) runSigner(events []history.Event) map[dutyIdentity]duty.Root 
 		}
 		isKnown[event.ID] = true
 		epoch, slotEnd := o.chain.GetEpoch(event.Slot), o.chain.GetSlotStart(event.Slot+1)
-		if event.ReceivedAt >= slotEnd {
-			o.afterSlotCount += len(event.Validators)
+		if event.ReceivedAt < o.chain.GetSlotStart(event.Slot) || event.ReceivedAt >= slotEnd {
+			o.outsideSlotCount += len(event.Validators)
 			continue
 		}
 		if event.DependentRoot != o.chain.GetCanonicalRoot(event.Type, epoch, o.chain.GetSlotStart(event.Slot)) &&
@@ -78,7 +78,8 @@ func (o *outcomes) runSigner(events []history.Event) map[dutyIdentity]duty.Root 
 				o.repeatCount++
 			}
 			performed[identity] = event.DependentRoot
-			if isAssigned = isAssigned && duties.IsAssigned(event.Slot, validator); isAssigned {
+			isListed := slices.Contains(o.servers.Clusters[o.servers.GetClusterIndex(validator)].Operators[:], operator)
+			if isAssigned = isAssigned && isListed && duties.IsAssigned(event.Slot, validator); isAssigned {
 				digest += history.ComputeDigest(duties.GetDefinition(event.Slot, validator))
 			}
 		}
@@ -109,8 +110,8 @@ func (o *outcomes) countLosses(dutyType duty.Type, slot duty.Slot) {
 }
 
 func (o *outcomes) print(output io.Writer) {
-	fmt.Fprintf(output, "Of %d duties at four signers each: %d repeated, %d with a wrong definition, %d under another root, %d after their slot.\n",
-		o.dutyCount, o.repeatCount, o.wrongDefinitionCount, o.otherRootCount, o.afterSlotCount)
+	fmt.Fprintf(output, "Of %d duties at four signers each: %d repeated, %d with a wrong definition, %d under another root, %d outside their slot.\n",
+		o.dutyCount, o.repeatCount, o.wrongDefinitionCount, o.otherRootCount, o.outsideSlotCount)
 	fmt.Fprintf(output, "%d slots have a lost duty.\n", len(o.lostCounts))
 	for _, slot := range slices.Sorted(maps.Keys(o.lostCounts)) {
 		fmt.Fprintf(output, "  slot %d: %d lost at a signer, %d without a quorum\n", slot, o.lostCounts[slot], o.noQuorumCounts[slot])
@@ -118,8 +119,8 @@ func (o *outcomes) print(output io.Writer) {
 }
 
 func (o *outcomes) getError() error {
-	if count := o.repeatCount + o.wrongDefinitionCount + o.afterSlotCount; count > 0 {
-		return fmt.Errorf("%d duties were repeated, wrong or after their slot, expected 0", count)
+	if count := o.repeatCount + o.wrongDefinitionCount + o.outsideSlotCount; count > 0 {
+		return fmt.Errorf("%d duties were repeated, wrong or outside their slot, expected 0", count)
 	}
 	return nil
 }

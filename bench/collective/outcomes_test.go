@@ -48,7 +48,7 @@ func newFaultlessRun(t *testing.T) *recordedRun {
 }
 
 func TestOutcomesCountEachFault(t *testing.T) {
-	type counts struct{ repeated, wrong, afterSlot, lost, noQuorum int }
+	type counts struct{ repeated, wrong, outsideSlot, lost, noQuorum int }
 	for name, test := range map[string]struct {
 		alterEvents func(signers [][]history.Event)
 		expected    counts
@@ -57,14 +57,15 @@ func TestOutcomesCountEachFault(t *testing.T) {
 		"a repeated ID":     {func(s [][]history.Event) { s[0] = append(s[0], s[0][0]) }, counts{}},
 		"a second ID":       {func(s [][]history.Event) { s[0] = append(s[0], s[0][0]); s[0][0].ID.Sequence++ }, counts{repeated: 1}},
 		"a wrong digest":    {func(s [][]history.Event) { s[1][0].Digest++ }, counts{wrong: 1}},
-		"a late receipt":    {func(s [][]history.Event) { s[2][0].ReceivedAt += time.Minute }, counts{afterSlot: 1, lost: 1}},
+		"a late receipt":    {func(s [][]history.Event) { s[2][0].ReceivedAt += time.Minute }, counts{outsideSlot: 1, lost: 1}},
+		"an early receipt":  {func(s [][]history.Event) { s[2][0].ReceivedAt -= time.Minute }, counts{outsideSlot: 1, lost: 1}},
 		"two signers' miss": {func(s [][]history.Event) { s[0], s[3][0].Status = s[0][1:], duty.Missed }, counts{lost: 2, noQuorum: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newFaultlessRun(t)
 			test.alterEvents(run.signerEvents)
 			result, slot := computeOutcomes(run), duty.Slot(run.nodes.Scenario.FirstSlot)
-			actual := counts{result.repeatCount, result.wrongDefinitionCount, result.afterSlotCount, result.lostCounts[slot], result.noQuorumCounts[slot]}
+			actual := counts{result.repeatCount, result.wrongDefinitionCount, result.outsideSlotCount, result.lostCounts[slot], result.noQuorumCounts[slot]}
 			if actual != test.expected || result.dutyCount == 0 {
 				t.Errorf("counts are %+v of %d duties, expected %+v", actual, result.dutyCount, test.expected)
 			}
