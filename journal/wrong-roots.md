@@ -63,12 +63,30 @@ The test's scenario makes 33 per second and upstream without it, and 11 with it.
 
 ## Result
 
-The comparison on unseen seeds is in progress.
+The 500 seeds of 1,000 slots from 50002001, which nobody traced. The later build also has that hour's changes to the requests, the fences and the checker.
+
+| | `f94bb04a` | `13742422` |
+|-|-|-|
+| Failing seeds | 27 | 21 |
+| Seeds with a wrong firing or answer | 5 | 4 |
+| Canonical firings | 10,311,402 | 10,305,141 |
+| Firings under another root | 614,767 | 610,769 |
+| Stale answers | 1,669,092 | 1,441,834 |
+| Firings before their slot; after it | 13,874; 1,436 | 13,843; 1,431 |
+| Requests | 23,546,264 | 23,087,983 |
+
+**The target of no wrong seed is missed, and 5 against 4 shows no gain.** Three wrong seeds are fixed and two are new. Canonical firings fall by 0.06%. One seed gives nearly the whole
+fall in stale answers, and two give that in requests, which rise in 302 seeds and fall in 197. An earlier reading of 312 of these seeds had 23 failing against 19, and 3 wrong
+against 2. That build let a returning upstream oppose, and had the unbounded checks below.
+
+`chainview` and `quorum` grew from 3,536 to 3,569 lines, and the machine's files for the vote from 732 to 832.
 
 ## What failed
 
 - **Dropping every untested root while any upstream was refuted.** A forked second upstream's premature proposers were refuted, the healthy first lost its vote, and the fork won.
   The vote now takes such a root, and suspends it.
+- **A budget for the requests of branch checks too.** Each response with an incorrect root added a check, 682 needs piled up, and a step's time is quadratic in them. Seed 50004321
+  never ended, and was traced for that.
 - **Letting any upstream that answers oppose.** One that returned from an outage opposed with its former root for a round trip. Its head must not have moved on.
 - **Counting the doubt in epochs.** A downtime of two epochs ended it.
 - **A supporter as the only end of any suspension.** Eight scripts then lose duties after a rival is refuted.
