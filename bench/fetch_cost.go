@@ -15,6 +15,7 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/fatal"
+	"bifrost.internal/dutyd/scheduler"
 )
 
 const (
@@ -106,7 +107,7 @@ func (w *worker) startCPUFloor(options duty.SubscribeOptions) (processID int) {
 // The floor is the body of one attester request.
 func measureUpload(w *worker) {
 	w.replaceSlots(uploadSlotDuration, uploadSlotsPerEpoch)
-	w.Phase = w.getMaxDrift() - uploadSlotDuration/20
+	w.Phase = scheduler.DefaultMaxDrift - uploadSlotDuration/20
 	n := w.startNetwork(networkConfig{}, 1, noLatency)
 	d := w.initDaemon(publicKeyList)
 	offsetsIndex := slices.Index(d.arguments, "--duty-offsets")
