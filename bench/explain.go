@@ -19,7 +19,7 @@ import (
 // loop of explanations. Then it times the command. One attestation is lost, so that its whole window is read.
 func measureExplain(w *worker) {
 	phaseSlotCount := max(w.SlotCount/4, 8)
-	lostSlot := startSlot + duty.Slot(max(phaseSlotCount/2, 8))
+	lostSlot := startSlot + duty.Slot(max(phaseSlotCount/2, 6)) // It and the next are in the first phase.
 	lost := listAssigned(w.chain, duty.Attester, lostSlot, getFinalRoot(w.chain, duty.Attester, lostSlot))[0]
 	config := w.chain.GetConfig()
 	config.LostVotes = []beacontest.LostVote{{Validator: lost, Slot: lostSlot}}
