@@ -68,6 +68,7 @@ A later profile was taken with client and server in one process on two processor
 
 The rest is writes (a fifth), hex and decimal digits (a third) and cache misses. That list had no clusters. With 30,000 random ones, the table of clients took as long as
 the response, and delayed the next request. Looking up each cluster once lowered a shuffled request from 69 to 53 ms of processor time (p50: 85 to 66), in two alternating runs.
+Before that last change, three alternating runs of the benchmark on two busy processors gave 101-103 against 51-68 in order, and 144-146 against 69-76 shuffled.
 
 ## Clients beside firings
 
@@ -132,6 +133,8 @@ blocks and attestations of slots 15 to 41 were lost with and without the gate, w
 
 In all three the client logs `Skipped slot due to task taking more than one slot to run`. `dutyd explain` shows each lost attestation of the gated runs as never requested, and each lost block as
 released and then orphaned. The third run is no clean control, because Lodestar's processors had three runnable threads each from other jobs. The test's limits are unchanged.
+Without busy loops, at load averages of 45 to 65 on 18 processors, six of eight further cases lost at least one slot, mostly to an orphaned block. In one more pair, the client behind the gate lost none,
+and the one without dutyd lost one.
 
 No existing test's assertions changed. Lodestar's nodes now accept one peer, the benchmark's floor reads a request's body, one mutant's patch text followed a
 renamed condition, and the low-priority queue's test moved with its code. Of eight defects planted by hand in the new package, four survived its first tests: the limit
