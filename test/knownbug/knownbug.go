@@ -17,17 +17,17 @@ const testVariable = "DUTYD_KNOWN_BUG_TEST"
 
 // ExpectFailure must be the first statement of a test or subtest that shows an open bug, outside any synctest bubble. It runs
 // the test in a child process, and skips it if it fails there with output that matches the regular expression failurePattern.
-// If it passes there, or fails with other output, t fails. It also fails unless the README lists bugName.
+// If it passes there, or fails with other output, t fails. It also fails unless docs/known-issues.md lists bugName.
 func ExpectFailure(t *testing.T, bugName, failurePattern string) {
 	t.Helper()
-	requireReadmeEntry(t, bugName)
+	requireKnownIssue(t, bugName)
 	checkInChildProcess(t, bugName, failurePattern, false)
 }
 
 // ExpectIntermittentFailure is ExpectFailure for a bug that does not show in every run, so its test may also pass.
 func ExpectIntermittentFailure(t *testing.T, bugName, failurePattern string) {
 	t.Helper()
-	requireReadmeEntry(t, bugName)
+	requireKnownIssue(t, bugName)
 	checkInChildProcess(t, bugName, failurePattern, true)
 }
 
@@ -49,18 +49,18 @@ func checkInChildProcess(t *testing.T, bugName, failurePattern string, mayPass b
 	t.Skipf("known bug %s", bugName)
 }
 
-func requireReadmeEntry(t *testing.T, bugName string) {
+func requireKnownIssue(t *testing.T, bugName string) {
 	t.Helper()
-	if err := checkReadme(bugName); err != nil {
+	if err := checkKnownIssue(bugName); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func checkReadme(bugName string) error {
+func checkKnownIssue(bugName string) error {
 	_, sourcePath, _, _ := runtime.Caller(0)
-	readme, err := os.ReadFile(filepath.Join(filepath.Dir(sourcePath), "../../README.md"))
-	if err == nil && !strings.Contains(string(readme), "`"+bugName+"`") {
-		return fmt.Errorf("the README's known issues do not list %s", bugName)
+	page, err := os.ReadFile(filepath.Join(filepath.Dir(sourcePath), "../../docs/known-issues.md"))
+	if err == nil && !strings.Contains(string(page), "`"+bugName+"`") {
+		return fmt.Errorf("docs/known-issues.md does not list %s", bugName)
 	}
 	return err
 }
@@ -70,7 +70,8 @@ func getChildArguments(parentArguments []string, testName string) []string {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
 	arguments := []string{"-test.run=" + pattern}
 	for _, argument := range parentArguments {
-		if !strings.HasPrefix(argument, "-test.") || strings.HasPrefix(argument, "-test.timeout=") || strings.HasPrefix(argument, "-test.cpu=") {
+		if !strings.HasPrefix(argument, "-test.") || strings.HasPrefix(argument, "-test.timeout=") ||
+			strings.HasPrefix(argument, "-test.cpu=") {
 			arguments = append(arguments, argument)
 		}
 	}
@@ -80,7 +81,10 @@ func getChildArguments(parentArguments []string, testName string) []string {
 func checkResult(output string, exitError error, failurePattern *regexp.Regexp, mayPass bool) error {
 	switch {
 	case exitError == nil && !mayPass:
-		return fmt.Errorf("the test passed, expected a failure that matches %q: remove the marker and the README's entry", failurePattern)
+		return fmt.Errorf(
+			"the test passed, expected a failure that matches %q: remove the marker and the known issue",
+			failurePattern,
+		)
 	case exitError != nil && !failurePattern.MatchString(output):
 		return fmt.Errorf("the test's failure does not match %q: %w", failurePattern, exitError)
 	}

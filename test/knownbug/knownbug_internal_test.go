@@ -20,7 +20,12 @@ func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
 		"intermittent bug, pass":          {output: "PASS", mayPass: true, isAccepted: true},
 		"intermittent bug, other failure": {output: "no such file", exitError: exitError, mayPass: true},
 	} {
-		if err := checkResult(test.output, test.exitError, regexp.MustCompile("twice"), test.mayPass); (err == nil) != test.isAccepted {
+		if err := checkResult(
+			test.output,
+			test.exitError,
+			regexp.MustCompile("twice"),
+			test.mayPass,
+		); (err == nil) != test.isAccepted {
 			t.Errorf("%s: error is %v, expected acceptance: %t", name, err, test.isAccepted)
 		}
 	}
@@ -39,8 +44,8 @@ func TestMarkedSubtestFailsOnlyInTheChildProcess(t *testing.T) {
 	}
 }
 
-func TestBugWithoutAnEntryInTheReadmeIsRefused(t *testing.T) {
-	if err := checkReadme("example"); err == nil || !strings.Contains(err.Error(), "do not list example") {
+func TestBugWithoutAKnownIssueIsRefused(t *testing.T) {
+	if err := checkKnownIssue("example"); err == nil || !strings.Contains(err.Error(), "does not list example") {
 		t.Errorf("error is %v, expected one that names the missing entry", err)
 	}
 }

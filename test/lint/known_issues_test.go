@@ -13,7 +13,7 @@ import (
 
 var bugNamePattern = regexp.MustCompile("`([a-z0-9-]+)`")
 
-// Package knownbug checks the reverse: that the README lists each marked test.
+// Package knownbug checks the reverse: that docs/known-issues.md lists each marked test.
 func TestEachKnownIssueHasAMarkedTest(t *testing.T) {
 	var sources strings.Builder
 	require.NoError(t, filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
@@ -27,7 +27,7 @@ func TestEachKnownIssueHasAMarkedTest(t *testing.T) {
 		}
 		return err
 	}))
-	_, section, _ := strings.Cut(harness.ReadFile(t, "../../README.md"), "\n## Known issues\n")
+	section := harness.ReadFile(t, "../../docs/known-issues.md")
 	nameCount := 0
 	for line := range strings.Lines(section) {
 		if cells := strings.Split(line, "|"); len(cells) > 2 {
@@ -39,6 +39,6 @@ func TestEachKnownIssueHasAMarkedTest(t *testing.T) {
 		}
 	}
 	if nameCount == 0 {
-		t.Error("the README names no known issue")
+		t.Error("docs/known-issues.md names no known issue")
 	}
 }

@@ -26,7 +26,10 @@ func readProse(t *testing.T, path string) string {
 // listAnchors returns the explicit anchors of a page, and those that GitHub derives from its headings.
 func listAnchors(t *testing.T, path string) (anchors []string) {
 	for _, match := range anchorPattern.FindAllStringSubmatch(readProse(t, path), -1) {
-		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(match[1]+match[2]), ""), " ", "-"))
+		anchors = append(
+			anchors,
+			strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(match[1]+match[2]), ""), " ", "-"),
+		)
 	}
 	return anchors
 }

@@ -84,7 +84,13 @@ func TestEachRuleReportsItsViolations(t *testing.T) {
 	}
 	harness.WriteFile(t, moduleDirectory, "go.mod", "module "+module+"\n\ngo 1.26\n")
 	harness.WriteFile(t, moduleDirectory, ".golangci.yml", harness.ReadFile(t, "../../.golangci.yml"))
-	command := exec.CommandContext(t.Context(), "golangci-lint", "run", "--enable-only=depguard,forbidigo", "--issues-exit-code=0")
+	command := exec.CommandContext(
+		t.Context(),
+		"golangci-lint",
+		"run",
+		"--enable-only=depguard,forbidigo",
+		"--issues-exit-code=0",
+	)
 	command.Dir, command.Env = moduleDirectory, append(os.Environ(), "GOLANGCI_LINT_CACHE="+t.TempDir())
 	output, err := command.CombinedOutput()
 	t.Logf("output of %s:\n%s", command, output)
