@@ -29,7 +29,8 @@ func TestRecordIsRepeatedOnlyAfterACursorThatTheStoreCanLack(t *testing.T) {
 			r := generateRun(t, "faults=["+test.fault+"]")
 			if test.followsMiss {
 				missed := history.Outcome{Slot: 131, Type: duty.PayloadAttester, Status: duty.Missed}
-				r.records = append(r.records, &history.Event{ReceivedAt: r.getTime(131, 1890), Kind: duty.DutyEvent, Outcome: missed})
+				r.records = append(r.records,
+					&history.Event{ReceivedAt: r.getTime(131, 1890), Kind: duty.DutyEvent, Outcome: missed})
 			}
 			repeated := *r.findDutyEvent(0, duty.Attester, 131)
 			repeated.Status = duty.Expired
@@ -41,7 +42,9 @@ func TestRecordIsRepeatedOnlyAfterACursorThatTheStoreCanLack(t *testing.T) {
 }
 
 func TestFiringBesideAForkWaitsOnlyForAHealthyUpstream(t *testing.T) {
-	for delay, expected := range map[time.Duration][]rule{4 * time.Second: nil, 4200 * time.Millisecond: {"P5 fired_late"}} {
+	for delay, expected := range map[time.Duration][]rule{
+		4 * time.Second: nil, 4200 * time.Millisecond: {"P5 fired_late"},
+	} {
 		r := generateRun(t, "chain.slot_duration=12s", "upstreams={count: 3, per_operator: 3}",
 			"faults=[{kind: upstream, mode: minority_fork, targets: [1], slot: 110, depth: 70}]")
 		r.shiftFiring(2, duty.Attester, delay)
@@ -130,7 +133,9 @@ func TestOnlyAnEmptyPayloadCommitteeMayWaitForItsEpoch(t *testing.T) {
 }
 
 func TestLateReorgEventExplainsAnUnresolvedAnswerForThreeRequests(t *testing.T) {
-	for age, expected := range map[time.Duration][]rule{time.Second: nil, 2 * time.Second: {"P3 unresolved_without_cause"}} {
+	for age, expected := range map[time.Duration][]rule{
+		time.Second: nil, 2 * time.Second: {"P3 unresolved_without_cause"},
+	} {
 		r := generateRun(t, "request_bound=500ms")
 		r.records = append(r.records, &history.Notice{ReceivedAt: r.getTime(128, 0) - age, IsEvent: true})
 		r.addCurrentQuery(128, 0).Status = duty.Unresolved
@@ -167,7 +172,9 @@ func TestFiringAfterSIGTERMIsAViolationOnAWrongClockToo(t *testing.T) {
 	r := generateRun(t, "faults=[{kind: clock_step, targets: [0], slot: 131, step: -100ms}]")
 	r.findProcess(history.ProcessTerminated).At = r.getTime(131, 1900)
 	r.findProcess(history.ProcessExited).At = r.getTime(131, 1950)
-	for _, dutyType := range []duty.Type{duty.Proposer, duty.Attester, duty.Aggregator, duty.SyncMessage, duty.SyncContribution} {
+	for _, dutyType := range []duty.Type{
+		duty.Proposer, duty.Attester, duty.Aggregator, duty.SyncMessage, duty.SyncContribution,
+	} {
 		r.findDutyEvent(0, dutyType, 131).ReceivedAt += 100 * time.Millisecond
 	}
 	requireRules(t, r.checkInMemory(), "P4 fired_after_cancellation")

@@ -147,9 +147,12 @@ func CheckFiles(directories ...string) (*report.Report, error) {
 			addFinding(r, "run vacuous", "", scenario.GetLastSlot(), message)
 		}
 	}
-	reject(r.DutyCount == r.DutiesWithoutQuorumIncludingExempt, fmt.Sprintf("none of %d duties reached a quorum", r.DutyCount))
+	reject(r.DutyCount == r.DutiesWithoutQuorumIncludingExempt,
+		fmt.Sprintf("none of %d duties reached a quorum", r.DutyCount))
 	reject(r.RequiredFiringCount == 0, "no firing was required")
-	reject(scenario.Queries.Rate > 0 && r.QueryAnswers[string(duty.Assigned)]+r.QueryAnswers[string(duty.NotAssigned)] == 0, "no query was answered assigned or not_assigned")
+	reject(scenario.Queries.Rate > 0 &&
+		r.QueryAnswers[string(duty.Assigned)]+r.QueryAnswers[string(duty.NotAssigned)] == 0,
+		"no query was answered assigned or not_assigned")
 	reject(r.ExitTimeMS.Count == 0, "no process was cancelled")
 	reject(r.Gateway != nil && r.Gateway.RequiredDutyCount == 0, "no duty was required of the gateway")
 	reject(r.Gateway != nil && r.Gateway.ReadyCount == 0, "the gateway was never ready")
@@ -170,7 +173,8 @@ func newChecker(p *plan.Plan, observed *history.History, options []Option) (c *c
 		return nil, err
 	}
 	for _, operator := range p.Operators[:min(len(p.Operators), maxFiringRowCount)] {
-		c.report.FiringRows = append(c.report.FiringRows, report.FiringRow{Operator: operator.Name, ClockErrorMS: report.ConvertToMilliseconds(operator.Clock.Error)})
+		c.report.FiringRows = append(c.report.FiringRows,
+			report.FiringRow{Operator: operator.Name, ClockErrorMS: report.ConvertToMilliseconds(operator.Clock.Error)})
 	}
 	for _, source := range observed.Sources {
 		c.sources = append(c.sources, &sourceState{Source: source})
@@ -183,7 +187,8 @@ func newChecker(p *plan.Plan, observed *history.History, options []Option) (c *c
 	for index := range p.Faults {
 		if fault := &p.Faults[index]; fault.Kind.GetTargetClass() == plan.TargetOperator {
 			for _, target := range fault.Targets {
-				c.operators[target].faults = append(c.operators[target].faults, appliedFault{fault, index, fault.Start + c.delays.signal, fault.End + c.delays.signal})
+				c.operators[target].faults = append(c.operators[target].faults,
+					appliedFault{fault, index, fault.Start + c.delays.signal, fault.End + c.delays.signal})
 			}
 		}
 	}
@@ -195,11 +200,13 @@ func newReport(p *plan.Plan) *report.Report {
 	return &report.Report{
 		Scenario: config.Name, Description: config.Description, Seed: config.Seed,
 		FirstSlot: config.FirstSlot, SlotCount: config.SlotCount, SlotsPerEpoch: config.Chain.SlotsPerEpoch,
-		SlotDurationMS: report.ConvertToMilliseconds(config.Chain.SlotDuration), AvoidableLossBudget: config.AvoidableLossBudget,
-		OperatorCount: len(p.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(p.Clusters),
+		SlotDurationMS:      report.ConvertToMilliseconds(config.Chain.SlotDuration),
+		AvoidableLossBudget: config.AvoidableLossBudget,
+		OperatorCount:       len(p.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(p.Clusters),
 		ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}, Faults: []report.Fault{},
-		AvoidableLoss: map[string]int{}, KnownBugs: map[string]int{}, ExemptDuties: map[string]int{}, MissedFirings: map[string]int{},
-		SlotEvents: map[string]int{}, DutyEvents: map[string]int{}, QueryAnswers: map[string]int{},
+		AvoidableLoss: map[string]int{}, KnownBugs: map[string]int{}, ExemptDuties: map[string]int{},
+		MissedFirings: map[string]int{},
+		SlotEvents:    map[string]int{}, DutyEvents: map[string]int{}, QueryAnswers: map[string]int{},
 		Slots: make([]report.SlotSummary, config.SlotCount),
 	}
 }
@@ -211,7 +218,10 @@ func (c *checker) summarizeSamples() {
 	r.QueryLatencyMS, r.OpenLoopQueryLatencyMS, r.ExitTimeMS = c.queryLatency.getDistribution(), c.openLoopLatency.getDistribution(), c.exitTimes.getDistribution()
 	r.Harness.FileCount, r.Harness.LatenessMS = len(c.sources), c.lateness.getDistribution()
 	unresolved := &r.UnresolvedWhileSettled
-	unresolved.SecondsPerOperator = computeRatio(float64(unresolved.UnresolvedCount)*c.getRunSeconds(c.scenario.GetEndTime()), float64(unresolved.QueryCount))
+	unresolved.SecondsPerOperator = computeRatio(
+		float64(unresolved.UnresolvedCount)*c.getRunSeconds(c.scenario.GetEndTime()),
+		float64(unresolved.QueryCount),
+	)
 }
 
 // readSources calls visit with every readable record, and stops at its first error.

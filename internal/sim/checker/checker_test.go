@@ -66,8 +66,10 @@ func TestHistogramQuantilesOfSignedSamples(t *testing.T) {
 		samples.addValue(float64(value)*1.37 - 1000)
 	}
 	actual := samples.getDistribution()
-	if math.Abs(actual.P50/-315-1) > 1e-3 || math.Abs(actual.P99/356.3-1) > 1e-3 || actual.Min != -998.63 || actual.Max != 370 {
-		t.Errorf("min, p50, p99 and max are %g, %g, %g and %g, expected -998.63, -315, 356.3 and 370", actual.Min, actual.P50, actual.P99, actual.Max)
+	if math.Abs(actual.P50/-315-1) > 1e-3 || math.Abs(actual.P99/356.3-1) > 1e-3 || actual.Min != -998.63 ||
+		actual.Max != 370 {
+		t.Errorf("min, p50, p99 and max are %g, %g, %g and %g, expected -998.63, -315, 356.3 and 370",
+			actual.Min, actual.P50, actual.P99, actual.Max)
 	}
 }
 
@@ -83,7 +85,8 @@ func TestBatchSizeDoesNotChangeTheReport(t *testing.T) {
 func TestRestartedRunnerNeedsAnExternalFault(t *testing.T) {
 	checkRestart := func(overrides ...string) *report.Report {
 		r := generateRun(t, overrides...)
-		firstRecords := slices.DeleteFunc(slices.Clone(r.records[:len(r.records)/2]), convertPredicate(func(*history.Stored) bool { return true }))
+		firstRecords := slices.DeleteFunc(slices.Clone(r.records[:len(r.records)/2]),
+			convertPredicate(func(*history.Stored) bool { return true }))
 		directory := r.writeFiles(firstRecords, r.records)
 		files, err := history.FindFiles(directory)
 		require.NoError(t, err)
@@ -133,7 +136,9 @@ func TestEveryFaultKindHasARuleAndAnUnknownOneIsAnError(t *testing.T) {
 
 // BenchmarkCheck checks synthetic histories of the largest scenarios, one file per machine, and reports their size.
 func BenchmarkCheck(b *testing.B) {
-	for _, document := range []string{"{base: soak, random_faults: []}", "{base: bifrost-10x}", "{base: per-seat, faults: [], slot_count: 64}"} {
+	for _, document := range []string{
+		"{base: soak, random_faults: []}", "{base: bifrost-10x}", "{base: per-seat, faults: [], slot_count: 64}",
+	} {
 		b.Run(strings.Trim(strings.Fields(document)[1], ",}"), func(b *testing.B) {
 			r, directory := newSyntheticRun(b, document, "subscribers.groups=[]"), b.TempDir()
 			r.maxJitter = 2 * time.Millisecond
@@ -141,7 +146,9 @@ func BenchmarkCheck(b *testing.B) {
 			for machine := range r.config.Topology.MachineCount {
 				writers = append(writers, r.createWriter(directory, fmt.Sprint(machine), 0))
 			}
-			r.generateRecords(func(operator int, record history.Record) { writers[r.plan.Operators[operator].Machine].Append(record) })
+			r.generateRecords(func(operator int, record history.Record) {
+				writers[r.plan.Operators[operator].Machine].Append(record)
+			})
 			for _, writer := range writers {
 				require.NoError(b, writer.Close())
 			}

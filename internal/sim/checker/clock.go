@@ -37,15 +37,18 @@ func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 	slices.Sort(edges)
 	wrong := make([]intervalSet, len(p.Scenario.TimeServers))
 	for index, server := range p.Scenario.TimeServers {
-		sources.canBePlain = sources.canBePlain || server.LossProbability > 0 || len(p.ListFaults(plan.TargetTimeServer, index)) > 0
+		sources.canBePlain = sources.canBePlain || server.LossProbability > 0 ||
+			len(p.ListFaults(plan.TargetTimeServer, index)) > 0
 		if server.Error.Abs() <= sourceUncertainty {
 			correctCount++
-			sources.uncertainty = max(sources.uncertainty, sourceUncertainty+server.Error.Abs()+server.RequestDelay+server.ResponseDelay)
+			sources.uncertainty = max(sources.uncertainty,
+				sourceUncertainty+server.Error.Abs()+server.RequestDelay+server.ResponseDelay)
 		}
 		for position, end := range edges[1:] {
 			period, state := interval{edges[position], end + maxPollInterval}, p.GetTimeServer(index, edges[position])
 			// A larger error is outside the interval of every wall clock within max-drift, so the operator can reject it.
-			isWrong, isSilent := state.Error.Abs() > sourceUncertainty, state.LossProbability == 1 || state.Error.Abs() > maxStep+sourceUncertainty
+			isWrong, isSilent := state.Error.Abs() > sourceUncertainty, state.LossProbability == 1 ||
+				state.Error.Abs() > maxStep+sourceUncertainty
 			sources.silent.addIf(isSilent, period)
 			wrong[index].addIf(isWrong && !isSilent || isSilent && wrong[index].contains(period.start), period)
 			if isWrong && !isSilent {
@@ -77,7 +80,8 @@ func (m *model) isTooShortForSources(slot duty.Slot) bool {
 	if m.truth.IsEnabled(duty.PayloadAttester, epoch) {
 		lastType = duty.PayloadAttester
 	}
-	return m.truth.GetOffset(lastType, epoch)+2*m.scenario.Daemon.MaxDrift+minActionTime > m.scenario.Chain.GetSlotDuration(slot)
+	return m.truth.GetOffset(lastType,
+		epoch)+2*m.scenario.Daemon.MaxDrift+minActionTime > m.scenario.Chain.GetSlotDuration(slot)
 }
 
 // clockSegment is a period in which a wall clock's error is linear.
@@ -131,7 +135,8 @@ func (m *model) buildClockTimeline(t *timeline) {
 		if fault.Kind == plan.FaultClockStep && fault.External {
 			c.beyondDrift = append(c.beyondDrift, interval{fault.Start, fault.End})
 		} else if fault.Kind == plan.FaultClockStep {
-			c.stepping = mergeIntervals(c.stepping, []interval{{fault.Start, fault.startedBy + 1}, {fault.End, fault.endedBy + 1}})
+			c.stepping = mergeIntervals(c.stepping,
+				[]interval{{fault.Start, fault.startedBy + 1}, {fault.End, fault.endedBy + 1}})
 		}
 		if fault.Kind == plan.FaultClockStep || fault.Kind == plan.FaultClockSlew {
 			edges = append(edges, min(max(fault.Start, edges[0]), edges[1]), min(max(fault.End, edges[0]), edges[1]))
@@ -219,7 +224,8 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 		committing := reachable.subtract(mergeIntervals(t.diskBlocked, c.wrong, unseen, c.contradicted))
 		committedAt := committing.findLastEnd(min(boot.at, boot.keptUntil) - 1)
 		// The lead is counted in whole epochs, from a commit in the last slot.
-		bounded := m.getEpochStart(m.getEpochAt(committedAt-m.scenario.Chain.SlotDuration)+maxCursorLead) - 2*m.scenario.Daemon.MaxDrift
+		bounded := m.getEpochStart(m.getEpochAt(committedAt-m.scenario.Chain.SlotDuration)+
+			maxCursorLead) - 2*m.scenario.Daemon.MaxDrift
 		if committedAt == -infinity {
 			bounded = -infinity
 		}
@@ -234,8 +240,8 @@ func (c *clockTimeline) selectSegments(period interval) []clockSegment {
 	return selectSpans(c.segments, interval{period.start - 1, period.end})
 }
 
-// convertWallTime returns bounds on the true time at which the clock showed wallTime, which was read for a duty of slot.
-// Around a step it prefers the results that are inside the slot.
+// convertWallTime returns bounds on the true time at which the clock showed wallTime, which was read for a duty of
+// slot. Around a step it prefers the results that are inside the slot.
 func (m *model) convertWallTime(t *timeline, slot duty.Slot, wallTime time.Duration) interval {
 	period, bounds := m.getPermittedPeriod(slot), interval{infinity, -infinity}
 	segments := t.clock.selectSegments(interval{min(period.start, t.clock.stepping.findStart(period.start)), period.end})
@@ -259,15 +265,19 @@ func (m *model) getWallWindow(dutyType duty.Type, slot duty.Slot) interval {
 	return interval{max(m.truth.GetDueTime(dutyType, slot), period.start+maxDrift), period.end - maxDrift}
 }
 
-// getPlainWindow returns the true times at which the wall clock is inside a duty's window, until it first passes the deadline.
+// getPlainWindow returns the true times at which the wall clock is inside a duty's window, until it first passes the
+// deadline.
 func (m *model) getPlainWindow(t *timeline, dutyType duty.Type, slot duty.Slot) (window intervalSet) {
 	wall, period := m.getWallWindow(dutyType, slot), m.getSlotInterval(slot)
 	for _, segment := range t.clock.selectSegments(period) {
-		if max(segment.startError, segment.endError) > m.scenario.Daemon.MaxDrift && t.clock.beyondDrift.covers(segment.interval) {
+		if max(segment.startError, segment.endError) > m.scenario.Daemon.MaxDrift &&
+			t.clock.beyondDrift.covers(segment.interval) {
 			continue
 		}
 		deadline := segment.findTime(wall.end)
-		window.extend(interval{max(segment.findTime(wall.start), segment.start, period.start), min(deadline, segment.end, period.end)})
+		window.extend(interval{
+			max(segment.findTime(wall.start), segment.start, period.start), min(deadline, segment.end, period.end),
+		})
 		if deadline <= segment.end {
 			break
 		}
@@ -315,7 +325,8 @@ func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) in
 	if idealTime := m.truth.GetDueTime(dutyType, slot); len(m.scenario.TimeServers) > 0 {
 		dueError := m.getSourceError(slot)
 		silentSince := max(m.timeSources.silent.findStart(period.end), m.scenario.GetLaunchTime())
-		dueError += m.timeSources.uncertainty + plan.Clock{RatePPM: m.scenario.Clocks.MaxRatePPM}.GetErrorAfter(max(period.end-silentSince, 0))
+		dueError += m.timeSources.uncertainty +
+			plan.Clock{RatePPM: m.scenario.Clocks.MaxRatePPM}.GetErrorAfter(max(period.end-silentSince, 0))
 		bounds = interval{idealTime - dueError, idealTime + dueError}
 	}
 	for _, segment := range t.clock.selectSegments(interval{period.start - m.delays.start, period.end}) {

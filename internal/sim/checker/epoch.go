@@ -74,11 +74,15 @@ func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey
 	return observations, c.readSources(func(source *sourceState, record history.Record) error {
 		var loaded observation
 		if event, isEvent := record.(*history.Event); isEvent && event.Kind == duty.DutyEvent {
-			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, 0, source, false, event.ID}
+			loaded = observation{
+				event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, 0, source, false,
+				event.ID,
+			}
 		} else if stored, isStored := record.(*history.Stored); isStored {
 			loaded = observation{stored.Outcome, stored.Operator, fromStore, stored.ReadAt, 0, source, false, stored.ID}
 		}
-		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); loaded.source != nil && key.epoch >= firstEpoch && key.epoch <= lastEpoch {
+		key := c.truth.getSetKey(loaded.Type, loaded.Slot)
+		if loaded.source != nil && key.epoch >= firstEpoch && key.epoch <= lastEpoch {
 			observations[key] = append(observations[key], new(loaded))
 		}
 		return nil
@@ -117,7 +121,9 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		slot                 duty.Slot
 	}
 	earlierReads := map[readKey][]*observation{}
-	voided := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return !event.Voided || event.subscriber != fromStore })
+	voided := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool {
+		return !event.Voided || event.subscriber != fromStore
+	})
 	// A listing shows each record once, so at most one of its events repeats an earlier read.
 	listingTimes := map[*observation][]time.Duration{}
 	return slices.DeleteFunc(observations, func(event *observation) bool {
@@ -166,18 +172,20 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 	if isOutcomeLost && !c.canLoseOutcome(later.operator, interval{earlier.at, later.at}) {
 		return false
 	}
-	return slices.Equal(earlier.Validators, later.Validators) || isNarrowedOutcome(earlier, later, voided) || isNarrowedOutcome(later, earlier, voided)
+	return slices.Equal(earlier.Validators, later.Validators) || isNarrowedOutcome(earlier, later, voided) ||
+		isNarrowedOutcome(later, earlier, voided)
 }
 
-// isInterruptedCommit reports whether a listing between a kill and a change of the disk, before the end of the record's slot, shows
-// it. Such a record can be unsynced or saved ahead, and the next process can then fire its duties. A second delivery is
-// found in the stream.
+// isInterruptedCommit reports whether a listing between a kill and a change of the disk, before the end of the record's
+// slot, shows it. Such a record can be unsynced or saved ahead, and the next process can then fire its duties. A second
+// delivery is found in the stream.
 func (c *checker) isInterruptedCommit(event *observation) bool {
 	return event.isDurable() && slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
 		replacesDisk := fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby
 		// A fence follows any other loss than that of the interrupted commit, and bars each duty that was due.
 		isUnfenced := fault.Kind == plan.FaultRestore || replacesDisk && c.scenario.Daemon.CommitLead > 0
-		return isUnfenced && fault.Start <= event.at && event.at <= fault.endedBy && fault.Start < c.scenario.GetSlotStart(event.Slot+1)
+		return isUnfenced && fault.Start <= event.at && event.at <= fault.endedBy &&
+			fault.Start < c.scenario.GetSlotStart(event.Slot+1)
 	})
 }
 
@@ -197,7 +205,8 @@ func isNarrowedOutcome(undecided, decided *observation, voided []*observation) b
 	}
 	validators := slices.Clone(decided.Validators)
 	for _, part := range voided {
-		if part != decided && part.operator == decided.operator && part.at == decided.at && part.Type == decided.Type && part.Slot == decided.Slot {
+		if part != decided && part.operator == decided.operator && part.at == decided.at && part.Type == decided.Type &&
+			part.Slot == decided.Slot {
 			validators = append(validators, part.Validators...)
 		}
 	}

@@ -63,7 +63,8 @@ func (m *model) addDowntimeFences(t *timeline) {
 			followsInit := index == 0 && started.end-downSince < m.getEpochStart(1)
 			m.addFence(t, fence{interval: started, isDowntime: true, downSince: downSince, followsInit: followsInit})
 		}
-		stored, _ := t.getStoringPeriods().findFirstFit(run.start, takeoverDelay+maxMarkerAge+storeSyncCount*t.getSyncLatency(run))
+		stored, _ := t.getStoringPeriods().findFirstFit(run.start,
+			takeoverDelay+maxMarkerAge+storeSyncCount*t.getSyncLatency(run))
 		if state.isTakingOver = isFenced && stored.start+takeoverDelay+maxMarkerAge >= run.end; !state.isTakingOver {
 			markerAge := maxMarkerAge
 			if m.isEarlierRelease(t, run) {
@@ -82,7 +83,8 @@ func (m *model) buildFences(t *timeline) {
 		if first < 0 {
 			continue
 		}
-		stored, _ := t.getStoringPeriods().findFirstFit(t.runs[first].start, maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
+		stored, _ := t.getStoringPeriods().findFirstFit(t.runs[first].start,
+			maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
 		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
 			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start},
 				keptUntil: min(event.keptUntil, run.start)})
@@ -103,13 +105,16 @@ func (m *model) buildFences(t *timeline) {
 	}
 }
 
-// isMovedFromDowntime reports whether an upstream has served, before the end of slot, another root than root under which
-// the validator attests before endSlot, during a downtime. The operator cannot tell whether a standby fired that
+// isMovedFromDowntime reports whether an upstream has served, before the end of slot, another root than root under
+// which the validator attests before endSlot, during a downtime. The operator cannot tell whether a standby fired that
 // attestation.
-func (m *model) isMovedFromDowntime(t *timeline, slot, endSlot duty.Slot, root duty.Root, validator duty.ValidatorIndex) bool {
+func (m *model) isMovedFromDowntime(
+	t *timeline, slot, endSlot duty.Slot, root duty.Root, validator duty.ValidatorIndex,
+) bool {
 	key, end, maxDrift := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end, m.scenario.Daemon.MaxDrift
 	boundary := m.truth.getBoundary(key)
-	roots := t.listOtherRoots(boundary, root, interval{m.getEpochStart(boundary) - maxDrift, end}, func(*upstreamState, duty.Root, interval) bool { return true })
+	roots := t.listOtherRoots(boundary, root, interval{m.getEpochStart(boundary) - maxDrift, end},
+		func(*upstreamState, duty.Root, interval) bool { return true })
 	for other := m.truth.GetFirstSlot(key.epoch); other < endSlot; other++ {
 		isDown := slices.ContainsFunc(t.fences, func(f fence) bool {
 			return f.isDowntime && f.start < end && m.getSlotInterval(other).overlaps(interval{f.downSince, m.getFenceLimit(f)})
@@ -210,25 +215,26 @@ func (m *model) getAttestingPeriods(t *timeline, f fence, slot duty.Slot) interv
 	return nil
 }
 
-// listLockableRoots returns the roots other than root under which the operator can have locked the attestations of key's
-// epoch before instant: those that an upstream showed as justified while root was not settled.
+// listLockableRoots returns the roots other than root under which the operator can have locked the attestations of
+// key's epoch before instant: those that an upstream showed as justified while root was not settled.
 func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, instant time.Duration) []duty.Root {
 	if !slices.ContainsFunc(t.upstreams.members, func(u *upstreamTimeline) bool { return u.servesFinality }) {
 		return nil
 	}
 	boundary, firstSlot := m.truth.getBoundary(key), m.truth.GetFirstSlot(key.epoch)
 	settled := m.getSettlement(t, key.dutyType, firstSlot).settled
-	return t.listOtherRoots(boundary, root, interval{m.getEpochStart(key.epoch), instant}, func(state *upstreamState, served duty.Root, shown interval) bool {
-		// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
-		return slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
-			return head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary
-		}) &&
-			(!settled.covers(shown) || m.truth.isCanonicalDuring(key, served, shown))
-	})
+	return t.listOtherRoots(boundary, root, interval{m.getEpochStart(key.epoch), instant},
+		func(state *upstreamState, served duty.Root, shown interval) bool {
+			// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
+			return slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
+				return head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary
+			}) &&
+				(!settled.covers(shown) || m.truth.isCanonicalDuring(key, served, shown))
+		})
 }
 
-// isPermittedByLock reports whether root assigns the validator's attestation to slot, or to an earlier slot that no fence
-// can bar by the end of slot.
+// isPermittedByLock reports whether root assigns the validator's attestation to slot, or to an earlier slot that no
+// fence can bar by the end of slot.
 func (m *model) isPermittedByLock(t *timeline, root duty.Root, slot duty.Slot, validator duty.ValidatorIndex) bool {
 	epoch := m.truth.GetEpoch(slot)
 	for lockedSlot := m.truth.GetFirstSlot(epoch); lockedSlot <= slot; lockedSlot++ {
@@ -243,7 +249,9 @@ func (m *model) isPermittedByLock(t *timeline, root duty.Root, slot duty.Slot, v
 
 // listOtherRoots returns the values of R(boundary) other than root that an upstream served to a running process in
 // period, and that pass filter.
-func (t *timeline) listOtherRoots(boundary duty.Epoch, root duty.Root, period interval, filter func(*upstreamState, duty.Root, interval) bool) (roots []duty.Root) {
+func (t *timeline) listOtherRoots(
+	boundary duty.Epoch, root duty.Root, period interval, filter func(*upstreamState, duty.Root, interval) bool,
+) (roots []duty.Root) {
 	for _, u := range t.upstreams.members {
 		for _, state := range selectSpans(u.states, period) {
 			shown := interval{max(state.start, period.start), min(state.end, period.end)}

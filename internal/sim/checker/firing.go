@@ -29,12 +29,14 @@ func (c *checker) mayBeOtherChain(event *observation) bool {
 	return c.timelines[event.operator].otherChain.overlaps(c.getSlotInterval(event.Slot))
 }
 
-// mayHaveSlowClock reports whether a process that started after the event's slot can have fired it on a clock beyond max-drift.
+// mayHaveSlowClock reports whether a process that started after the event's slot can have fired it on a clock beyond
+// max-drift.
 func (c *checker) mayHaveSlowClock(event *observation) bool {
 	t := c.timelines[event.operator]
 	return slices.ContainsFunc(t.clock.segments, func(segment clockSegment) bool {
 		at := segment.findTime(event.NodeFiredAt)
-		return segment.overlaps(interval{at, at}) && at <= event.at+c.tolerance && t.clock.beyondDrift.contains(at) && t.getRunStart(at) >= c.getSlotInterval(event.Slot).end
+		return segment.overlaps(interval{at, at}) && at <= event.at+c.tolerance && t.clock.beyondDrift.contains(at) &&
+			t.getRunStart(at) >= c.getSlotInterval(event.Slot).end
 	})
 }
 
@@ -59,11 +61,15 @@ func (c *checker) checkFiring(event *observation) {
 	if !event.hasRecord() || c.mayBeOtherChain(event) {
 		return
 	}
-	use := rootUse{c.timelines[event.operator], c.truth.getSetKey(event.Type, event.Slot), event.Slot, event.DependentRoot, c.getSlotInterval(event.Slot), event.source}
+	use := rootUse{
+		c.timelines[event.operator], c.truth.getSetKey(event.Type, event.Slot), event.Slot, event.DependentRoot,
+		c.getSlotInterval(event.Slot), event.source,
+	}
 	c.checkDefinitions(event)
 	c.checkRecord(event)
 	// The promises assume a wall clock within max-drift.
-	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) ||
+	if use.clock.beyondDrift.overlaps(use.period) ||
+		use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) ||
 		c.operators[event.operator].earlySlots.contains(use.period.start) || c.mayHaveSlowClock(event) {
 		return
 	}
@@ -75,7 +81,8 @@ func (c *checker) checkFiring(event *observation) {
 	// The loss is counted with the quorums, once for the store and all subscribers.
 	if event.isOverruled = c.isOverruled(use); event.isFired() && !event.isOverruled {
 		if problem := c.describeOrphanedFiring(use); problem != "" {
-			c.addViolation("P2 orphaned_definition", event.operator, event.Slot, "%s: fired at %s, but %s", c.describeEvent(event), c.formatOffset(event.Slot, use.period.start), problem)
+			c.addViolation("P2 orphaned_definition", event.operator, event.Slot, "%s: fired at %s, but %s",
+				c.describeEvent(event), c.formatOffset(event.Slot, use.period.start), problem)
 		}
 	}
 }
@@ -89,7 +96,8 @@ func (c *checker) checkRecord(event *observation) {
 		c.addViolation("P2 unconfirmed_record", event.operator, event.Slot, "%s: no record is saved ahead",
 			c.describeEvent(event))
 	}
-	if firedAt := c.findTrueFiringTime(event); event.isFired() && c.operators[event.operator].cancellations.covers(firedAt) {
+	firedAt := c.findTrueFiringTime(event)
+	if event.isFired() && c.operators[event.operator].cancellations.covers(firedAt) {
 		c.addViolation("P4 fired_after_cancellation", event.operator, event.Slot, "%s: fired at %s, after SIGTERM",
 			c.describeEvent(event), c.formatOffset(event.Slot, firedAt.start))
 	}
@@ -105,7 +113,8 @@ func (c *checker) checkRecord(event *observation) {
 func (c *checker) checkFiringTime(event *observation, firedAt interval) {
 	operator, slot := event.operator, c.getPermittedPeriod(event.Slot)
 	add := func(violated rule, limit string) {
-		c.addViolation(violated, operator, event.Slot, "%s: fired at %s, %s", c.describeEvent(event), c.formatOffset(event.Slot, firedAt.start), limit)
+		c.addViolation(violated, operator, event.Slot, "%s: fired at %s, %s",
+			c.describeEvent(event), c.formatOffset(event.Slot, firedAt.start), limit)
 	}
 	switch dueTime := c.getDueBounds(c.timelines[operator], event.Type, event.Slot).start; {
 	case firedAt.end < slot.start-c.tolerance:
@@ -114,7 +123,8 @@ func (c *checker) checkFiringTime(event *observation, firedAt interval) {
 		add("P2 fired_before_due", "due at "+c.formatOffset(event.Slot, dueTime))
 	case firedAt.start >= slot.end+c.tolerance:
 		add("P2 fired_after_deadline", "after the slot's end")
-	case event.Status == duty.Fired && event.subscriber != fromStore && c.isDeliveredAfter(event.source, &c.plan.Subscribers[event.subscriber], interval{firedAt.start, slot.end}, event.at):
+	case event.Status == duty.Fired && event.subscriber != fromStore &&
+		c.isDeliveredAfter(event.source, &c.plan.Subscribers[event.subscriber], interval{firedAt.start, slot.end}, event.at):
 		add("P2 fired_after_deadline", "but delivered as fired after the slot's end")
 	}
 }
@@ -127,7 +137,8 @@ func (c *checker) checkListing(event *observation, firedAt interval) {
 		for _, removed := range c.getTimeline(event.operator, validator).removed {
 			isForeign := removed.start <= firedAt.start && min(idealTime, firedAt.end) < removed.end
 			if isForeign || event.Type == duty.Attester && removed.start <= epochStart && epochStart < removed.end {
-				c.addViolation("P2 unlisted_validator", event.operator, event.Slot, "%s: validator %d was not listed from %s until %s",
+				c.addViolation("P2 unlisted_validator", event.operator, event.Slot,
+					"%s: validator %d was not listed from %s until %s",
 					c.describeEvent(event), validator, c.formatTime(removed.start), c.formatTime(removed.end))
 			}
 		}
@@ -145,8 +156,10 @@ func (c *checker) checkDefinitions(event *observation) {
 				c.digests[validator] = rootDigest{event.DependentRoot, cached.digest}
 			}
 		}
-		if !isAssigned || c.findSeat(operator, validator) < 0 || event.subscriber != fromStore && !c.isSubscribed(event.subscriber, validator) {
-			c.addViolation("P2 wrong_definition", operator, event.Slot, "%s: validator %d has no such duty, or belongs to another operator or cluster",
+		if !isAssigned || c.findSeat(operator, validator) < 0 ||
+			event.subscriber != fromStore && !c.isSubscribed(event.subscriber, validator) {
+			c.addViolation("P2 wrong_definition", operator, event.Slot,
+				"%s: validator %d has no such duty, or belongs to another operator or cluster",
 				c.describeEvent(event), validator)
 			return
 		}
@@ -154,7 +167,8 @@ func (c *checker) checkDefinitions(event *observation) {
 	}
 	needsDefinitions := event.Status == duty.Fired && event.subscriber != fromStore && c.scenario.Subscribers.Definitions
 	if (needsDefinitions || event.Digest != 0) && event.Digest != expected {
-		c.addViolation("P2 wrong_definition", operator, event.Slot, "%s: the definitions have digest %08x, expected %08x", c.describeEvent(event), event.Digest, expected)
+		c.addViolation("P2 wrong_definition", operator, event.Slot, "%s: the definitions have digest %08x, expected %08x",
+			c.describeEvent(event), event.Digest, expected)
 	}
 }
 
@@ -164,5 +178,6 @@ func (c *checker) describeEvent(event *observation) string {
 	if event.subscriber == fromStore {
 		return "stored " + description
 	}
-	return fmt.Sprintf("%s, received by %s at %s", description, c.plan.Subscribers[event.subscriber].Name, c.formatOffset(event.Slot, event.at))
+	return fmt.Sprintf("%s, received by %s at %s",
+		description, c.plan.Subscribers[event.subscriber].Name, c.formatOffset(event.Slot, event.at))
 }

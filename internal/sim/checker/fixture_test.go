@@ -16,7 +16,8 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// baseScenario has the slots 124 to 131, and so the boundary between epochs 3 and 4. Every operator is in every cluster.
+// baseScenario has the slots 124 to 131, and so the boundary between epochs 3 and 4. Every operator is in every
+// cluster.
 const baseScenario = `
 name: synthetic
 first_slot: 124
@@ -155,7 +156,8 @@ func (r *syntheticRun) generateEvents(slot duty.Slot, emit emitFunc) {
 	slices.SortStableFunc(events, func(a, b *history.Event) int { return cmp.Compare(a.ReceivedAt, b.ReceivedAt) })
 	for _, event := range events {
 		if emit(event.Subscriber, event); event.Kind == duty.DutyEvent {
-			emit(event.Subscriber, &history.Stored{Operator: event.Subscriber, ReadAt: r.config.GetEndTime(), Outcome: event.Outcome})
+			emit(event.Subscriber,
+				&history.Stored{Operator: event.Subscriber, ReadAt: r.config.GetEndTime(), Outcome: event.Outcome})
 		}
 	}
 }
@@ -174,7 +176,8 @@ func (r *syntheticRun) buildDutyEvents(dutyType duty.Type, slot duty.Slot) map[i
 		digest := r.computeDigest(dutyType, slot, root, validator)
 		for _, operator := range r.plan.Clusters[r.plan.GetClusterIndex(validator)].Operators {
 			if events[operator] == nil {
-				events[operator] = r.newEvent(operator, offset, history.Outcome{Slot: slot, Type: dutyType, Status: duty.Fired, DependentRoot: root})
+				events[operator] = r.newEvent(operator, offset,
+					history.Outcome{Slot: slot, Type: dutyType, Status: duty.Fired, DependentRoot: root})
 			}
 			events[operator].Validators = append(events[operator].Validators, validator)
 			events[operator].Digest += digest
@@ -183,13 +186,16 @@ func (r *syntheticRun) buildDutyEvents(dutyType duty.Type, slot duty.Slot) map[i
 	return events
 }
 
-func (r *syntheticRun) computeDigest(dutyType duty.Type, slot duty.Slot, root duty.Root, validator duty.ValidatorIndex) history.Digest {
+func (r *syntheticRun) computeDigest(
+	dutyType duty.Type, slot duty.Slot, root duty.Root, validator duty.ValidatorIndex,
+) history.Digest {
 	digest, _ := computeDigest(r.chain.GetDuties(dutyType, r.chain.GetEpoch(slot), root), slot, validator)
 	return digest
 }
 
 func (r *syntheticRun) generateQueries(slot duty.Slot, emit emitFunc) {
-	for at := r.getTime(slot, 0); at < r.getTime(slot+1, 0); at += time.Duration(float64(time.Second) / r.config.Queries.Rate) {
+	for at := r.getTime(slot, 0); at < r.getTime(slot+1,
+		0); at += time.Duration(float64(time.Second) / r.config.Queries.Rate) {
 		validator := duty.ValidatorIndex(r.random.IntN(r.config.Topology.ValidatorCount))
 		operator := r.plan.Clusters[r.plan.GetClusterIndex(validator)].Operators[r.random.IntN(plan.SeatCount)]
 		emit(operator, r.newQuery(operator, duty.Type(r.random.IntN(int(duty.PayloadAttester))), validator, at, at))
@@ -197,11 +203,14 @@ func (r *syntheticRun) generateQueries(slot duty.Slot, emit emitFunc) {
 }
 
 // newQuery returns a query for the slot in progress at sentAt, answered from the chain as it was at viewTime.
-func (r *syntheticRun) newQuery(operator int, dutyType duty.Type, validator duty.ValidatorIndex, sentAt, viewTime time.Duration) *history.Query {
+func (r *syntheticRun) newQuery(
+	operator int, dutyType duty.Type, validator duty.ValidatorIndex, sentAt, viewTime time.Duration,
+) *history.Query {
 	slot := r.config.GetSlotAt(sentAt)
 	query := &history.Query{
-		Operator: operator, Type: dutyType, Slot: slot, Validator: validator, Status: duty.NotAssigned, DependentRoot: r.getRoot(dutyType, slot, viewTime),
-		ScheduledAt: sentAt - r.drawJitter(), SentAt: sentAt, ReceivedAt: sentAt + time.Millisecond + r.drawJitter(),
+		Operator: operator, Type: dutyType, Slot: slot, Validator: validator, Status: duty.NotAssigned,
+		DependentRoot: r.getRoot(dutyType, slot, viewTime),
+		ScheduledAt:   sentAt - r.drawJitter(), SentAt: sentAt, ReceivedAt: sentAt + time.Millisecond + r.drawJitter(),
 	}
 	if query.Digest = r.computeDigest(dutyType, slot, query.DependentRoot, validator); query.Digest != 0 {
 		query.Status = duty.Assigned
@@ -241,7 +250,9 @@ func (r *syntheticRun) removeRecord(target history.Record) {
 
 // findSlotEvent returns an event of operator 0.
 func (r *syntheticRun) findSlotEvent(slot duty.Slot) *history.Event {
-	return findRecord(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == slot && e.Kind == duty.SlotEvent })
+	return findRecord(r, func(e *history.Event) bool {
+		return e.Subscriber == 0 && e.Slot == slot && e.Kind == duty.SlotEvent
+	})
 }
 
 func (r *syntheticRun) findDutyEvent(operator int, dutyType duty.Type, slot duty.Slot) *history.Event {
@@ -251,7 +262,9 @@ func (r *syntheticRun) findDutyEvent(operator int, dutyType duty.Type, slot duty
 }
 
 func (r *syntheticRun) findStored(operator int, dutyType duty.Type, slot duty.Slot) *history.Stored {
-	return findRecord(r, func(s *history.Stored) bool { return s.Operator == operator && s.Slot == slot && s.Type == dutyType })
+	return findRecord(r, func(s *history.Stored) bool {
+		return s.Operator == operator && s.Slot == slot && s.Type == dutyType
+	})
 }
 
 // findProcess returns a record of operator 0.
@@ -307,7 +320,10 @@ func (r *syntheticRun) checkInMemory(options ...Option) *report.Report {
 	for _, record := range r.records {
 		memory.Append(record)
 	}
-	result, err := Check(r.plan, &history.History{GenesisTime: r.manifest.GenesisTime, IsVirtualTime: true, IsUpgrade: r.config.Name == "upgrade", Sources: []history.Source{&memory}}, options...)
+	result, err := Check(r.plan, &history.History{
+		GenesisTime: r.manifest.GenesisTime, IsVirtualTime: true, IsUpgrade: r.config.Name == "upgrade",
+		Sources: []history.Source{&memory},
+	}, options...)
 	require.NoError(r.tb, err)
 	return result
 }

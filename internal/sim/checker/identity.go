@@ -9,7 +9,8 @@ import (
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// identity is what must not fire twice among the duties of one type and epoch: the low 32 bits of a slot, then a validator.
+// identity is what must not fire twice among the duties of one type and epoch: the low 32 bits of a slot, then a
+// validator.
 type identity uint64
 
 // getIdentity omits an attestation's slot, because a reorg can move it.
@@ -24,7 +25,9 @@ func getIdentity(event *observation, validator duty.ValidatorIndex) identity {
 type identityIndex map[identity]*observation
 
 // findMissing returns the first validator of event that passes filter and that the index lacks.
-func (i identityIndex) findMissing(event *observation, filter func(duty.ValidatorIndex) bool) (duty.ValidatorIndex, bool) {
+func (i identityIndex) findMissing(
+	event *observation, filter func(duty.ValidatorIndex) bool,
+) (duty.ValidatorIndex, bool) {
 	for _, validator := range event.Validators {
 		if filter(validator) && i[getIdentity(event, validator)] == nil {
 			return validator, true
@@ -36,7 +39,9 @@ func (i identityIndex) findMissing(event *observation, filter func(duty.Validato
 // checkIdentities checks, for one operator, duty type and epoch, that no identity fired twice and that the store and
 // every subscriber have the same firings.
 func (c *checker) checkIdentities(operator int, observations []*observation) {
-	missed := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return event.Status != duty.Missed })
+	missed := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool {
+		return event.Status != duty.Missed
+	})
 	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() })
 	bySubscriber := groupObservations(observations, func(event *observation) int { return event.subscriber })
 	stored := c.indexIdentities(operator, bySubscriber[fromStore])
@@ -44,7 +49,8 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 		delivered := c.indexIdentities(operator, bySubscriber[subscriber])
 		isSubscribed := func(validator duty.ValidatorIndex) bool { return c.isSubscribed(subscriber, validator) }
 		for _, event := range bySubscriber[subscriber] {
-			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing && event.isFired() && !c.mayHaveSlowClock(event) {
+			validator, isMissing := stored.findMissing(event, isSubscribed)
+			if isMissing && event.isFired() && !c.mayHaveSlowClock(event) {
 				c.checkMissingRecord(event, validator)
 			}
 		}
@@ -78,7 +84,8 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 				}
 			} else if earlier != nil && !isReported {
 				isReported = true
-				c.addViolation("P2 fired_twice", operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
+				c.addViolation("P2 fired_twice", operator, event.Slot, "validator %d is in the %s, and in the %s",
+					validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
 			index[key] = event
 		}
@@ -104,8 +111,8 @@ func (c *checker) checkContent(event *observation, stored identityIndex, records
 }
 
 // isRedelivery reports whether a stream can have sent one record as earlier and as later. A record that was saved ahead
-// can have lost its outcome. Otherwise the subscriber must have resumed with a cursor that the store can lack: the ID of
-// a miss, which need not be stored, or an ID from another disk.
+// can have lost its outcome. Otherwise the subscriber must have resumed with a cursor that the store can lack: the ID
+// of a miss, which need not be stored, or an ID from another disk.
 func (c *checker) isRedelivery(earlier, later *observation) bool {
 	if later.subscriber == fromStore || later.Slot != earlier.Slot {
 		return false
@@ -148,9 +155,9 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 	})
 }
 
-// hasSeenRoot reports whether a process that started at the beginning of use.period has received the root by its end, or
-// had to: an upstream served it after the recovery time. Behind a balancer no request need reach that root's backend, so
-// there only the record of a receipt counts, if the driver keeps those.
+// hasSeenRoot reports whether a process that started at the beginning of use.period has received the root by its end,
+// or had to: an upstream served it after the recovery time. Behind a balancer no request need reach that root's
+// backend, so there only the record of a receipt counts, if the driver keeps those.
 func (c *checker) hasSeenRoot(use rootUse) bool {
 	boundary := c.truth.getBoundary(use.key)
 	for _, upstream := range c.plan.Operators[use.operator].Upstreams {
@@ -161,7 +168,9 @@ func (c *checker) hasSeenRoot(use rootUse) bool {
 			return true
 		}
 	}
-	recovered := interval{min(use.period.start+c.getRecoveryTime(use.timeline, use.period.start), use.period.end), use.period.end}
+	recovered := interval{
+		min(use.period.start+c.getRecoveryTime(use.timeline, use.period.start), use.period.end), use.period.end,
+	}
 	if len(c.notices) == 0 {
 		return c.findLastServed(use, use.period.start) >= recovered.start
 	}
@@ -171,7 +180,8 @@ func (c *checker) hasSeenRoot(use rootUse) bool {
 }
 
 // mayHideAbort reports whether a stored firing can have been aborted by a frame that was not durable when its process
-// ended, or when the store was copied or listed, or that was corrupted later. missed holds the operator's misses of the same type and epoch.
+// ended, or when the store was copied or listed, or that was corrupted later. missed holds the operator's misses of the
+// same type and epoch.
 func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 	t, slot := c.timelines[event.operator], c.getSlotInterval(event.Slot)
 	isReported := slices.ContainsFunc(missed, func(miss *observation) bool {
@@ -196,14 +206,17 @@ func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 
 // checkSingleOutcome rejects a report, by the store or to subscriber, that a duty missed which subscriber got as fired.
 func (c *checker) checkSingleOutcome(missed *observation, subscriber int, delivered identityIndex) {
-	if missed.subscriber != subscriber && missed.subscriber != fromStore || missed.Reason == duty.ReasonHistoryUnknown || missed.Reason == duty.ReasonAlreadyFired {
+	if missed.subscriber != subscriber && missed.subscriber != fromStore || missed.Reason == duty.ReasonHistoryUnknown ||
+		missed.Reason == duty.ReasonAlreadyFired {
 		return
 	}
 	for _, validator := range missed.Validators {
 		fired := delivered[getIdentity(missed, validator)]
-		if fired != nil && fired.isFired() && fired.Slot == missed.Slot && fired.DependentRoot == missed.DependentRoot && missed.at > fired.at &&
+		if fired != nil && fired.isFired() && fired.Slot == missed.Slot && fired.DependentRoot == missed.DependentRoot &&
+			missed.at > fired.at &&
 			!c.isServedByStandby(fired) {
-			c.addViolation("P2 fired_and_missed", missed.operator, missed.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(fired), c.describeEvent(missed))
+			c.addViolation("P2 fired_and_missed", missed.operator, missed.Slot, "validator %d is in the %s, and in the %s",
+				validator, c.describeEvent(fired), c.describeEvent(missed))
 			return
 		}
 	}
@@ -227,7 +240,8 @@ func (c *checker) checkMissingRecord(event *observation, validator duty.Validato
 	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool {
 		return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end)
 	}):
-		c.addViolation("P2 delivered_not_stored", operator, event.Slot, "%s: the store has no durable record of validator %d", c.describeEvent(event), validator)
+		c.addViolation("P2 delivered_not_stored", operator, event.Slot, "%s: the store has no durable record of validator %d",
+			c.describeEvent(event), validator)
 	default:
 		c.addViolation("run incomplete_history", operator, event.Slot, "no listing of the store covers the slot")
 	}
@@ -236,8 +250,12 @@ func (c *checker) checkMissingRecord(event *observation, validator duty.Validato
 // mustBeDelivered reports whether a subscriber's stream passed a stored event while the operator still had it.
 func (c *checker) mustBeDelivered(subscriber int, event *observation) bool {
 	stream := &c.streams[subscriber]
-	if passedAt, hasLoss := stream.passedAt[event.Slot]; hasLoss && c.timelines[event.operator].losesRecords(interval{min(c.getFiringTime(event).start, passedAt), passedAt}) {
+	passedAt, hasLoss := stream.passedAt[event.Slot]
+	if hasLoss && c.timelines[event.operator].losesRecords(interval{
+		min(c.getFiringTime(event).start, passedAt), passedAt,
+	}) {
 		return false
 	}
-	return event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, event.Slot) && !c.mayHaveSlowClock(event)
+	return event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot &&
+		!slices.Contains(stream.lostSlots, event.Slot) && !c.mayHaveSlowClock(event)
 }

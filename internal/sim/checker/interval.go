@@ -39,7 +39,8 @@ func getSpan[T span](spans []T, instant time.Duration) T {
 	return spans[max(findSpan(spans, instant), 0)]
 }
 
-// intervalSet is a sorted list of disjoint intervals. Only extend and addIf modify it. Other methods can return a part of it.
+// intervalSet is a sorted list of disjoint intervals. Only extend and addIf modify it. Other methods can return a part
+// of it.
 type intervalSet []interval
 
 // mergeIntervals returns the union of lists.

@@ -51,8 +51,8 @@ func (q *quorumCheck) checkReport(counts *tally) {
 	}
 }
 
-// mayElectOtherRoot reports whether the upstreams show another root in period, and the outcomes do not exclude it by the
-// end of period. That gives the input of a reorg.
+// mayElectOtherRoot reports whether the upstreams show another root in period, and the outcomes do not exclude it by
+// the end of period. That gives the input of a reorg.
 func (q *quorumCheck) mayElectOtherRoot(t *timeline, period interval) bool {
 	return t.upstreams.hasOtherRoot(q.truth.getBoundary(q.key), q.root.root, period) &&
 		!q.getPromptSettlement(t, q.key.dutyType, q.scenario.GetSlotAt(period.end)).exclusive.contains(period.end)

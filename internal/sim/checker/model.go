@@ -118,7 +118,8 @@ func (m *model) getCluster(validator duty.ValidatorIndex) *plan.Cluster {
 // isSubscribed reports whether the subscriber's cluster filter selects the validator.
 func (m *model) isSubscribed(subscriber int, validator duty.ValidatorIndex) bool {
 	cluster := m.plan.Subscribers[subscriber].Cluster
-	return cluster == plan.AllClusters || uint64(validator-m.plan.Clusters[cluster].FirstValidator) < uint64(m.plan.Clusters[cluster].ValidatorCount)
+	return cluster == plan.AllClusters ||
+		uint64(validator-m.plan.Clusters[cluster].FirstValidator) < uint64(m.plan.Clusters[cluster].ValidatorCount)
 }
 
 // formatOffset formats a time relative to the start of slot.

@@ -22,7 +22,9 @@ func TestRecordThatLostAValidatorIsListedOnceOnlyWithItsVoidedPart(t *testing.T)
 		if hasVoidedPart {
 			r.records = append(r.records, &voided)
 		}
-		hasRepeat := slices.ContainsFunc(r.checkRecords().Violations, func(v report.Violation) bool { return v.Rule == "fired_twice" })
+		hasRepeat := slices.ContainsFunc(r.checkRecords().Violations, func(v report.Violation) bool {
+			return v.Rule == "fired_twice"
+		})
 		if hasRepeat == hasVoidedPart {
 			t.Errorf("with hasVoidedPart %t, fired_twice is reported: %t", hasVoidedPart, hasRepeat)
 		}

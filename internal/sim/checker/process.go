@@ -17,7 +17,8 @@ type processRecord struct {
 	source *sourceState
 }
 
-// buildRuns sorts the records and returns the period of each process. One whose end is not recorded ends at the next start.
+// buildRuns sorts the records and returns the period of each process. One whose end is not recorded ends at the next
+// start.
 func (o *operatorHistory) buildRuns() (runs []interval) {
 	slices.SortStableFunc(o.processes, func(a, b processRecord) int { return cmp.Compare(a.At, b.At) })
 	for _, record := range o.processes {
@@ -36,10 +37,12 @@ func (c *checker) checkProcesses() {
 	for index := range c.operators {
 		operator := &c.operators[index]
 		isSignalled := false
-		if len(operator.processes) == 0 && c.delays.signal > 0 && !slices.ContainsFunc(operator.faults, func(fault appliedFault) bool {
-			return fault.Kind.GetTraits().StopsProcess && (fault.External || fault.Start <= c.scenario.GetLaunchTime())
-		}) {
-			c.addViolation("run incomplete_history", index, c.scenario.GetLastSlot(), "no shard recorded a process of the operator")
+		if len(operator.processes) == 0 && c.delays.signal > 0 &&
+			!slices.ContainsFunc(operator.faults, func(fault appliedFault) bool {
+				return fault.Kind.GetTraits().StopsProcess && (fault.External || fault.Start <= c.scenario.GetLaunchTime())
+			}) {
+			c.addViolation("run incomplete_history", index, c.scenario.GetLastSlot(),
+				"no shard recorded a process of the operator")
 		}
 		for position, record := range operator.processes {
 			switch record.Action {
@@ -68,7 +71,8 @@ func (c *checker) checkUnsignalledExit(exit processRecord) {
 	case run.getLength() <= c.delays.start+maxFiringDelay && hasReadError:
 		c.report.KnownBugs["start-exits-on-read-error"]++
 	case !t.isRefusedStart(exit.At):
-		c.addViolation("run unexpected_exit", exit.Operator, slot, "the process exited with code %d at %s without a signal", exit.ExitCode, c.formatOffset(slot, exit.At))
+		c.addViolation("run unexpected_exit", exit.Operator, slot, "the process exited with code %d at %s without a signal",
+			exit.ExitCode, c.formatOffset(slot, exit.At))
 	}
 }
 
@@ -79,7 +83,8 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord)
 	}
 	position := slices.IndexFunc(later, func(record processRecord) bool { return record.Action == history.ProcessExited })
 	if position < 0 {
-		c.addViolation("P4 exit_slow", operator, slot, "the process never exited after SIGTERM at %s", c.formatOffset(slot, signal.At))
+		c.addViolation("P4 exit_slow", operator, slot, "the process never exited after SIGTERM at %s",
+			c.formatOffset(slot, signal.At))
 		return
 	}
 	exit := later[position]
@@ -87,12 +92,16 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord)
 	c.exitTimes.addDuration(period.getLength())
 	stall := signal.source.stalls.measureOverlap(period)
 	if period.getLength()-stall > maxExitTime {
-		c.addViolation("P4 exit_slow", operator, slot, "the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)
+		c.addViolation("P4 exit_slow", operator, slot,
+			"the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)
 	}
 	// The exit code is -1 if a SIGKILL that follows within the limit ends the process.
-	isKilled := slices.ContainsFunc(later[:position], func(record processRecord) bool { return record.Action == history.ProcessKilled })
+	isKilled := slices.ContainsFunc(later[:position], func(record processRecord) bool {
+		return record.Action == history.ProcessKilled
+	})
 	if exit.ExitCode != 0 && (exit.ExitCode != -1 || !isKilled) {
-		c.addViolation("P4 exit_code", operator, slot, "the process exited with code %d after SIGTERM, expected 0", exit.ExitCode)
+		c.addViolation("P4 exit_code", operator, slot, "the process exited with code %d after SIGTERM, expected 0",
+			exit.ExitCode)
 	}
 	if period.start += c.delays.signal + stall + c.tolerance; period.getLength() > 0 {
 		c.operators[operator].cancellations = append(c.operators[operator].cancellations, period)

@@ -18,7 +18,8 @@ const maxQueryLatency = 50 * time.Millisecond
 // checkQuery judges one query against P3.
 func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 	t, period := c.getTimeline(query.Operator, query.Validator), interval{query.SentAt, query.ReceivedAt}
-	if query.SentAt >= c.scenario.GetStartTime() && query.SentAt < c.scenario.GetEndTime() && t.responsive.covers(c.widenPeriod(period)) && !t.external.overlaps(period) {
+	if query.SentAt >= c.scenario.GetStartTime() && query.SentAt < c.scenario.GetEndTime() &&
+		t.responsive.covers(c.widenPeriod(period)) && !t.external.overlaps(period) {
 		c.checkAvailability(source, query)
 	}
 	if query.Error != "" {
@@ -56,7 +57,8 @@ func (c *checker) checkAvailability(source *sourceState, query *history.Query) {
 	if query.Error != "" {
 		c.addQueryViolation("P3 query_failed", query, "%.200s", query.Error)
 	} else if stall := source.stalls.measureOverlap(period); period.getLength()-stall > maxQueryLatency {
-		c.addQueryViolation("P3 query_slow", query, "the answer took %s, of which the runner was stalled for %s", period.getLength(), stall)
+		c.addQueryViolation("P3 query_slow", query, "the answer took %s, of which the runner was stalled for %s",
+			period.getLength(), stall)
 	}
 }
 
@@ -68,7 +70,8 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 	if query.Reason == duty.ReasonUnverified { // The process has fetched the set.
 		settled = c.getPromptSettlement(use.timeline, query.Type, query.Slot).getPeriods(use.key)
 	}
-	if c.getSlotInterval(query.Slot).end <= period.end+2*c.scenario.Daemon.MaxDrift || c.findSeat(query.Operator, query.Validator) < 0 ||
+	if c.getSlotInterval(query.Slot).end <= period.end+2*c.scenario.Daemon.MaxDrift ||
+		c.findSeat(query.Operator, query.Validator) < 0 ||
 		!c.truth.IsEnabled(query.Type, use.key.epoch) || !use.active.covers(period) || !settled.covers(period) {
 		return
 	}
@@ -78,7 +81,8 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 	}
 	summary.UnresolvedCount++
 	if !c.hasUnresolvedCause(use, query, period) && !c.isBesideReorgEvent(query.Operator, period) {
-		c.addQueryViolation("P3 unresolved_without_cause", query, "no start, reorg or fault explains it; %s", c.describeSettlement(use.timeline, query.Type, query.Slot, period.start))
+		c.addQueryViolation("P3 unresolved_without_cause", query, "no start, reorg or fault explains it; %s",
+			c.describeSettlement(use.timeline, query.Type, query.Slot, period.start))
 	}
 }
 
@@ -87,29 +91,34 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 func (c *checker) isBesideReorgEvent(operator int, period interval) bool {
 	recent := interval{period.start - c.shortRecoveryTime, period.end + eventLatency}
 	return slices.ContainsFunc(c.plan.Operators[operator].Upstreams, func(upstream int) bool {
-		return slices.ContainsFunc(c.notices[history.Notice{Operator: operator, Upstream: upstream}], func(event history.Notice) bool {
-			return recent.overlaps(interval{event.ReceivedAt, event.ReceivedAt})
-		})
+		return slices.ContainsFunc(c.notices[history.Notice{Operator: operator, Upstream: upstream}],
+			func(event history.Notice) bool {
+				return recent.overlaps(interval{event.ReceivedAt, event.ReceivedAt})
+			})
 	})
 }
 
 // hasUnresolvedCause reports whether the operator can have been unable to confirm a settled set during period. A fault
-// of one upstream is a cause only if no fault-free one has had a block within a lease, or if an upstream has shown another root.
+// of one upstream is a cause only if no fault-free one has had a block within a lease, or if an upstream has shown
+// another root.
 func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period interval) bool {
 	recent := interval{period.start - c.longRecoveryTime, period.end}
 	if !use.active.covers(recent) || query.Reason == duty.ReasonPruned && use.clock.cursorAhead.overlaps(period) ||
 		use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
-		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool {
-			return query.IsSlotQuery || c.getCluster(v) == c.getCluster(query.Validator)
-		})
+		changesCluster := fault.HasTarget(query.Operator) &&
+			slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool {
+				return query.IsSlotQuery || c.getCluster(v) == c.getCluster(query.Validator)
+			})
 		isRecentReorg := (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert) &&
 			period.overlaps(interval{fault.Start, fault.Start + c.getRecoveryTime(use.timeline, period.start)})
 		return isRecentReorg || changesCluster && recent.overlaps(interval{fault.Start, fault.End})
 	}) {
 		return true
 	}
-	// The first payload committees block a node while it computes them, so they are fetched after the fork slot's proposal.
-	if query.Type == duty.PayloadAttester && c.truth.getBoundary(use.key) == use.key.epoch && recent.start < c.getEpochStart(use.key.epoch) {
+	// The first payload committees block a node while it computes them, so they are fetched after the fork slot's
+	// proposal.
+	if query.Type == duty.PayloadAttester && c.truth.getBoundary(use.key) == use.key.epoch &&
+		recent.start < c.getEpochStart(use.key.epoch) {
 		return true
 	}
 	if query.Type == duty.PayloadAttester && c.mayAwaitEmptyCommittee(use, recent) {
@@ -129,7 +138,8 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 	boundary := min(c.truth.getBoundary(use.key), c.getEpochAt(period.start))
 	return use.upstreams.hasOtherRoot(boundary, getSpan(c.truth.listBoundaryRoots(boundary), period.start).root, recent) ||
 		!slices.ContainsFunc(use.upstreams.members, func(u *upstreamTimeline) bool {
-			return !u.faulty.overlaps(recent) && c.truth.GetSlotStart(getSpan(u.states, period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
+			return !u.faulty.overlaps(recent) &&
+				c.truth.GetSlotStart(getSpan(u.states, period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
 		})
 }
 
@@ -154,14 +164,15 @@ func (c *checker) mayAwaitEmptyCommittee(use rootUse, recent interval) bool {
 	return true
 }
 
-// virtualReloadDuration is the longest time from a reload's request to its return in virtual time: the scheduling delays
-// of the task that builds the list and of its result. Until then the earlier list is in use.
+// virtualReloadDuration is the longest time from a reload's request to its return in virtual time: the scheduling
+// delays of the task that builds the list and of its result. Until then the earlier list is in use.
 const virtualReloadDuration = 400 * time.Microsecond
 
 func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	if c.findSeat(query.Operator, query.Validator) < 0 || !c.truth.IsEnabled(query.Type, use.key.epoch) {
 		if query.Status == duty.Assigned {
-			c.addQueryViolation("P3 wrong_answer", query, "the operator does not manage the validator, or the fork has no such duty")
+			c.addQueryViolation("P3 wrong_answer", query,
+				"the operator does not manage the validator, or the fork has no such duty")
 		}
 		return
 	}
@@ -177,7 +188,8 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 			}
 		} else if digest, isAssigned := computeDigest(duties, query.Slot, validator); isAssigned {
 			// A branch that ends before a validator's deposit cannot be told from one that never has it.
-			if use.key.hasRoot() && c.truth.GetEpoch(beacontest.GetRootSlot(root)) < c.truth.GetLifecycle(validator).DepositEpoch {
+			if use.key.hasRoot() &&
+				c.truth.GetEpoch(beacontest.GetRootSlot(root)) < c.truth.GetLifecycle(validator).DepositEpoch {
 				return
 			}
 			status, sum = duty.Assigned, sum+digest
@@ -186,7 +198,8 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	if problem := c.describeStaleAnswer(use); problem != "" {
 		c.addQueryViolation("P3 stale_answer", query, "%s", problem)
 	} else if query.Status != status || query.Digest != sum {
-		c.addQueryViolation("P3 wrong_answer", query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, sum)
+		c.addQueryViolation("P3 wrong_answer", query, "the digest is %08x, expected %s with digest %08x",
+			query.Digest, status, sum)
 	}
 }
 
@@ -209,6 +222,9 @@ func (c *checker) listQueriedValidators(query *history.Query) iter.Seq[duty.Vali
 
 func (c *checker) addQueryViolation(violated rule, query *history.Query, format string, arguments ...any) {
 	slot := c.scenario.GetSlotAt(query.SentAt)
-	prefix := []any{query.Type, query.Slot, query.Validator, c.formatOffset(slot, query.SentAt), formatStatus(query.Status, query.Reason)}
-	c.addViolation(violated, query.Operator, slot, "query %s/%d/%d at %s returned %q: "+format, append(prefix, arguments...)...)
+	prefix := []any{
+		query.Type, query.Slot, query.Validator, c.formatOffset(slot, query.SentAt), formatStatus(query.Status, query.Reason),
+	}
+	c.addViolation(violated, query.Operator, slot, "query %s/%d/%d at %s returned %q: "+format,
+		append(prefix, arguments...)...)
 }

@@ -70,7 +70,8 @@ func (c *checker) checkQuorums(key setKey, bySlot map[duty.Slot][]*observation) 
 	if key.dutyType == duty.Attester {
 		q.attestations = make([]attestation, len(c.clusterIndices))
 	}
-	first, end := max(c.truth.GetFirstSlot(key.epoch), duty.Slot(c.scenario.FirstSlot)), min(c.truth.GetFirstSlot(key.epoch+1), c.scenario.GetLastSlot()+1)
+	first, end := max(c.truth.GetFirstSlot(key.epoch),
+		duty.Slot(c.scenario.FirstSlot)), min(c.truth.GetFirstSlot(key.epoch+1), c.scenario.GetLastSlot()+1)
 	for q.slot = c.truth.GetFirstSlot(key.epoch); q.slot < end; q.slot++ {
 		q.observations = bySlot[q.slot]
 		if q.collectEvents(); q.slot >= first {
@@ -109,7 +110,8 @@ func (q *quorumCheck) collectEvents() {
 		}
 		for _, validator := range event.Validators {
 			seat, events := q.findSeat(event.operator, validator), q.events[validator]
-			if seat >= 0 && (events[seat] == nil || isReceipt && !q.isReceipt(events[seat]) || event.isFired() && !events[seat].isFired()) {
+			if seat >= 0 &&
+				(events[seat] == nil || isReceipt && !q.isReceipt(events[seat]) || event.isFired() && !events[seat].isFired()) {
 				events[seat] = event
 				q.events[validator] = events
 			}
@@ -121,7 +123,8 @@ func (q *quorumCheck) collectEvents() {
 func (q *quorumCheck) checkSlot() {
 	q.countWrongFirings()
 	idealTime, noQuorumCount := q.truth.GetDueTime(q.key.dutyType, q.slot), q.report.DutiesWithoutQuorum
-	for index, root := range q.truth.listRootPeriods(q.key, interval{idealTime, q.getSlotInterval(q.slot).end - minActionTime}) {
+	for index, root := range q.truth.listRootPeriods(q.key,
+		interval{idealTime, q.getSlotInterval(q.slot).end - minActionTime}) {
 		q.root, q.tallies = root, q.tallies[:0]
 		for validator := range q.truth.GetDuties(q.key.dutyType, q.key.epoch, root.root).GetValidators(q.slot) {
 			var seats [plan.SeatCount]seatResult
@@ -138,14 +141,16 @@ func (q *quorumCheck) checkSlot() {
 		q.reportTallies()
 	}
 	if noQuorumCount = q.report.DutiesWithoutQuorum - noQuorumCount; noQuorumCount > 0 {
-		q.addViolation("P5 no_quorum", noOperator, q.slot, "%d %s duties were fired by fewer than %d operators", noQuorumCount, q.key.dutyType, quorumSize)
+		q.addViolation("P5 no_quorum", noOperator, q.slot, "%d %s duties were fired by fewer than %d operators",
+			noQuorumCount, q.key.dutyType, quorumSize)
 	}
 }
 
 // countWrongFirings counts each firing under a root that was not canonical, once for the store and the subscribers.
 func (q *quorumCheck) countWrongFirings() {
 	for _, event := range q.observations {
-		if !event.isFired() || q.truth.isCanonicalDuring(q.key, event.DependentRoot, q.getSlotInterval(q.slot)) && !event.isOverruled {
+		if !event.isFired() ||
+			q.truth.isCanonicalDuring(q.key, event.DependentRoot, q.getSlotInterval(q.slot)) && !event.isOverruled {
 			continue
 		}
 		count := 0
@@ -165,12 +170,14 @@ func (q *quorumCheck) countWrongFirings() {
 
 func (q *quorumCheck) getTally(t *timeline) *tally {
 	if t.tallyIndex >= len(q.tallies) || q.tallies[t.tallyIndex].timeline != t {
-		t.tallyIndex, q.tallies = len(q.tallies), append(q.tallies, &tally{requirement: q.getRequirement(t, q.key.dutyType, q.slot, q.root), timeline: t})
+		t.tallyIndex, q.tallies = len(q.tallies), append(q.tallies,
+			&tally{requirement: q.getRequirement(t, q.key.dutyType, q.slot, q.root), timeline: t})
 	}
 	return q.tallies[t.tallyIndex]
 }
 
-// checkSeat judges one firing. One that is not required is counted only if its root isIdeal: canonical at its ideal time.
+// checkSeat judges one firing. One that is not required is counted only if its root isIdeal: canonical at its ideal
+// time.
 func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal bool) seatResult {
 	counts, event := q.getTally(q.getTimeline(q.getCluster(validator).Nodes[seat], validator)), q.events[validator][seat]
 	result := seatResult{dueTime: counts.dueTime, isDisturbed: counts.isDisturbed, exemption: counts.exemption}
@@ -184,7 +191,9 @@ func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal
 		return result
 	}
 	if q.observeFiring != nil {
-		q.observeFiring(Firing{counts.operator, q.key.dutyType, q.slot, validator, isRequired, isFired, string(result.exemption)})
+		q.observeFiring(Firing{
+			counts.operator, q.key.dutyType, q.slot, validator, isRequired, isFired, string(result.exemption),
+		})
 	}
 	if isRequired {
 		q.report.RequiredFiringCount++
@@ -215,7 +224,8 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 	switch {
 	case q.attestations != nil && q.attestations[validator].hasRecord[seat]:
 		return "moved_attestation"
-	case q.operators[counts.operator].earlySlots.contains(period.start), event != nil && event.Status == duty.Fired && q.getPermittedPeriod(q.slot) != period:
+	case q.operators[counts.operator].earlySlots.contains(period.start), event != nil && event.Status == duty.Fired &&
+		q.getPermittedPeriod(q.slot) != period:
 		return "clock_fault"
 	case event != nil && event.isOverruled:
 		return ""
@@ -301,7 +311,8 @@ func (q *quorumCheck) reportTallies() {
 		}
 		addLoss := func(violated rule, count int, outcome string) {
 			q.addLoss(violated, counts.timeline, q.key.dutyType, q.slot, count, counts.requiredAt,
-				fmt.Sprintf("were due at %s and required from %s, but %s", q.formatOffset(q.slot, counts.dueTime), q.formatOffset(q.slot, counts.requiredAt), outcome))
+				fmt.Sprintf("were due at %s and required from %s, but %s",
+					q.formatOffset(q.slot, counts.dueTime), q.formatOffset(q.slot, counts.requiredAt), outcome))
 		}
 		if counts.lostCount > 0 {
 			addLoss("P5 not_fired", counts.lostCount, "did not fire ("+q.describeEvidence(counts.operator)+")")

@@ -37,9 +37,11 @@ func (c *checker) summarizeFaults() {
 			StartS: c.getRunSeconds(fault.Start), EndS: c.getRunSeconds(min(fault.End, c.scenario.GetEndTime())),
 		}
 		for operator := range c.operators {
-			if c.affectsOperator(fault, operator) && (fault.Kind.GetTargetClass() == plan.TargetOperator || c.timelines[operator].running.contains(fault.End)) {
+			if c.affectsOperator(fault, operator) &&
+				(fault.Kind.GetTargetClass() == plan.TargetOperator || c.timelines[operator].running.contains(fault.End)) {
 				missCount, recoveredAt := c.measureRecovery(fault, operator)
-				summary.MissedFiringCount, recoveryTime = summary.MissedFiringCount+missCount, max(recoveryTime, recoveredAt-fault.End)
+				summary.MissedFiringCount, recoveryTime = summary.MissedFiringCount+missCount, max(recoveryTime,
+					recoveredAt-fault.End)
 			}
 		}
 		if fault.End+recoveryTime < c.scenario.GetEndTime() {
@@ -49,11 +51,15 @@ func (c *checker) summarizeFaults() {
 	}
 }
 
-// measureRecovery counts an operator's misses from the start of fault until its next fault, and returns its first firing
-// after them. That is infinity if there is none, or if less than a slot remains to show that the misses have stopped.
+// measureRecovery counts an operator's misses from the start of fault until its next fault, and returns its first
+// firing after them. That is infinity if there is none, or if less than a slot remains to show that the misses have
+// stopped.
 func (c *checker) measureRecovery(fault *plan.Fault, operator int) (missCount int, recoveredAt time.Duration) {
 	period, lastMiss := interval{fault.Start - minActionTime, infinity}, -infinity
-	if next := slices.IndexFunc(c.plan.Faults, func(later plan.Fault) bool { return later.Start > fault.End && c.affectsOperator(&later, operator) }); next >= 0 {
+	next := slices.IndexFunc(c.plan.Faults, func(later plan.Fault) bool {
+		return later.Start > fault.End && c.affectsOperator(&later, operator)
+	})
+	if next >= 0 {
 		period.end = c.plan.Faults[next].Start - minActionTime
 	}
 	for _, missed := range c.operators[operator].misses {

@@ -36,10 +36,12 @@ func (m *model) getRequirement(t *timeline, dutyType duty.Type, slot duty.Slot, 
 			result = next
 		}
 		result.exemption, result.lateAt = cmp.Or(result.exemption, next.exemption), max(result.lateAt, next.lateAt)
-		result.isDisturbed, result.mayHaveRecord = result.isDisturbed || next.isDisturbed, result.mayHaveRecord || next.mayHaveRecord
+		result.isDisturbed, result.mayHaveRecord = result.isDisturbed || next.isDisturbed, result.mayHaveRecord ||
+			next.mayHaveRecord
 	}
 	// The process before a restart can have a window that has not begun, and the one after it a window that has ended.
-	if result.exemption == "" && len(windows) > 1 && !t.running.covers(mergeIntervals(slices.Concat(windows...)).getBounds()) {
+	if result.exemption == "" && len(windows) > 1 &&
+		!t.running.covers(mergeIntervals(slices.Concat(windows...)).getBounds()) {
 		result.exemption = "operator_down"
 	}
 	return result
@@ -47,9 +49,13 @@ func (m *model) getRequirement(t *timeline, dutyType duty.Type, slot duty.Slot, 
 
 // judgeWindow removes from window the periods in which each condition fails. The first condition that leaves too little
 // of it is the class of a miss.
-func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, root rootPeriod, window intervalSet) requirement {
+func (m *model) judgeWindow(
+	t *timeline, dutyType duty.Type, slot duty.Slot, root rootPeriod, window intervalSet,
+) requirement {
 	key, period := m.truth.getSetKey(dutyType, slot), m.getSlotInterval(slot)
-	result := requirement{dueTime: m.truth.GetDueTime(dutyType, slot), requiredAt: infinity, lateAt: infinity, isDisturbed: true}
+	result := requirement{
+		dueTime: m.truth.GetDueTime(dutyType, slot), requiredAt: infinity, lateAt: infinity, isDisturbed: true,
+	}
 	if len(window) > 0 {
 		result.dueTime = window[0].start
 	}
@@ -66,7 +72,8 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		result.exemption = "no_window"
 		return result
 	}
-	if fails("clock_fault", usable) || fails("operator_down", usable.intersect(t.running)) || fails("operator_paused", usable.subtract(t.paused)) ||
+	if fails("clock_fault", usable) || fails("operator_down", usable.intersect(t.running)) ||
+		fails("operator_paused", usable.subtract(t.paused)) ||
 		fails("validator_unlisted", usable.subtract(t.unlisted)) ||
 		fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.contradicted)) ||
 		fails("chain_unknown", usable.subtract(t.otherChain)) {
@@ -74,7 +81,9 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	}
 	// A batch waits for the sync in progress and for its own.
 	syncTime := 2 * t.getSyncLatency(usable.getBounds())
-	if length += syncTime; fails("disk_fault", usable.subtract(t.diskBlocked)) || fails("history_unknown", usable.subtract(m.getFencedPeriod(t, dutyType, slot))) {
+	length += syncTime
+	if fails("disk_fault", usable.subtract(t.diskBlocked)) ||
+		fails("history_unknown", usable.subtract(m.getFencedPeriod(t, dutyType, slot))) {
 		return result
 	}
 	able, settled := usable, m.getSettledPeriods(t, key, slot, period)
@@ -97,15 +106,19 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		delay += responseTimeout
 	}
 	long, _ := usable.findFirstFit(-infinity, delay+syncTime)
-	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+delay+syncTime, first.start > result.dueTime || syncTime > 0
+	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+delay+
+		syncTime, first.start > result.dueTime || syncTime > 0
 	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
 	isContested := key.hasRoot() && !settled.covers(before) &&
 		t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longRecoveryTime, before.end})
-	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) || slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
+	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) ||
+		slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
 	// A firing may wait for up to delay while the upstreams cannot confirm its root. Until a fault interrupts
-	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait is no loss.
+	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait
+	// is no loss.
 	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
-	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
+	last, _ := usable.findFirstFit(window.getBounds().end-length, length)
+	if mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
 		result.exemption = "interrupted"
 	}
 	return result
@@ -127,7 +140,9 @@ func (m *model) getSettledPeriods(t *timeline, key setKey, slot duty.Slot, perio
 }
 
 // classifyUnsettled names the reason for which a set was not settled while the process was able to act.
-func (m *model) classifyUnsettled(t *timeline, key setKey, slot duty.Slot, root rootPeriod, able intervalSet) missClass {
+func (m *model) classifyUnsettled(
+	t *timeline, key setKey, slot duty.Slot, root rootPeriod, able intervalSet,
+) missClass {
 	boundary := m.getSettlementKey(key.dutyType, slot).boundary
 	prompt := m.getPromptSettlement(t, key.dutyType, slot).getPeriods(key)
 	end := able.getBounds().end
@@ -153,6 +168,8 @@ func (m *model) describeSettlement(t *timeline, dutyType duty.Type, slot duty.Sl
 	if !settled.contains(instant) {
 		settled = m.getPromptSettlement(t, dutyType, slot).exclusive
 	}
-	return fmt.Sprintf("the set of root %.10s is settled since %s; the process started at %s; %s", m.truth.getRootPeriod(key, instant).root,
-		m.formatTime(settled.findStart(instant)), m.formatTime(t.getRunStart(instant)), t.upstreams.describeStates(settlementKey.boundary, instant))
+	return fmt.Sprintf("the set of root %.10s is settled since %s; the process started at %s; %s",
+		m.truth.getRootPeriod(key, instant).root,
+		m.formatTime(settled.findStart(instant)), m.formatTime(t.getRunStart(instant)),
+		t.upstreams.describeStates(settlementKey.boundary, instant))
 }

@@ -42,12 +42,15 @@ func (c *checker) summarizeResources() {
 	}
 	c.report.Resources = report.Resources{
 		OperatorCPUSecondsPerEpoch: cpuSeconds.getDistribution(), OperatorPeakRSSMiB: peakRSS.getDistribution(),
-		ValidatorCPUMicrosecondsPerEpoch: computeRatio(totalCPUSeconds*1e6, validatorCount), ValidatorPeakRSSKiB: computeRatio(totalRSSBytes/1024, validatorCount),
+		ValidatorCPUMicrosecondsPerEpoch: computeRatio(totalCPUSeconds*1e6, validatorCount),
+		ValidatorPeakRSSKiB:              computeRatio(totalRSSBytes/1024, validatorCount),
 	}
 	c.addTrend("rss_mib", func(sample history.Resources) float64 { return float64(sample.RSSBytes) / bytesPerMiB })
 	c.addTrend("disk_mib", func(sample history.Resources) float64 { return float64(sample.DiskBytes) / bytesPerMiB })
 	c.addTrend("goroutine_count", func(sample history.Resources) float64 { return float64(sample.GoroutineCount) })
-	c.addTrend("file_descriptor_count", func(sample history.Resources) float64 { return float64(sample.FileDescriptorCount) })
+	c.addTrend("file_descriptor_count", func(sample history.Resources) float64 {
+		return float64(sample.FileDescriptorCount)
+	})
 }
 
 // addTrend reports the mean of a resource in each part of the run. Each operator contributes its next sample to every
@@ -69,21 +72,24 @@ func (c *checker) addTrend(name string, getValue func(history.Resources) float64
 	}
 	for index, bin := range bins {
 		if bin.count > 0 {
-			trend.Series = append(trend.Series, report.Point{X: (float64(index) + 0.5) * binWidth.Seconds(), Y: bin.sum / bin.count})
+			trend.Series = append(trend.Series,
+				report.Point{X: (float64(index) + 0.5) * binWidth.Seconds(), Y: bin.sum / bin.count})
 			quarters[index*len(quarters)/trendBinCount].addValue(bin.sum / bin.count)
 		}
 	}
 	for index, quarter := range quarters {
 		trend.QuarterMeans[index] = computeRatio(quarter.sum, quarter.count)
 	}
-	if trend.GrowthPercent = computeRatio(100*(trend.QuarterMeans[3]-trend.QuarterMeans[2]), trend.QuarterMeans[2]); len(trend.Series) > 0 {
+	trend.GrowthPercent = computeRatio(100*(trend.QuarterMeans[3]-trend.QuarterMeans[2]), trend.QuarterMeans[2])
+	if len(trend.Series) > 0 {
 		c.report.Resources.Trends = append(c.report.Resources.Trends, trend)
 	}
 }
 
 func (c *checker) summarizeRequests() {
 	summary, requests := &c.report.UpstreamRequests, mean{}
-	for second := c.scenario.GetLaunchTime().Truncate(time.Second); second < c.scenario.GetEndTime() && len(c.requests) > 0; second += time.Second {
+	for second := c.scenario.GetLaunchTime().Truncate(time.Second); second < c.scenario.GetEndTime() &&
+		len(c.requests) > 0; second += time.Second {
 		summary.Series = append(summary.Series, report.Point{X: c.getRunSeconds(second), Y: float64(c.requests[second])})
 		if second+time.Second > c.scenario.GetStartTime() {
 			requests.addValue(float64(c.requests[second]))

@@ -18,7 +18,9 @@ const baseTolerance = 100 * time.Microsecond
 
 // checkCompleteness follows the first pass. It rejects a history that lacks records, and sets the tolerance.
 func (c *checker) checkCompleteness() {
-	canStopRunner := slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool { return fault.External && fault.Kind.GetTraits().StopsProcess })
+	canStopRunner := slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
+		return fault.External && fault.Kind.GetTraits().StopsProcess
+	})
 	for _, source := range c.sources {
 		if source.truncation != nil {
 			if c.report.Harness.TruncatedFileCount++; !canStopRunner {
@@ -28,11 +30,14 @@ func (c *checker) checkCompleteness() {
 		source.stalls = mergeIntervals(source.stalls)
 	}
 	c.report.Harness.ClockUncertaintyMS = report.ConvertToMilliseconds(c.tolerance)
-	c.tolerance += baseTolerance + plan.Clock{RatePPM: c.scenario.Clocks.MaxRatePPM}.GetErrorAfter(c.scenario.Chain.SlotDuration)
+	c.tolerance += baseTolerance +
+		plan.Clock{RatePPM: c.scenario.Clocks.MaxRatePPM}.GetErrorAfter(c.scenario.Chain.SlotDuration)
 	for index, fault := range c.plan.Faults {
 		isDue := fault.Start > c.scenario.GetLaunchTime() && fault.Start < c.scenario.GetEndTime()
-		if fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && isDue && !fault.External && !c.appliedFaults[index] {
-			c.addViolation("run incomplete_history", noOperator, c.scenario.GetSlotAt(fault.Start), "no shard applied the fault %q", fault)
+		if fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && isDue && !fault.External &&
+			!c.appliedFaults[index] {
+			c.addViolation("run incomplete_history", noOperator, c.scenario.GetSlotAt(fault.Start),
+				"no shard applied the fault %q", fault)
 		}
 		// A slew that starts late leaves the clock behind its plan.
 		if fault.Kind == plan.FaultClockSlew {
@@ -56,9 +61,12 @@ func (c *checker) scanRecord(source *sourceState, record history.Record) error {
 	case *history.StoreRead:
 		c.operators[record.Operator].storeReads = append(c.operators[record.Operator].storeReads, *record)
 	case *history.Process:
-		c.operators[record.Operator].processes = append(c.operators[record.Operator].processes, processRecord{*record, source})
+		c.operators[record.Operator].processes = append(c.operators[record.Operator].processes,
+			processRecord{*record, source})
 	case *history.Notice:
-		key := history.Notice{Operator: record.Operator, Upstream: record.Upstream, Boundary: record.Boundary, Root: record.Root}
+		key := history.Notice{
+			Operator: record.Operator, Upstream: record.Upstream, Boundary: record.Boundary, Root: record.Root,
+		}
 		c.notices[key] = append(c.notices[key], *record)
 	case *history.Resources:
 		c.operators[record.Operator].samples = append(c.operators[record.Operator].samples, *record)
@@ -75,7 +83,8 @@ func (c *checker) scanRecord(source *sourceState, record history.Record) error {
 		source.stalls = append(source.stalls, interval{record.At, record.At + record.Delay})
 	case *history.ClockOffset:
 		c.tolerance = max(c.tolerance, record.Uncertainty)
-		c.report.Harness.MaxClockOffsetMS = max(c.report.Harness.MaxClockOffsetMS, report.ConvertToMilliseconds(record.Offset.Abs()))
+		c.report.Harness.MaxClockOffsetMS = max(c.report.Harness.MaxClockOffsetMS,
+			report.ConvertToMilliseconds(record.Offset.Abs()))
 	}
 	return nil
 }
@@ -108,7 +117,8 @@ func (c *checker) validateRecord(record history.Record) error {
 	case *history.StoreRead, *history.Process, *history.Resources:
 		operator = int(reflect.ValueOf(record).Elem().FieldByName("Operator").Int())
 	}
-	return cmp.Or(validateIndex("operator", operator, len(c.operators)), validateIndex("subscriber", subscriber, len(c.streams)),
+	return cmp.Or(validateIndex("operator", operator, len(c.operators)),
+		validateIndex("subscriber", subscriber, len(c.streams)),
 		validateIndex("duty type", int(dutyType), int(duty.TypeCount)))
 }
 

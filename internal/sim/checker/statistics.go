@@ -57,7 +57,8 @@ func (h *histogram) getDistribution() report.Distribution {
 		curve[percent] = report.Point{X: getQuantile(10 * percent), Y: float64(percent)}
 	}
 	return report.Distribution{
-		Count: h.count, Min: roundValue(h.minimum), P50: curve[50].X, P99: curve[99].X, P999: getQuantile(999), Max: roundValue(h.maximum),
+		Count: h.count, Min: roundValue(h.minimum), P50: curve[50].X, P99: curve[99].X, P999: getQuantile(999),
+		Max:   roundValue(h.maximum),
 		Curve: append(curve, report.Point{X: h.maximum, Y: 100}),
 	}
 }
@@ -111,7 +112,8 @@ func (c *checker) addLags(dutyType duty.Type, slot duty.Slot, seats *[plan.SeatC
 // addFiringTime records an event that the operator's primary subscriber received inside its slot.
 func (c *checker) addFiringTime(event *observation) {
 	c.operators[event.operator].firingTimes = append(c.operators[event.operator].firingTimes, event.at)
-	if bin := (event.at - c.scenario.GetSlotStart(event.Slot)) * report.FiringBinCount / c.scenario.Chain.SlotDuration; event.operator < maxFiringRowCount {
+	bin := (event.at - c.scenario.GetSlotStart(event.Slot)) * report.FiringBinCount / c.scenario.Chain.SlotDuration
+	if event.operator < maxFiringRowCount {
 		c.report.FiringRows[event.operator].Bins[event.Type][min(max(bin, 0), report.FiringBinCount-1)]++
 	}
 }

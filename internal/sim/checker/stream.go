@@ -16,7 +16,8 @@ type streamState struct {
 	// firstSlot and lastSlot are the range that the subscriber requested.
 	firstSlot, lastSlot duty.Slot
 	nextSlot            duty.Slot
-	// lostSlots lists the slots whose records may have been unreadable or pruned when the subscriber read them, or written after.
+	// lostSlots lists the slots whose records may have been unreadable or pruned when the subscriber read them, or written
+	// after.
 	lostSlots []duty.Slot
 	// unknownSlots lists the slots whose slot event says that their duties are unknown.
 	unknownSlots []duty.Slot
@@ -31,8 +32,11 @@ type streamState struct {
 func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	subscriber, stream := &c.plan.Subscribers[event.Subscriber], &c.streams[event.Subscriber]
 	// A node announces each slot that it cannot read, which is a gap in the stream only while the disk has a fault.
-	isAnnounced := event.Kind == history.ReadErrorKind || event.Kind == duty.SlotEvent && event.Reason == duty.ReasonStoreError
-	if isAnnounced && c.timelines[subscriber.Operator].diskBlocked.overlaps(interval{c.scenario.GetSlotStart(max(stream.nextSlot, 1) - 1), event.ReceivedAt}) {
+	isAnnounced := event.Kind == history.ReadErrorKind ||
+		event.Kind == duty.SlotEvent && event.Reason == duty.ReasonStoreError
+	if isAnnounced && c.timelines[subscriber.Operator].diskBlocked.overlaps(interval{
+		c.scenario.GetSlotStart(max(stream.nextSlot, 1) - 1), event.ReceivedAt,
+	}) {
 		stream.lostSlots = append(stream.lostSlots, cmp.Or(event.Slot, stream.nextSlot-1))
 	}
 	if event.Kind == history.ReadErrorKind {
@@ -54,7 +58,8 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 			stream.missTimes[event.Slot] = append(stream.missTimes[event.Slot], event.ReceivedAt)
 		}
 		if event.Slot >= stream.nextSlot {
-			c.addViolation("P1 duty_before_slot_event", subscriber.Operator, event.Slot, "%s received a %s event before the slot event", subscriber.Name, event.Type)
+			c.addViolation("P1 duty_before_slot_event", subscriber.Operator, event.Slot,
+				"%s received a %s event before the slot event", subscriber.Name, event.Type)
 		}
 		return
 	}
@@ -63,9 +68,11 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		stream.unknownSlots = append(stream.unknownSlots, event.Slot)
 	}
 	if event.Slot < stream.nextSlot {
-		c.addViolation("P1 slot_repeated", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
+		c.addViolation("P1 slot_repeated", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d",
+			subscriber.Name, event.Slot, stream.nextSlot)
 	} else if event.Slot > stream.nextSlot {
-		c.addViolation("P1 slot_skipped", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
+		c.addViolation("P1 slot_skipped", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d",
+			subscriber.Name, event.Slot, stream.nextSlot)
 	}
 	stream.nextSlot = max(stream.nextSlot, event.Slot+1)
 	// Under wrong time sources or a fast clock, the previous slot's records can be written, and lost, before its start.
@@ -100,7 +107,8 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 		if hasWrongClock && period.start-event.ReceivedAt <= c.getEpochStart(maxCursorLead) {
 			c.operators[operator].earlySlots = mergeIntervals(c.operators[operator].earlySlots, []interval{period})
 		} else {
-			c.addViolation("P1 slot_early", operator, slot, "%s received the slot event at %s", subscriber.Name, c.formatOffset(slot, event.ReceivedAt))
+			c.addViolation("P1 slot_early", operator, slot, "%s received the slot event at %s",
+				subscriber.Name, c.formatOffset(slot, event.ReceivedAt))
 		}
 	}
 	// A slot event is due when a proposal is.
@@ -116,7 +124,8 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 		limit = c.getPermittedPeriod(slot).end
 	case duty.Missed:
 	default:
-		c.addViolation("P1 slot_status", operator, slot, "%s received the slot event with status %q", subscriber.Name, event.Status)
+		c.addViolation("P1 slot_status", operator, slot, "%s received the slot event with status %q",
+			subscriber.Name, event.Status)
 	}
 	if c.isDeliveredAfter(source, subscriber, interval{due.start, limit}, event.ReceivedAt) {
 		c.addViolation("P1 slot_status", operator, slot, "%s received the slot event at %s with status %s, which ends at %s",
@@ -127,12 +136,16 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 // isDeliveredAfter reports whether the node certainly computed an event's status after the period in which it is valid.
 // That is unknown for a subscriber that leaves events in its socket buffer, and if a pause may have started between
 // computing the status and writing the event.
-func (c *checker) isDeliveredAfter(source *sourceState, subscriber *plan.Subscriber, valid interval, receivedAt time.Duration) bool {
-	if receivedAt <= valid.end || subscriber.Behavior != plan.BehaviorNormal && subscriber.Behavior != plan.BehaviorPerCluster {
+func (c *checker) isDeliveredAfter(
+	source *sourceState, subscriber *plan.Subscriber, valid interval, receivedAt time.Duration,
+) bool {
+	if receivedAt <= valid.end ||
+		subscriber.Behavior != plan.BehaviorNormal && subscriber.Behavior != plan.BehaviorPerCluster {
 		return false
 	}
 	t, excess := c.timelines[subscriber.Operator], interval{valid.end, receivedAt}
-	if excess.getLength()-source.stalls.measureOverlap(excess) <= c.delays.delivery+c.tolerance || t.external.overlaps(excess) ||
+	if excess.getLength()-source.stalls.measureOverlap(excess) <= c.delays.delivery+c.tolerance ||
+		t.external.overlaps(excess) ||
 		t.clock.wrong.overlaps(interval{receivedAt - c.delays.delivery, receivedAt}) || t.otherChain.contains(receivedAt) {
 		return false
 	}
@@ -144,7 +157,8 @@ func (c *checker) isDeliveredAfter(source *sourceState, subscriber *plan.Subscri
 // losesRecords reports whether a fault in period deletes records, or serves the subscribers from another disk.
 func (t *timeline) losesRecords(period interval) bool {
 	return slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
-		return (fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby) && period.overlaps(interval{fault.Start, fault.endedBy})
+		return (fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby) &&
+			period.overlaps(interval{fault.Start, fault.endedBy})
 	})
 }
 
@@ -168,9 +182,11 @@ func (c *checker) checkStreamEnds() {
 	for index, subscriber := range c.plan.Subscribers {
 		t, stream := c.timelines[subscriber.Operator], &c.streams[index]
 		nextSlot := max(stream.nextSlot, stream.firstSlot)
-		for endSlot := stream.lastSlot + 1; endSlot > nextSlot && (subscriber.Primary || endSlot > stream.lastSlot); endSlot-- {
+		for endSlot := stream.lastSlot + 1; endSlot > nextSlot &&
+			(subscriber.Primary || endSlot > stream.lastSlot); endSlot-- {
 			if c.owesSlot(t, endSlot-1) {
-				c.addViolation("P1 stream_ended", subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
+				c.addViolation("P1 stream_ended", subscriber.Operator, nextSlot, "%s never received slots %d to %d",
+					subscriber.Name, nextSlot, endSlot-1)
 				break
 			}
 		}

@@ -18,7 +18,9 @@ func TestDataLossExcusesOnlyTheDeliveryOfEarlierRecords(t *testing.T) {
 	} {
 		r := generateRun(t, "faults=["+faults+"]")
 		r.removeRecord(r.findDutyEvent(0, duty.Attester, 126))
-		isReported := slices.ContainsFunc(r.checkRecords().Violations, func(v report.Violation) bool { return v.Rule == "stored_not_delivered" })
+		isReported := slices.ContainsFunc(r.checkRecords().Violations, func(v report.Violation) bool {
+			return v.Rule == "stored_not_delivered"
+		})
 		if isReported != isRequired {
 			t.Errorf("with the faults %s, stored_not_delivered is reported: %t, expected %t", faults, isReported, isRequired)
 		}

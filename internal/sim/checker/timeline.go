@@ -13,9 +13,12 @@ import (
 // judgedFaultKinds are the kinds whose effect the checker models. Those of upstreams and of the chain take effect
 // through the ground truth.
 var judgedFaultKinds = []plan.FaultKind{
-	plan.FaultKill, plan.FaultTerminate, plan.FaultWipe, plan.FaultRestore, plan.FaultReboot, plan.FaultCorrupt, plan.FaultStandby,
-	plan.FaultPause, plan.FaultSuspend, plan.FaultSlowDisk, plan.FaultStalledDisk, plan.FaultFullDisk, plan.FaultFailingSync,
-	plan.FaultReadError, plan.FaultLoseMarker, plan.FaultRemoveValidators, plan.FaultClockStep, plan.FaultClockSlew, plan.FaultPartition,
+	plan.FaultKill, plan.FaultTerminate, plan.FaultWipe, plan.FaultRestore, plan.FaultReboot, plan.FaultCorrupt,
+	plan.FaultStandby,
+	plan.FaultPause, plan.FaultSuspend, plan.FaultSlowDisk, plan.FaultStalledDisk, plan.FaultFullDisk,
+	plan.FaultFailingSync,
+	plan.FaultReadError, plan.FaultLoseMarker, plan.FaultRemoveValidators, plan.FaultClockStep, plan.FaultClockSlew,
+	plan.FaultPartition,
 	plan.FaultUpstream, plan.FaultUpstreamDown, plan.FaultTimeServerError, plan.FaultTimeServerDown,
 	plan.FaultReorg, plan.FaultRevert, plan.FaultSparseBlocks, plan.FaultUnjustified,
 	plan.FaultLinkDown, plan.FaultLinkStalled,
@@ -84,12 +87,16 @@ func (m *model) buildTimelines(operators []operatorHistory) {
 		if lists[key] == nil {
 			lists[key] = m.newUpstreamList(operator.Upstreams)
 		}
-		base := timeline{operator: index, upstreams: lists[key], faults: operators[index].faults, runs: operators[index].buildRuns()}
+		base := timeline{
+			operator: index, upstreams: lists[key], faults: operators[index].faults, runs: operators[index].buildRuns(),
+		}
 		t := m.newTimeline(base, func(*plan.Fault) bool { return false })
 		t.variants = map[duty.ValidatorIndex]*timeline{}
 		for _, fault := range t.faults {
 			for _, validator := range fault.Validators {
-				t.variants[validator] = m.newTimeline(base, func(removal *plan.Fault) bool { return slices.Contains(removal.Validators, validator) })
+				t.variants[validator] = m.newTimeline(base, func(removal *plan.Fault) bool {
+					return slices.Contains(removal.Validators, validator)
+				})
 			}
 		}
 		m.timelines = append(m.timelines, t)
@@ -211,15 +218,19 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 }
 
 // addInterruptedRemovals covers a process that ends before it can have stored a removal. No lock binds the node that
-// has served the removed validators since. The others are fenced only if a power loss can have torn the record of the names.
+// has served the removed validators since. The others are fenced only if a power loss can have torn the record of the
+// names.
 func (m *model) addInterruptedRemovals(t *timeline, isRemoved func(*plan.Fault) bool) {
 	for _, fault := range t.faults {
 		if fault.Kind != plan.FaultRemoveValidators || !t.running.contains(fault.Start) {
 			continue
 		}
-		stored, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(fault.startedBy, m.delays.start+minActionTime+storeSyncCount*t.getSyncLatency(interval{fault.Start, fault.End}))
+		stored, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(fault.startedBy,
+			m.delays.start+minActionTime+storeSyncCount*t.getSyncLatency(interval{fault.Start, fault.End}))
 		end := getSpan(t.runs, fault.Start).end
-		mayBeTorn := slices.ContainsFunc(t.historyLosses, func(event loss) bool { return end <= event.at && event.at <= stored.start })
+		mayBeTorn := slices.ContainsFunc(t.historyLosses, func(event loss) bool {
+			return end <= event.at && event.at <= stored.start
+		})
 		if end <= stored.start && (isRemoved(fault.Fault) || mayBeTorn) {
 			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: -infinity})
 		}
@@ -231,7 +242,8 @@ func (m *model) deferLossesToPrimary(t *timeline) {
 	for _, fault := range t.faults {
 		for _, event := range t.historyLosses {
 			stored, _ := t.responsive.findFirstFit(event.at, maxFiringDelay)
-			if fault.Kind == plan.FaultStandby && event.at != fault.Start && event.at < fault.End && stored.start+maxFiringDelay > fault.Start {
+			if fault.Kind == plan.FaultStandby && event.at != fault.Start && event.at < fault.End &&
+				stored.start+maxFiringDelay > fault.Start {
 				event.at = fault.End
 				t.historyLosses = append(t.historyLosses, event)
 			}

@@ -24,10 +24,19 @@ func TestReloadIsDelayedOnlyBehindARecentRemovalOnABlockedDisk(t *testing.T) {
 		removalSlot int
 		isReported  bool
 	}{{fmt.Sprintf(stalledDisk, 131), 131, false}, {"", 131, true}, {fmt.Sprintf(stalledDisk, 130), 130, true}} {
-		r := generateRun(t, fmt.Sprintf(`faults=[%s{kind: remove_validators, targets: [0], slot: %d, validators: ["%d"]}, {kind: remove_validators, targets: [0], slot: 131, offset: 500ms, validators: ["%d"]}]`,
-			test.diskFault, test.removalSlot, validator+1, validator))
+		r := generateRun(
+			t,
+			fmt.Sprintf(
+				`faults=[%s{kind: remove_validators, targets: [0], slot: %d, validators: ["%d"]}, {kind: remove_validators, targets: [0], slot: 131, offset: 500ms, validators: ["%d"]}]`,
+				test.diskFault,
+				test.removalSlot,
+				validator+1,
+				validator,
+			),
+		)
 		isReported := slices.ContainsFunc(r.checkInMemory().Violations, func(v report.Violation) bool {
-			return v.Rule == "unlisted_validator" && strings.HasPrefix(v.Message, "attester") && strings.Contains(v.Message, fmt.Sprintf("validator %d ", validator))
+			return v.Rule == "unlisted_validator" && strings.HasPrefix(v.Message, "attester") &&
+				strings.Contains(v.Message, fmt.Sprintf("validator %d ", validator))
 		})
 		if isReported != test.isReported {
 			t.Errorf("%+v: unlisted_validator is reported: %t", test, isReported)

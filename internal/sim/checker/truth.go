@@ -114,7 +114,9 @@ func (g *groundTruth) getRootPeriod(key setKey, instant time.Duration) rootPerio
 
 // isCanonicalDuring reports whether root is the set's canonical root at any time in period.
 func (g *groundTruth) isCanonicalDuring(key setKey, root duty.Root, period interval) bool {
-	return slices.ContainsFunc(g.listRootPeriods(key, period), func(candidate rootPeriod) bool { return candidate.root == root })
+	return slices.ContainsFunc(g.listRootPeriods(key, period), func(candidate rootPeriod) bool {
+		return candidate.root == root
+	})
 }
 
 // computeDigest returns the digest of a validator's definition in slot, and reports whether it has that duty.

@@ -28,7 +28,8 @@ func addFinding(r *report.Report, violated rule, operatorName string, slot duty.
 	}
 	r.ViolationCount++
 	if r.ViolationCounts[promise][name]++; r.ViolationCounts[promise][name] <= maxListedViolations {
-		r.Violations = append(r.Violations, report.Violation{Promise: promise, Rule: name, Operator: operatorName, Slot: uint64(slot), Message: message})
+		r.Violations = append(r.Violations,
+			report.Violation{Promise: promise, Rule: name, Operator: operatorName, Slot: uint64(slot), Message: message})
 		slices.SortStableFunc(r.Violations, func(a, b report.Violation) int {
 			return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Slot, b.Slot))
 		})
@@ -44,13 +45,18 @@ func (c *checker) addViolation(violated rule, operator int, slot duty.Slot, form
 }
 
 // lossClasses names the avoidable loss that breaks each rule. A lost quorum is already counted as its missed firings.
-var lossClasses = map[rule]string{"P5 not_fired": "missed", "P5 fired_late": "late", "P5 wrong_root": "wrong_root", "P5 no_quorum": ""}
+var lossClasses = map[rule]string{
+	"P5 not_fired": "missed", "P5 fired_late": "late", "P5 wrong_root": "wrong_root", "P5 no_quorum": "",
+}
 
 // addLoss counts the lost firings of one operator, type and slot. The set had to be held at instant.
-func (c *checker) addLoss(violated rule, t *timeline, dutyType duty.Type, slot duty.Slot, count int, instant time.Duration, description string) {
+func (c *checker) addLoss(
+	violated rule, t *timeline, dutyType duty.Type, slot duty.Slot, count int, instant time.Duration, description string,
+) {
 	c.report.AvoidableLossCount += count
 	c.report.AvoidableLoss[lossClasses[violated]] += count
-	c.addViolation(violated, t.operator, slot, "%d %s duties %s; %s", count, dutyType, description, c.describeSettlement(t, dutyType, slot, instant))
+	c.addViolation(violated, t.operator, slot, "%d %s duties %s; %s",
+		count, dutyType, description, c.describeSettlement(t, dutyType, slot, instant))
 }
 
 // applyLossBudget lists the losses, and removes them from the violations if they are within the plan's budget.
@@ -59,7 +65,9 @@ func applyLossBudget(r *report.Report) {
 		_, hasClass := lossClasses[rule(string(violation.Promise)+" "+violation.Rule)]
 		return hasClass
 	}
-	r.AvoidableLosses = slices.DeleteFunc(slices.Clone(r.Violations), func(violation report.Violation) bool { return !isLoss(violation) })
+	r.AvoidableLosses = slices.DeleteFunc(slices.Clone(r.Violations), func(violation report.Violation) bool {
+		return !isLoss(violation)
+	})
 	if r.AvoidableLossCount <= r.AvoidableLossBudget {
 		for _, loss := range r.AvoidableLosses {
 			r.ViolationCount -= r.ViolationCounts[report.P5][loss.Rule]

@@ -34,63 +34,143 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"correct run", "", func(*syntheticRun) {}, nil},
 		{"correct run with a reorg", deepReorg, func(*syntheticRun) {}, nil},
 
-		{"skipped slot", "", func(r *syntheticRun) { r.removeRecord(r.findSlotEvent(126)) }, []rule{"P1 slot_skipped", "P1 duty_before_slot_event"}},
+		{
+			"skipped slot", "", func(r *syntheticRun) {
+				r.removeRecord(r.findSlotEvent(126))
+			}, []rule{"P1 slot_skipped", "P1 duty_before_slot_event"},
+		},
 		{"skipped first slot", "", func(r *syntheticRun) {
 			removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 124 })
 		}, []rule{"P1 slot_skipped", "P1 stored_not_delivered", "P5 not_fired"}},
-		{"repeated slot", "", func(r *syntheticRun) { r.records = append(r.records, r.findSlotEvent(131)) }, []rule{"P1 slot_repeated"}},
-		{"slot 1 ms before its start", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt = r.getTime(126, -1) }, []rule{"P1 slot_early"}},
-		{"late slot marked on_time", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt += 160 * millisecond }, []rule{"P1 slot_status"}},
-		{"slot marked on_time after a pause", "{kind: pause, targets: [0], slot: 126, duration: 1500ms}", func(r *syntheticRun) {
-			r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
-		}, []rule{"P1 slot_status"}},
-		{"pause between encoding and writing a slot event", "{kind: pause, targets: [0], slot: 126, offset: 1001ms, duration: 499ms}", func(r *syntheticRun) {
-			r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
-		}, nil},
+		{
+			"repeated slot", "", func(r *syntheticRun) {
+				r.records = append(r.records, r.findSlotEvent(131))
+			}, []rule{"P1 slot_repeated"},
+		},
+		{
+			"slot 1 ms before its start", "", func(r *syntheticRun) {
+				r.findSlotEvent(126).ReceivedAt = r.getTime(126, -1)
+			}, []rule{"P1 slot_early"},
+		},
+		{
+			"late slot marked on_time", "", func(r *syntheticRun) {
+				r.findSlotEvent(126).ReceivedAt += 160 * millisecond
+			}, []rule{"P1 slot_status"},
+		},
+		{"slot marked on_time after a pause", "{kind: pause, targets: [0], slot: 126, duration: 1500ms}",
+			func(r *syntheticRun) {
+				r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
+			}, []rule{"P1 slot_status"}},
+		{"pause between encoding and writing a slot event",
+			"{kind: pause, targets: [0], slot: 126, offset: 1001ms, duration: 499ms}", func(r *syntheticRun) {
+				r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
+			}, nil},
 		{"unknown slot status", "", func(r *syntheticRun) { r.findSlotEvent(126).Status = "" }, []rule{"P1 slot_status"}},
 		{"dropped subscriber", "", func(r *syntheticRun) {
 			removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 131 })
 		}, []rule{"P1 stream_ended", "P5 not_fired"}},
-		{"stored but not delivered", "", func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{"P1 stored_not_delivered", "P5 not_fired"}},
-		{"gap in a read error", readError, func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{"P1 stored_not_delivered", "P1 miss_not_reported"}},
+		{
+			"stored but not delivered", "", func(r *syntheticRun) {
+				r.removeRecord(r.findDutyEvent(0, duty.Attester, 126))
+			}, []rule{"P1 stored_not_delivered", "P5 not_fired"},
+		},
+		{
+			"gap in a read error", readError, func(r *syntheticRun) {
+				r.removeRecord(r.findDutyEvent(0, duty.Attester, 126))
+			}, []rule{"P1 stored_not_delivered", "P1 miss_not_reported"},
+		},
 		{"announced gap in a read error", readError, func(r *syntheticRun) {
-			*r.findDutyEvent(0, duty.Attester, 126) = history.Event{ReceivedAt: r.getTime(126, 1200), Kind: history.ReadErrorKind}
+			*r.findDutyEvent(0, duty.Attester, 126) = history.Event{
+				ReceivedAt: r.getTime(126, 1200), Kind: history.ReadErrorKind,
+			}
 		}, nil},
 
-		{"delivered twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findDutyEvent(0, duty.Proposer, 126)) }, []rule{"P2 fired_twice"}},
-		{"stored twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findStored(0, duty.Aggregator, 126)) }, []rule{"P2 fired_twice"}},
+		{
+			"delivered twice", "", func(r *syntheticRun) {
+				r.records = append(r.records, r.findDutyEvent(0, duty.Proposer, 126))
+			}, []rule{"P2 fired_twice"},
+		},
+		{
+			"stored twice", "", func(r *syntheticRun) {
+				r.records = append(r.records, r.findStored(0, duty.Aggregator, 126))
+			}, []rule{"P2 fired_twice"},
+		},
 		{"listed twice", "", func(r *syntheticRun) { r.addEarlierListing(0) }, nil},
-		{"stored again after a wipe", "", func(r *syntheticRun) { r.addEarlierListing(millisecond) }, []rule{"P2 fired_twice"}},
+		{
+			"stored again after a wipe", "", func(r *syntheticRun) {
+				r.addEarlierListing(millisecond)
+			}, []rule{"P2 fired_twice"},
+		},
 		{"moved attestation fired again", deepReorg, (*syntheticRun).refireMovedAttestations, []rule{"P2 fired_twice"}},
-		{"fired 1 ms before due", "", func(r *syntheticRun) { r.shiftFiring(2, duty.Attester, -2*millisecond) }, []rule{"P2 fired_before_due"}},
-		{"fired 1 ms after the slot", "", func(r *syntheticRun) { r.shiftFiring(0, duty.Aggregator, 167*millisecond) }, []rule{"P2 fired_after_deadline", "P5 not_fired"}},
+		{
+			"fired 1 ms before due", "", func(r *syntheticRun) {
+				r.shiftFiring(2, duty.Attester, -2*millisecond)
+			}, []rule{"P2 fired_before_due"},
+		},
+		{
+			"fired 1 ms after the slot", "", func(r *syntheticRun) {
+				r.shiftFiring(0, duty.Aggregator, 167*millisecond)
+			}, []rule{"P2 fired_after_deadline", "P5 not_fired"},
+		},
 		{"delivered as fired after the slot", "", func(r *syntheticRun) {
 			r.findDutyEvent(0, duty.Attester, 126).ReceivedAt = r.getTime(127, 60)
 		}, []rule{"P2 fired_after_deadline", "P5 not_fired"}},
-		{"delivered but not stored", "", func(r *syntheticRun) { r.removeRecord(r.findStored(0, duty.SyncMessage, 126)) }, []rule{"P2 delivered_not_stored"}},
-		{"delivered but stored as missed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Missed }, []rule{"P2 delivered_not_stored", "P2 fired_and_missed"}},
-		{"delivered as fired and then as missed", "", func(r *syntheticRun) { r.repeatEvent(duty.Missed) }, []rule{"P2 fired_and_missed"}},
-		{"delivered as fired and then as unconfirmed", "", func(r *syntheticRun) { r.repeatEvent(duty.Unconfirmed) }, []rule{"P2 unconfirmed_record"}},
+		{
+			"delivered but not stored", "", func(r *syntheticRun) {
+				r.removeRecord(r.findStored(0, duty.SyncMessage, 126))
+			}, []rule{"P2 delivered_not_stored"},
+		},
+		{
+			"delivered but stored as missed", "", func(r *syntheticRun) {
+				r.findStored(0, duty.Attester, 126).Status = duty.Missed
+			}, []rule{"P2 delivered_not_stored", "P2 fired_and_missed"},
+		},
+		{
+			"delivered as fired and then as missed", "", func(r *syntheticRun) {
+				r.repeatEvent(duty.Missed)
+			}, []rule{"P2 fired_and_missed"},
+		},
+		{
+			"delivered as fired and then as unconfirmed", "", func(r *syntheticRun) {
+				r.repeatEvent(duty.Unconfirmed)
+			}, []rule{"P2 unconfirmed_record"},
+		},
 		{"unconfirmed on one disk and unknown to the next", "", func(r *syntheticRun) {
 			stored := r.findStored(0, duty.Attester, 126)
 			later := *stored
 			stored.Status, later.Status, later.Reason, later.ReadAt = duty.Unconfirmed, duty.Missed, duty.ReasonHistoryUnknown, later.ReadAt+millisecond
 			r.records = append(r.records, &later)
 		}, []rule{"P2 unconfirmed_record"}},
-		{"delivered and stored as unconfirmed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed }, []rule{"P2 unconfirmed_record"}},
+		{
+			"delivered and stored as unconfirmed", "", func(r *syntheticRun) {
+				r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed
+			}, []rule{"P2 unconfirmed_record"},
+		},
 		{"fired an hour after the slot on the wall clock", "", func(r *syntheticRun) {
 			r.findDutyEvent(0, duty.Attester, 126).NodeFiredAt += time.Hour
 			r.findStored(0, duty.Attester, 126).NodeFiredAt += time.Hour
 		}, []rule{"P2 fired_outside_wall_slot", "P2 fired_after_deadline"}},
-		{"two values of fired_at", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).NodeFiredAt += millisecond }, []rule{"P2 content_differs"}},
+		{
+			"two values of fired_at", "", func(r *syntheticRun) {
+				r.findStored(0, duty.Attester, 126).NodeFiredAt += millisecond
+			}, []rule{"P2 content_differs"},
+		},
 		{"miss of another slot's validators", "", func(r *syntheticRun) {
 			r.reportMiss(0, duty.Attester, 127).Validators = r.findDutyEvent(0, duty.Attester, 126).Validators
 		}, []rule{"P2 wrong_miss", "P5 not_fired"}},
 		{"miss without a report", "{kind: pause, targets: [0], slot: 126, duration: 2s}", func(r *syntheticRun) {
 			r.removeFirings(duty.Attester, 126, 0)
 		}, []rule{"P1 miss_not_reported"}},
-		{"wrong definition", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest++ }, []rule{"P2 wrong_definition"}},
-		{"missing definitions", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest = 0 }, []rule{"P2 wrong_definition"}},
+		{
+			"wrong definition", "", func(r *syntheticRun) {
+				r.findDutyEvent(0, duty.Attester, 126).Digest++
+			}, []rule{"P2 wrong_definition"},
+		},
+		{
+			"missing definitions", "", func(r *syntheticRun) {
+				r.findDutyEvent(0, duty.Attester, 126).Digest = 0
+			}, []rule{"P2 wrong_definition"},
+		},
 		{"unknown validator", "", func(r *syntheticRun) {
 			event := r.findDutyEvent(0, duty.Attester, 126)
 			event.Validators = append(slices.Clone(event.Validators), 1<<63)
@@ -112,19 +192,34 @@ func TestEachViolationIsCaught(t *testing.T) {
 			r.addNotice(r.getTime(126, 0), false)
 			r.addFiring(duty.Aggregator, 127, r.getRoot(duty.Aggregator, 127, r.getTime(125, 0)))
 		}, []rule{"P2 orphaned_definition"}},
-		{"firing of a removed validator", "{kind: remove_validators, targets: [0], slot: 126, validators: [0, 1, 2, 3]}", func(r *syntheticRun) {
-			removeRecords(r, func(q *history.Query) bool { return q.Operator == 0 })
-		}, []rule{"P2 unlisted_validator"}},
+		{"firing of a removed validator", "{kind: remove_validators, targets: [0], slot: 126, validators: [0, 1, 2, 3]}",
+			func(r *syntheticRun) {
+				removeRecords(r, func(q *history.Query) bool { return q.Operator == 0 })
+			}, []rule{"P2 unlisted_validator"}},
 
 		{"query of 50 ms", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 50) }, nil},
-		{"query of 51 ms", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 51) }, []rule{"P3 query_slow"}},
+		{
+			"query of 51 ms", "", func(r *syntheticRun) {
+				r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 51)
+			}, []rule{"P3 query_slow"},
+		},
 		{"query during a stall of the runner", "", func(r *syntheticRun) {
 			r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 90)
 			r.records = append(r.records, &history.Lateness{At: r.getTime(126, 10), Delay: 40 * millisecond})
 		}, nil},
-		{"failed query", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).Error = "refused" }, []rule{"P3 query_failed"}},
-		{"failed query to a dead operator", "{kind: kill, targets: [0], slot: 126, duration: 1s}", func(r *syntheticRun) { r.addCurrentQuery(126, 5).Error = "refused" }, nil},
-		{"fourth result", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).Status = "unknown" }, []rule{"P3 wrong_answer"}},
+		{
+			"failed query", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).Error = "refused" }, []rule{"P3 query_failed"},
+		},
+		{
+			"failed query to a dead operator", "{kind: kill, targets: [0], slot: 126, duration: 1s}", func(r *syntheticRun) {
+				r.addCurrentQuery(126, 5).Error = "refused"
+			}, nil,
+		},
+		{
+			"fourth result", "", func(r *syntheticRun) {
+				r.addCurrentQuery(126, 0).Status = "unknown"
+			}, []rule{"P3 wrong_answer"},
+		},
 		{"guessed not_assigned", "", func(r *syntheticRun) {
 			query := findRecord(r, func(q *history.Query) bool { return q.Status == duty.Assigned })
 			query.Status, query.Digest = duty.NotAssigned, 0
@@ -139,28 +234,76 @@ func TestEachViolationIsCaught(t *testing.T) {
 			query := r.addCurrentQuery(126, 0)
 			query.IsSlotQuery, query.Status, query.Digest = true, duty.Assigned, r.findDutyEvent(0, duty.Attester, 126).Digest
 		}, nil},
-		{"old root 90 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 40), r.getTime(125, 0)) }, nil},
-		{"old root 110 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 60), r.getTime(125, 0)) }, []rule{"P3 stale_answer"}},
-		{"old root inside the lease", deepReorg + "," + streamStalled, func(r *syntheticRun) { r.addQuery(r.getTime(127, 1990), r.getTime(125, 0)) }, nil},
+		{
+			"old root 90 ms after a reorg", deepReorg, func(r *syntheticRun) {
+				r.addQuery(r.getTime(126, 40), r.getTime(125, 0))
+			}, nil,
+		},
+		{
+			"old root 110 ms after a reorg", deepReorg, func(r *syntheticRun) {
+				r.addQuery(r.getTime(126, 60), r.getTime(125, 0))
+			}, []rule{"P3 stale_answer"},
+		},
+		{
+			"old root inside the lease", deepReorg + "," + streamStalled, func(r *syntheticRun) {
+				r.addQuery(r.getTime(127, 1990), r.getTime(125, 0))
+			}, nil,
+		},
 		{"old root after a response", deepReorg + "," + streamStalled, func(r *syntheticRun) {
 			r.addNotice(r.getTime(126, 700), false)
 			r.addQuery(r.getTime(126, 701), r.getTime(125, 0))
 		}, []rule{"P3 stale_answer"}},
 		{"answer at the end of the lease", upstreamCutOff, func(r *syntheticRun) { r.replaceQueries(127, 1090) }, nil},
-		{"answer without a lease", upstreamCutOff, func(r *syntheticRun) { r.replaceQueries(127, 1110) }, []rule{"P3 stale_answer"}},
-		{"root of no canonical block", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).DependentRoot[0]++ }, []rule{"P3 stale_answer"}},
-		{"unresolved without cause", "", func(r *syntheticRun) { r.addCurrentQuery(128, 0).Status = duty.Unresolved }, []rule{"P3 unresolved_without_cause"}},
-		{"unresolved during a refetch", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(126, 400).Status = duty.Unresolved }, nil},
-		{"unresolved after the settling time", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(128, 100).Status = duty.Unresolved }, []rule{"P3 unresolved_without_cause"}},
+		{
+			"answer without a lease", upstreamCutOff, func(r *syntheticRun) {
+				r.replaceQueries(127, 1110)
+			}, []rule{"P3 stale_answer"},
+		},
+		{
+			"root of no canonical block", "", func(r *syntheticRun) {
+				r.addCurrentQuery(126, 0).DependentRoot[0]++
+			}, []rule{"P3 stale_answer"},
+		},
+		{
+			"unresolved without cause", "", func(r *syntheticRun) {
+				r.addCurrentQuery(128, 0).Status = duty.Unresolved
+			}, []rule{"P3 unresolved_without_cause"},
+		},
+		{
+			"unresolved during a refetch", deepReorg, func(r *syntheticRun) {
+				r.addCurrentQuery(126, 400).Status = duty.Unresolved
+			}, nil,
+		},
+		{
+			"unresolved after the settling time", deepReorg, func(r *syntheticRun) {
+				r.addCurrentQuery(128, 100).Status = duty.Unresolved
+			}, []rule{"P3 unresolved_without_cause"},
+		},
 		{"unresolved without upstreams", upstreamCutOff, func(r *syntheticRun) {
 			r.replaceQueries(124, 0)
 			r.addCurrentQuery(130, 0).Status = duty.Unresolved
 		}, nil},
 
-		{"exit after 100 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 100) }, nil},
-		{"exit after 101 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 101) }, []rule{"P4 exit_slow"}},
-		{"no exit", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessExited)) }, []rule{"P4 exit_slow"}},
-		{"exit code 1", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).ExitCode = 1 }, []rule{"P4 exit_code"}},
+		{
+			"exit after 100 ms", "", func(r *syntheticRun) {
+				r.findProcess(history.ProcessExited).At = r.getTime(132, 100)
+			}, nil,
+		},
+		{
+			"exit after 101 ms", "", func(r *syntheticRun) {
+				r.findProcess(history.ProcessExited).At = r.getTime(132, 101)
+			}, []rule{"P4 exit_slow"},
+		},
+		{
+			"no exit", "", func(r *syntheticRun) {
+				r.removeRecord(r.findProcess(history.ProcessExited))
+			}, []rule{"P4 exit_slow"},
+		},
+		{
+			"exit code 1", "", func(r *syntheticRun) {
+				r.findProcess(history.ProcessExited).ExitCode = 1
+			}, []rule{"P4 exit_code"},
+		},
 		{"SIGKILL 1 ms after SIGTERM", "", func(r *syntheticRun) {
 			r.findProcess(history.ProcessExited).ExitCode = -1
 			r.records = append(r.records, &history.Process{At: r.getTime(132, 1), Action: history.ProcessKilled})
@@ -170,20 +313,41 @@ func TestEachViolationIsCaught(t *testing.T) {
 			r.records = append(r.records, &history.Process{At: r.getTime(132, 1), Action: history.ProcessKilled})
 		}, []rule{"P4 exit_code"}},
 		{"fired 34 ms after SIGTERM", "", func(r *syntheticRun) {
-			r.findProcess(history.ProcessTerminated).At, r.findProcess(history.ProcessExited).At = r.getTime(131, 1800), r.getTime(131, 1850)
+			r.findProcess(history.ProcessTerminated).At, r.findProcess(history.ProcessExited).At = r.getTime(131,
+				1800), r.getTime(131, 1850)
 		}, []rule{"P4 fired_after_cancellation"}},
 
-		{"proposal 1 ms before its slot", "", func(r *syntheticRun) { r.shiftFiring(1, duty.Proposer, -2*millisecond) }, []rule{"P5 fired_before_slot"}},
-		{"one operator misses", "", func(r *syntheticRun) { r.removeFirings(duty.SyncContribution, 131, 3) }, []rule{"P5 not_fired"}},
-		{"two operators miss", "", func(r *syntheticRun) { r.removeFirings(duty.Proposer, 124, 2, 3) }, []rule{"P5 not_fired", "P5 no_quorum"}},
+		{
+			"proposal 1 ms before its slot", "", func(r *syntheticRun) {
+				r.shiftFiring(1, duty.Proposer, -2*millisecond)
+			}, []rule{"P5 fired_before_slot"},
+		},
+		{
+			"one operator misses", "", func(r *syntheticRun) {
+				r.removeFirings(duty.SyncContribution, 131, 3)
+			}, []rule{"P5 not_fired"},
+		},
+		{
+			"two operators miss", "", func(r *syntheticRun) {
+				r.removeFirings(duty.Proposer, 124, 2, 3)
+			}, []rule{"P5 not_fired", "P5 no_quorum"},
+		},
 		{"one operator is dead and another misses", "{kind: kill, targets: [2], slot: 124}", func(r *syntheticRun) {
 			r.reportMiss(2, duty.Proposer, 126)
 			r.removeFirings(duty.Proposer, 126, 3)
 		}, []rule{"P5 not_fired", "P5 no_quorum"}},
 
-		{"crash", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessTerminated)) }, []rule{"run unexpected_exit"}},
-		{"exit after a start beside this chain", "{kind: kill, targets: [0], slot: 131}", (*syntheticRun).addFailedStart, []rule{"run unexpected_exit"}},
-		{"exit after a start beside another chain only", "{kind: kill, targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}",
+		{
+			"crash", "", func(r *syntheticRun) {
+				r.removeRecord(r.findProcess(history.ProcessTerminated))
+			}, []rule{"run unexpected_exit"},
+		},
+		{
+			"exit after a start beside this chain", "{kind: kill, targets: [0], slot: 131}", (*syntheticRun).addFailedStart,
+			[]rule{"run unexpected_exit"},
+		},
+		{"exit after a start beside another chain only",
+			"{kind: kill, targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}",
 			(*syntheticRun).addFailedStart, []rule{"run unexpected_exit"}},
 		{"fault not applied", "{kind: pause, targets: [0], slot: 126, duration: 1s}", func(r *syntheticRun) {
 			removeRecords(r, func(*history.Fault) bool { return true })
@@ -195,7 +359,11 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"shard is missing", "", func(r *syntheticRun) {
 			removeRecords(r, func(p *history.Process) bool { return p.Operator == 1 })
 		}, []rule{"run incomplete_history"}},
-		{"no query", "", func(r *syntheticRun) { removeRecords(r, func(*history.Query) bool { return true }) }, []rule{"run vacuous"}},
+		{
+			"no query", "", func(r *syntheticRun) {
+				removeRecords(r, func(*history.Query) bool { return true })
+			}, []rule{"run vacuous"},
+		},
 		{"no cancellation", "", func(r *syntheticRun) {
 			removeRecords(r, func(p *history.Process) bool { return p.Action != history.ProcessStarted })
 		}, []rule{"run vacuous"}},
@@ -216,7 +384,9 @@ func TestKnownBugsAreCountedByName(t *testing.T) {
 		faults string
 		modify func(*syntheticRun)
 	}{
-		"start-exits-on-read-error": {"{kind: kill, targets: [0], slot: 131}, {kind: read_error, targets: [0], slot: 131}", (*syntheticRun).addFailedStart},
+		"start-exits-on-read-error": {
+			"{kind: kill, targets: [0], slot: 131}, {kind: read_error, targets: [0], slot: 131}", (*syntheticRun).addFailedStart,
+		},
 		"outage-before-prefetch": {"{kind: upstream, mode: hang, targets: [0], slot: 100}", func(r *syntheticRun) {
 			removeRecords(r, func(*history.Query) bool { return true })
 			r.removeFirings(duty.Aggregator, 130, 0)
@@ -238,7 +408,8 @@ func TestStartOnAFullDiskMustNotExit(t *testing.T) {
 
 func TestExitBesideAnotherNetworkIsExcusedOnlyWithoutAStoredSpec(t *testing.T) {
 	for kind, expected := range map[string][]rule{"wipe": nil, "kill": {"run unexpected_exit"}} {
-		r := generateRun(t, "daemon.knows_network=true", "faults=[{kind: "+kind+", targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}]")
+		r := generateRun(t, "daemon.knows_network=true",
+			"faults=[{kind: "+kind+", targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}]")
 		r.addFailedStart()
 		requireRules(t, r.checkRecords(), expected...)
 	}
@@ -246,19 +417,26 @@ func TestExitBesideAnotherNetworkIsExcusedOnlyWithoutAStoredSpec(t *testing.T) {
 
 func TestBudgetAdmitsThatMuchAvoidableLoss(t *testing.T) {
 	const attesterCount = 640 / 32
-	for budget, expected := range map[int][]rule{2*attesterCount - 1: {"P5 not_fired", "P5 no_quorum"}, 2 * attesterCount: nil} {
+	for budget, expected := range map[int][]rule{
+		2*attesterCount - 1: {"P5 not_fired", "P5 no_quorum"}, 2 * attesterCount: nil,
+	} {
 		r := generateRun(t, fmt.Sprint("avoidable_loss_budget=", budget))
 		r.removeFirings(duty.Attester, 126, 0, 1)
 		result := r.checkRecords()
 		requireRules(t, result, expected...)
 		if result.AvoidableLossCount != 2*attesterCount || len(result.AvoidableLosses) != 3 {
-			t.Errorf("avoidable loss is %d with %d descriptions, expected %d with 3", result.AvoidableLossCount, len(result.AvoidableLosses), 2*attesterCount)
+			t.Errorf("avoidable loss is %d with %d descriptions, expected %d with 3",
+				result.AvoidableLossCount, len(result.AvoidableLosses), 2*attesterCount)
 		}
 	}
 }
 
 func TestAvoidableLossIsClassedAndDescribed(t *testing.T) {
-	r := generateRun(t, "chain.slot_duration=12s", "faults=[{kind: reorg, slot: 125, offset: 11950ms, depth: 70}, {kind: kill, targets: [3], slot: 129, offset: 11800ms, duration: 200ms}]")
+	r := generateRun(
+		t,
+		"chain.slot_duration=12s",
+		"faults=[{kind: reorg, slot: 125, offset: 11950ms, depth: 70}, {kind: kill, targets: [3], slot: 129, offset: 11800ms, duration: 200ms}]",
+	)
 	r.shiftFiring(2, duty.Aggregator, 1100*time.Millisecond)
 	r.shiftFiring(1, duty.Aggregator, 1098*time.Millisecond)
 	r.removeFirings(duty.Proposer, 128, 1)
@@ -269,8 +447,13 @@ func TestAvoidableLossIsClassedAndDescribed(t *testing.T) {
 	if expected := map[string]int{"late": 20, "missed": 2, "wrong_root": 1}; !maps.Equal(result.AvoidableLoss, expected) {
 		t.Errorf("avoidable loss is %v, expected %v", result.AvoidableLoss, expected)
 	}
-	loss := result.AvoidableLosses[slices.IndexFunc(result.AvoidableLosses, func(loss report.Violation) bool { return loss.Slot == 130 })]
-	for _, expected := range []string{"operator-3", "1 proposer duties", "due at +400.000 ms", "required from +500.000 ms", "settled since slot 126", "upstream-0 has head 129"} {
+	loss := result.AvoidableLosses[slices.IndexFunc(result.AvoidableLosses, func(loss report.Violation) bool {
+		return loss.Slot == 130
+	})]
+	for _, expected := range []string{
+		"operator-3", "1 proposer duties", "due at +400.000 ms", "required from +500.000 ms", "settled since slot 126",
+		"upstream-0 has head 129",
+	} {
 		if !strings.Contains(loss.Operator+loss.Message, expected) {
 			t.Errorf("%+v lacks %q", loss, expected)
 		}
@@ -289,13 +472,15 @@ func TestRecordUnderAnOverruledRootExcusesNothing(t *testing.T) {
 		r := generateRun(t, upstreams, "faults=[{kind: upstream, mode: minority_fork, targets: [0], slot: 110, depth: 70}]")
 		node, err := beacontest.NewNode(r.chain, r.plan.NewNodeConfig(0))
 		require.NoError(t, err)
-		r.addFiring(duty.Attester, 124, r.chain.GetDependentRoot(duty.Attester, 3, node.GetState(r.getTime(124, 0)).ImportedHead))
+		r.addFiring(duty.Attester, 124,
+			r.chain.GetDependentRoot(duty.Attester, 3, node.GetState(r.getTime(124, 0)).ImportedHead))
 		for slot := duty.Slot(125); slot < 128; slot++ {
 			r.removeFirings(duty.Attester, slot, 0)
 		}
 		return r.checkInMemory().MissedFirings
 	}
-	if classes := countClasses("upstreams={count: 3, per_operator: 3}"); !maps.Equal(classes, map[string]int{"avoidable": 60}) {
+	if classes := countClasses("upstreams={count: 3, per_operator: 3}"); !maps.Equal(classes,
+		map[string]int{"avoidable": 60}) {
 		t.Errorf("beside a canonical majority the misses are %v, expected 60 avoidable ones", classes)
 	}
 	if classes := countClasses("upstreams={count: 1}"); classes["avoidable"] > 0 {
@@ -314,9 +499,11 @@ func TestMissesAndRecoveryAreReported(t *testing.T) {
 	const attesterCount = 640 / 32
 	actual := []int{
 		result.DutiesWithoutQuorum, result.DutiesWithoutQuorumWithThreeProcesses, result.ExemptDuties["operator_paused"],
-		result.MissedFirings["operator_paused"], result.Faults[0].MissedFiringCount, result.UnresolvedWhileSettled.UnresolvedCount,
+		result.MissedFirings["operator_paused"], result.Faults[0].MissedFiringCount,
+		result.UnresolvedWhileSettled.UnresolvedCount,
 	}
-	if expected := []int{0, 0, attesterCount, 2*attesterCount + 1, 2*attesterCount + 1, 1}; !slices.Equal(actual, expected) {
+	expected := []int{0, 0, attesterCount, 2*attesterCount + 1, 2*attesterCount + 1, 1}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("figures are %v, expected %v", actual, expected)
 	}
 
@@ -325,7 +512,8 @@ func TestMissesAndRecoveryAreReported(t *testing.T) {
 	r.removeFirings(duty.Attester, 127, 0, 1)
 	result = r.checkInMemory()
 	// Operator 0's next firing is the aggregation of slot 127, on a clock that is 500 ms slow.
-	if count, recovery := result.DutiesWithoutQuorumWithThreeProcesses, *result.Faults[0].FullFiringMS; count != attesterCount+1 || recovery != 3885 {
+	count, recovery := result.DutiesWithoutQuorumWithThreeProcesses, *result.Faults[0].FullFiringMS
+	if count != attesterCount+1 || recovery != 3885 {
 		t.Errorf("%d duties lack a quorum and recovery takes %g ms, expected %d and 3885", count, recovery, attesterCount+1)
 	}
 }
@@ -365,7 +553,8 @@ func (r *syntheticRun) replaceQueries(slot duty.Slot, milliseconds time.Duration
 
 // addNotice tells operator 0 the canonical root of the duties of epoch 3.
 func (r *syntheticRun) addNotice(at time.Duration, isEvent bool) {
-	r.records = append(r.records, &history.Notice{ReceivedAt: at, Boundary: 2, Root: r.getRoot(duty.Attester, 126, at), IsEvent: isEvent})
+	r.records = append(r.records,
+		&history.Notice{ReceivedAt: at, Boundary: 2, Root: r.getRoot(duty.Attester, 126, at), IsEvent: isEvent})
 }
 
 // addEarlierListing adds a listing that has one of operator 0's records, fired shift later.
