@@ -69,4 +69,6 @@ linters:
       - {linters: [forbidigo], path-except: '^(duty|internal/(clock|clusterset|core|core/[^/]+|dutyset|record|exchange|replicas))/[^/]+$'}
       - {linters: [forbidigo], path: '_test\.go$'}
 formatters:
-  enable: [gofmt, goimports]
+  enable: [gofmt, goimports, golines]
+  settings:
+    golines: {max-len: 120, tab-len: 1, shorten-comments: false, reformat-tags: false}

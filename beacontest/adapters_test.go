@@ -65,7 +65,9 @@ func recordSession(t *testing.T, node *beacontest.Node, client upstream.Client) 
 		func(c ctx) (any, error) { return nil, client.GetSyncDuties(c, 3, indices, addDuty) },
 		func(c ctx) (any, error) {
 			topics := []upstream.Topic{upstream.HeadTopic, upstream.HeadV2Topic, upstream.ChainReorgTopic}
-			err := client.FollowEvents(c, topics, func() { rows = append(rows, "open") }, func(event upstream.Event) { rows = append(rows, node.Now(), event) })
+			err := client.FollowEvents(c, topics, func() {
+				rows = append(rows, "open")
+			}, func(event upstream.Event) { rows = append(rows, node.Now(), event) })
 			if len(rows) > 0 { // An open stream always ends with an error.
 				err = nil
 			}
@@ -86,7 +88,9 @@ func TestGoAndHTTPAdaptersGiveTheSameResponses(t *testing.T) {
 	record := func(kind beacontest.FaultKind, usesHTTP bool) (lines []string) {
 		synctest.Test(t, func(t *testing.T) {
 			config := newConfig()
-			config.Chain.GloasEpoch, config.Chain.Reorgs = 0, []beacontest.Reorg{{At: 103*slotDuration + 6*time.Second, Depth: 70}}
+			config.Chain.GloasEpoch, config.Chain.Reorgs = 0, []beacontest.Reorg{
+				{At: 103*slotDuration + 6*time.Second, Depth: 70},
+			}
 			config.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{7: {ExitEpoch: 3}}
 			config.LatencyP50, config.LatencyP99, config.ClockOffset = 20*time.Millisecond, 100*time.Millisecond, 13*time.Second
 			if kind != "" {

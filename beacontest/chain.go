@@ -25,7 +25,10 @@ func NewChain(config ChainConfig) (*Chain, error) {
 	config.GenesisTime = config.GenesisTime.Round(0)
 	config.Reorgs = slices.Clone(config.Reorgs)
 	slices.SortStableFunc(config.Reorgs, func(a, b Reorg) int { return cmp.Compare(a.At, b.At) })
-	c := &Chain{config: config, canonical: []*branch{{id: computeHash(domainBranch, config.Seed), emptyProbability: config.EmptySlotProbability}}}
+	c := &Chain{
+		config:    config,
+		canonical: []*branch{{id: computeHash(domainBranch, config.Seed), emptyProbability: config.EmptySlotProbability}},
+	}
 	for _, reorg := range config.Reorgs {
 		next, err := c.selectBranch(reorg)
 		if err != nil {
@@ -50,8 +53,9 @@ func (c *Chain) GetSpec() *duty.ChainSpec {
 	config := &c.config
 	spec := &duty.ChainSpec{
 		GenesisTime: config.GenesisTime, GenesisValidatorsRoot: c.GetGenesisValidatorsRoot(),
-		SlotDuration: config.SlotDuration, SlotsPerEpoch: config.SlotsPerEpoch, EpochsPerSyncCommitteePeriod: config.EpochsPerSyncPeriod,
-		AltairForkEpoch: config.AltairEpoch, FuluForkEpoch: config.FuluEpoch, GloasForkEpoch: config.GloasEpoch,
+		SlotDuration: config.SlotDuration, SlotsPerEpoch: config.SlotsPerEpoch,
+		EpochsPerSyncCommitteePeriod: config.EpochsPerSyncPeriod,
+		AltairForkEpoch:              config.AltairEpoch, FuluForkEpoch: config.FuluEpoch, GloasForkEpoch: config.GloasEpoch,
 	}
 	for dutyType, due := range dueBasisPoints {
 		spec.Offsets[dutyType] = c.convertBasisPoints(due.beforeGloas, 0)

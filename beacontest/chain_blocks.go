@@ -76,7 +76,8 @@ func (c *Chain) findLastBlock(b *branch, slot duty.Slot) (*branch, duty.Slot) {
 func (c *Chain) getLastBlock(b *branch, slot duty.Slot) Block {
 	b, slot = c.findLastBlock(b, slot)
 	boundaryBranch, boundarySlot := c.findLastBlock(b, max(c.GetFirstSlot(c.GetEpoch(slot)), 1)-1)
-	hash, boundaryHash := computeHash(domainRoot, b.id, uint64(slot)), computeHash(domainRoot, boundaryBranch.id, uint64(boundarySlot))
+	hash, boundaryHash := computeHash(domainRoot, b.id, uint64(slot)), computeHash(domainRoot, boundaryBranch.id,
+		uint64(boundarySlot))
 	return Block{Slot: slot, Root: encodeRoot(hash, boundaryHash, b.id, slot), branch: b}
 }
 
@@ -90,7 +91,8 @@ func (c *Chain) hasBlock(owner *branch, slot duty.Slot) bool {
 			return false
 		}
 	}
-	return owner.emptyProbability == 0 || computeFraction(domainEmptySlot, owner.id, uint64(slot)) >= owner.emptyProbability
+	return owner.emptyProbability == 0 ||
+		computeFraction(domainEmptySlot, owner.id, uint64(slot)) >= owner.emptyProbability
 }
 
 // getArrivalTime returns the time from which owner's block of slot exists. The latest arrival (1.1 slots) precedes the

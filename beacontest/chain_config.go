@@ -74,8 +74,9 @@ type Period struct {
 // NewChainConfig returns mainnet's parameters, with Altair and Fulu active from genesis and Gloas unscheduled.
 func NewChainConfig(seed uint64, genesisTime time.Time, validatorCount uint64) ChainConfig {
 	return ChainConfig{
-		Seed: seed, GenesisTime: genesisTime, ValidatorCount: validatorCount, SlotDuration: 12 * time.Second, SlotsPerEpoch: 32,
-		GloasEpoch: duty.FarFutureEpoch, EpochsPerSyncPeriod: 256, SyncCommitteeSize: 512, PayloadCommitteeSize: 512,
+		Seed: seed, GenesisTime: genesisTime, ValidatorCount: validatorCount, SlotDuration: 12 * time.Second,
+		SlotsPerEpoch: 32,
+		GloasEpoch:    duty.FarFutureEpoch, EpochsPerSyncPeriod: 256, SyncCommitteeSize: 512, PayloadCommitteeSize: 512,
 	}
 }
 
@@ -108,8 +109,10 @@ func (c *ChainConfig) validate() error {
 	errs := []error{
 		bounds.CheckFields(*c),
 		bounds.CheckRange("validator_count", c.ValidatorCount, 1, maxValidatorCount),
-		bounds.CheckCondition(c.GenesisTime.Unix() >= 0 && c.GenesisTime.Nanosecond() == 0, "genesis_time %s is not a whole second since the Unix epoch", c.GenesisTime),
-		bounds.CheckCondition(c.SlotDuration%time.Millisecond == 0, "slot_duration %s is not a multiple of 1ms", c.SlotDuration),
+		bounds.CheckCondition(c.GenesisTime.Unix() >= 0 && c.GenesisTime.Nanosecond() == 0,
+			"genesis_time %s is not a whole second since the Unix epoch", c.GenesisTime),
+		bounds.CheckCondition(c.SlotDuration%time.Millisecond == 0, "slot_duration %s is not a multiple of 1ms",
+			c.SlotDuration),
 		bounds.CheckRange("short_slot_duration", c.ShortSlotDuration, 0, max(c.SlotDuration-1, 0)),
 		bounds.CheckCondition(c.ShortSlotDuration%time.Millisecond == 0,
 			"short_slot_duration %s is not a multiple of 1ms", c.ShortSlotDuration),
@@ -117,15 +120,22 @@ func (c *ChainConfig) validate() error {
 			"short_slot_epoch is %d and short_slot_duration is %s, expected both or neither to be 0",
 			c.ShortSlotEpoch, c.ShortSlotDuration),
 		bounds.CheckCondition(c.AltairEpoch <= c.FuluEpoch && c.FuluEpoch <= c.GloasEpoch,
-			"altair_epoch %d, fulu_epoch %d and gloas_epoch %d are not in ascending order", c.AltairEpoch, c.FuluEpoch, c.GloasEpoch),
+			"altair_epoch %d, fulu_epoch %d and gloas_epoch %d are not in ascending order",
+			c.AltairEpoch, c.FuluEpoch, c.GloasEpoch),
 	}
 	for index, period := range c.Periods {
-		errs = append(errs, bounds.CheckCondition(period.StartSlot < period.EndSlot && (period.BlockInterval == 1 || period.EndSlot-period.StartSlot <= maxSparseSlotCount),
-			"periods[%d]: slots [%d, %d) are empty, or sparse for over %d slots", index, period.StartSlot, period.EndSlot, maxSparseSlotCount))
+		errs = append(errs,
+			bounds.CheckCondition(period.StartSlot < period.EndSlot &&
+				(period.BlockInterval == 1 || period.EndSlot-period.StartSlot <= maxSparseSlotCount),
+				"periods[%d]: slots [%d, %d) are empty, or sparse for over %d slots",
+				index, period.StartSlot, period.EndSlot, maxSparseSlotCount))
 	}
 	for index, lifecycle := range c.Lifecycles {
-		errs = append(errs, bounds.CheckCondition(uint64(index) < c.ValidatorCount && lifecycle.DepositEpoch <= lifecycle.ActivationEpoch && lifecycle.ActivationEpoch <= lifecycle.ExitEpoch,
-			"lifecycle of validator %d is %+v, expected ascending epochs and an index below validator_count %d", index, lifecycle, c.ValidatorCount))
+		errs = append(errs,
+			bounds.CheckCondition(uint64(index) < c.ValidatorCount && lifecycle.DepositEpoch <= lifecycle.ActivationEpoch &&
+				lifecycle.ActivationEpoch <= lifecycle.ExitEpoch,
+				"lifecycle of validator %d is %+v, expected ascending epochs and an index below validator_count %d",
+				index, lifecycle, c.ValidatorCount))
 	}
 	return errors.Join(errs...)
 }

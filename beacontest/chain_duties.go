@@ -36,7 +36,8 @@ func (c *Chain) IsEnabled(dutyType duty.Type, epoch duty.Epoch) bool {
 
 // GetDependentEpoch returns the epoch d for which R(d) determines the duties of dutyType in epoch.
 func (c *Chain) GetDependentEpoch(dutyType duty.Type, epoch duty.Epoch) duty.Epoch {
-	if epoch == 0 || dutyType == duty.Proposer && epoch <= c.config.FuluEpoch || dutyType == duty.PayloadAttester && epoch == c.config.GloasEpoch ||
+	if epoch == 0 || dutyType == duty.Proposer && epoch <= c.config.FuluEpoch ||
+		dutyType == duty.PayloadAttester && epoch == c.config.GloasEpoch ||
 		dutyDomains[dutyType] == domainSync && epoch == c.config.AltairEpoch {
 		return epoch
 	}
@@ -77,7 +78,9 @@ func (c *Chain) GetDuties(dutyType duty.Type, epoch duty.Epoch, dependentRoot du
 	if dutyType == duty.Proposer && c.GetEpoch(GetRootSlot(dependentRoot)) == c.GetDependentEpoch(dutyType, epoch) {
 		blockHash = binary.BigEndian.Uint64(dependentRoot[rootBoundaryHashOffset:])
 	}
-	d := Duties{chain: c, domain: dutyDomains[dutyType], epoch: epoch, positionCount: config.ValidatorCount, activeEpoch: epoch}
+	d := Duties{
+		chain: c, domain: dutyDomains[dutyType], epoch: epoch, positionCount: config.ValidatorCount, activeEpoch: epoch,
+	}
 	key := computeHash(d.domain, uint64(epoch), blockHash)
 	switch period := uint64(epoch) / config.EpochsPerSyncPeriod; {
 	case !c.IsEnabled(dutyType, epoch):
@@ -119,7 +122,8 @@ func (d Duties) IsAssigned(slot duty.Slot, index duty.ValidatorIndex) bool {
 		return ok && proposer == index
 	}
 	position, ok := d.findPosition(index)
-	return ok && (d.domain == domainSync || position%d.chain.config.SlotsPerEpoch == uint64(slot)%d.chain.config.SlotsPerEpoch)
+	return ok && (d.domain == domainSync ||
+		position%d.chain.config.SlotsPerEpoch == uint64(slot)%d.chain.config.SlotsPerEpoch)
 }
 
 // GetValidators yields every validator that has the duty in slot, in no particular order.
@@ -136,7 +140,8 @@ func (d Duties) GetValidators(slot duty.Slot) iter.Seq[duty.ValidatorIndex] {
 			stride = 1
 		}
 		for position := uint64(slot) % stride; position < d.positionCount; position += stride {
-			if index := duty.ValidatorIndex(d.shuffling.getIndex(position)); d.chain.IsActive(index, d.activeEpoch) && !yield(index) {
+			index := duty.ValidatorIndex(d.shuffling.getIndex(position))
+			if d.chain.IsActive(index, d.activeEpoch) && !yield(index) {
 				return
 			}
 		}
@@ -147,7 +152,8 @@ func (d Duties) GetValidators(slot duty.Slot) iter.Seq[duty.ValidatorIndex] {
 func (d Duties) findProposer(slot duty.Slot) (duty.ValidatorIndex, bool) {
 	start := computeHash(d.shuffling.key, uint64(slot)) % d.shuffling.size
 	for attempt := range d.positionCount {
-		if index := duty.ValidatorIndex(d.shuffling.getIndex((start + attempt) % d.shuffling.size)); d.chain.IsActive(index, d.epoch) {
+		index := duty.ValidatorIndex(d.shuffling.getIndex((start + attempt) % d.shuffling.size))
+		if d.chain.IsActive(index, d.epoch) {
 			return index, true
 		}
 	}

@@ -35,18 +35,23 @@ func addReorg(t rapid.TB, c *beacontest.Chain, reorg beacontest.Reorg) *beaconte
 
 // drawChain returns a small chain and a time after its last reorg.
 func drawChain(t *rapid.T) (*beacontest.Chain, time.Duration) {
-	config := beacontest.NewChainConfig(rapid.Uint64().Draw(t, "seed"), genesisTime, rapid.Uint64Range(1, 70).Draw(t, "validator_count"))
+	config := beacontest.NewChainConfig(rapid.Uint64().Draw(t, "seed"), genesisTime,
+		rapid.Uint64Range(1, 70).Draw(t, "validator_count"))
 	config.SlotsPerEpoch, config.EpochsPerSyncPeriod, config.SyncCommitteeSize, config.PayloadCommitteeSize = 4, 2, 8, 2
 	config.EmptySlotProbability, config.LateBlockProbability = 0.3, 0.3
 	config.AltairEpoch, config.FuluEpoch, config.GloasEpoch = 1, 2, 3
 	config.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{0: {ActivationEpoch: 2, ExitEpoch: 5}}
-	config.Periods = []beacontest.Period{{StartSlot: 9, EndSlot: 20, BlockInterval: rapid.Uint64Range(0, 5).Draw(t, "block_interval")}}
+	config.Periods = []beacontest.Period{
+		{StartSlot: 9, EndSlot: 20, BlockInterval: rapid.Uint64Range(0, 5).Draw(t, "block_interval")},
+	}
 	var instant time.Duration
 	for index := range rapid.IntRange(0, 6).Draw(t, "reorg_count") {
 		instant += time.Duration(rapid.IntRange(0, 100).Draw(t, "gap_seconds")) * time.Second
 		reorg := beacontest.Reorg{At: instant, Revert: true}
 		if index == 0 || rapid.Bool().Draw(t, "creates_branch") {
-			reorg = beacontest.Reorg{At: instant, Depth: rapid.Uint64Range(1, 12).Draw(t, "depth"), LowerHead: rapid.Bool().Draw(t, "lower_head")}
+			reorg = beacontest.Reorg{
+				At: instant, Depth: rapid.Uint64Range(1, 12).Draw(t, "depth"), LowerHead: rapid.Bool().Draw(t, "lower_head"),
+			}
 		}
 		config.Reorgs = append(config.Reorgs, reorg)
 	}
@@ -107,7 +112,8 @@ func TestReorgDepthAndHeadSlot(t *testing.T) {
 func TestMinorityForkDiffersFromCanonicalReorg(t *testing.T) {
 	instant := time.Hour
 	c := addReorg(t, newChain(t, beacontest.NewChainConfig(1, genesisTime, 64)), beacontest.Reorg{At: instant, Depth: 5})
-	node, err := beacontest.NewNode(c, beacontest.NodeConfig{Faults: []beacontest.Fault{{Kind: beacontest.FaultMinorityFork, Start: instant, Depth: 5}}})
+	node, err := beacontest.NewNode(c,
+		beacontest.NodeConfig{Faults: []beacontest.Fault{{Kind: beacontest.FaultMinorityFork, Start: instant, Depth: 5}}})
 	require.NoError(t, err)
 	if _, ok := c.FindBlock(node.GetState(instant).ImportedHead.Root); ok {
 		t.Error("the minority head is on a canonical branch")
@@ -144,7 +150,9 @@ func TestCommitteesPartitionTheValidators(t *testing.T) {
 	seen, memberCounts, movedCount := map[seat]bool{}, map[seat]uint64{}, 0
 	for index := range duty.ValidatorIndex(validatorCount) {
 		definition, ok := duties.GetCommittee(index)
-		committee := seat{definition.Slot, definition.CommitteeIndex, definition.CommitteeLength, definition.ValidatorCommitteeIndex}
+		committee := seat{
+			definition.Slot, definition.CommitteeIndex, definition.CommitteeLength, definition.ValidatorCommitteeIndex,
+		}
 		if !ok || seen[committee] || c.GetEpoch(committee.Slot) != 9 || committee.MemberIndex >= committee.Length {
 			t.Fatalf("validator %d: invalid or duplicate committee %+v", index, committee)
 		}
@@ -179,12 +187,14 @@ func TestForksSetDutyCountsRootsAndOffsets(t *testing.T) {
 		{duty.Attester, 0, 0, 667, 1000}, {duty.Attester, 6, 5, 500, 1000},
 		{duty.Aggregator, 5, 4, 1333, 1000}, {duty.Aggregator, 6, 5, 1000, 1000},
 		{duty.SyncMessage, 1, 0, 667, 0}, {duty.SyncContribution, 2, 2, 1333, 512},
-		{duty.PayloadAttester, 5, 4, 1500, 0}, {duty.PayloadAttester, 6, 6, 1500, 512}, {duty.PayloadAttester, 7, 6, 1500, 512},
+		{duty.PayloadAttester, 5, 4, 1500, 0}, {duty.PayloadAttester, 6, 6, 1500, 512},
+		{duty.PayloadAttester, 7, 6, 1500, 512},
 	} {
 		actual := expected
 		actual.dependentEpoch = c.GetDependentEpoch(actual.dutyType, actual.epoch)
 		actual.offsetMs = c.GetOffset(actual.dutyType, actual.epoch).Milliseconds()
-		actual.validatorCount = len(slices.Collect(c.GetDuties(actual.dutyType, actual.epoch, duty.Root{}).GetValidators(c.GetFirstSlot(actual.epoch))))
+		actual.validatorCount = len(slices.Collect(c.GetDuties(actual.dutyType, actual.epoch,
+			duty.Root{}).GetValidators(c.GetFirstSlot(actual.epoch))))
 		if actual != expected {
 			t.Errorf("actual %+v, expected %+v", actual, expected)
 		}
@@ -193,7 +203,9 @@ func TestForksSetDutyCountsRootsAndOffsets(t *testing.T) {
 
 func TestValidatorAttestsOnlyWhileActive(t *testing.T) {
 	config := beacontest.NewChainConfig(1, genesisTime, 8)
-	config.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{3: {DepositEpoch: 1, ActivationEpoch: 2, ExitEpoch: 4}}
+	config.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{
+		3: {DepositEpoch: 1, ActivationEpoch: 2, ExitEpoch: 4},
+	}
 	c := newChain(t, config)
 	for epoch, expected := range []bool{false, false, true, true, false} {
 		if _, ok := c.GetDuties(duty.Attester, duty.Epoch(epoch), duty.Root{}).GetCommittee(3); ok != expected {
@@ -221,9 +233,11 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 		"validator_count":        func(c *beacontest.ChainConfig) { c.ValidatorCount = 0 },
 		"altair_epoch":           func(c *beacontest.ChainConfig) { c.AltairEpoch = 1 },
 		"empty_slot_probability": func(c *beacontest.ChainConfig) { c.EmptySlotProbability = 1 },
-		"validator 8":            func(c *beacontest.ChainConfig) { c.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{8: {}} },
-		"depth is 0":             func(c *beacontest.ChainConfig) { c.Reorgs = []beacontest.Reorg{{}} },
-		"earlier reorg":          func(c *beacontest.ChainConfig) { c.Reorgs = []beacontest.Reorg{{Revert: true}} },
+		"validator 8": func(c *beacontest.ChainConfig) {
+			c.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{8: {}}
+		},
+		"depth is 0":    func(c *beacontest.ChainConfig) { c.Reorgs = []beacontest.Reorg{{}} },
+		"earlier reorg": func(c *beacontest.ChainConfig) { c.Reorgs = []beacontest.Reorg{{Revert: true}} },
 	} {
 		config := beacontest.NewChainConfig(1, genesisTime, 8)
 		modify(&config)
@@ -244,11 +258,21 @@ func TestJustificationFollowsTheBlockTree(t *testing.T) {
 		slot                           time.Duration
 		justifiedEpoch, finalizedEpoch duty.Epoch
 	}{
-		"first block of an epoch":   {slot: 128, justifiedEpoch: 3, finalizedEpoch: 2},
-		"empty first slot":          {periods: []beacontest.Period{{StartSlot: 128, EndSlot: 129}}, slot: 128, justifiedEpoch: 2, finalizedEpoch: 1},
-		"no block in a last third":  {periods: []beacontest.Period{{StartSlot: 110, EndSlot: 128}}, slot: 128, justifiedEpoch: 2, finalizedEpoch: 1},
-		"low participation":         {periods: []beacontest.Period{{StartSlot: 100, EndSlot: 1 << 40, BlockInterval: 1, Unjustified: true}}, slot: 1e7, justifiedEpoch: 2, finalizedEpoch: 1},
-		"participation returns":     {periods: []beacontest.Period{{StartSlot: 100, EndSlot: 101, BlockInterval: 1, Unjustified: true}}, slot: 160, justifiedEpoch: 4, finalizedEpoch: 1},
+		"first block of an epoch": {slot: 128, justifiedEpoch: 3, finalizedEpoch: 2},
+		"empty first slot": {
+			periods: []beacontest.Period{{StartSlot: 128, EndSlot: 129}}, slot: 128, justifiedEpoch: 2, finalizedEpoch: 1,
+		},
+		"no block in a last third": {
+			periods: []beacontest.Period{{StartSlot: 110, EndSlot: 128}}, slot: 128, justifiedEpoch: 2, finalizedEpoch: 1,
+		},
+		"low participation": {
+			periods: []beacontest.Period{{StartSlot: 100, EndSlot: 1 << 40, BlockInterval: 1, Unjustified: true}}, slot: 1e7,
+			justifiedEpoch: 2, finalizedEpoch: 1,
+		},
+		"participation returns": {
+			periods: []beacontest.Period{{StartSlot: 100, EndSlot: 101, BlockInterval: 1, Unjustified: true}}, slot: 160,
+			justifiedEpoch: 4, finalizedEpoch: 1,
+		},
 		"fork without votes":        {faults: forkAt(110), slot: 200, justifiedEpoch: 2, finalizedEpoch: 1},
 		"fork with inherited votes": {faults: forkAt(125), slot: 200, justifiedEpoch: 3, finalizedEpoch: 2},
 	} {
@@ -261,9 +285,12 @@ func TestJustificationFollowsTheBlockTree(t *testing.T) {
 		checkpoints, err := node.NewClientWithClock(clock).GetFinalityCheckpoints(t.Context())
 		require.NoError(t, err)
 		head := node.GetState(clock.now).ImportedHead
-		if justified := checkpoints.CurrentJustified; justified.Epoch != test.justifiedEpoch || c.GetJustifiedEpoch(head) != justified.Epoch ||
-			justified.Root != c.GetAncestor(head, c.GetFirstSlot(justified.Epoch)).Root || checkpoints.Finalized.Epoch != test.finalizedEpoch {
-			t.Errorf("%s: %+v, expected justified epoch %d and finalized epoch %d", name, checkpoints, test.justifiedEpoch, test.finalizedEpoch)
+		justified := checkpoints.CurrentJustified
+		if justified.Epoch != test.justifiedEpoch || c.GetJustifiedEpoch(head) != justified.Epoch ||
+			justified.Root != c.GetAncestor(head, c.GetFirstSlot(justified.Epoch)).Root ||
+			checkpoints.Finalized.Epoch != test.finalizedEpoch {
+			t.Errorf("%s: %+v, expected justified epoch %d and finalized epoch %d",
+				name, checkpoints, test.justifiedEpoch, test.finalizedEpoch)
 		}
 	}
 }
@@ -272,7 +299,8 @@ func TestProposersAreTheSameUnderBothRoots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, instant := drawChain(t)
 		head, epoch := c.GetHead(instant), c.GetEpoch(c.GetSlot(instant))
-		if c.GetDuties(duty.Proposer, epoch, c.GetBoundaryRoot(head, epoch)) != c.GetDuties(duty.Proposer, epoch, c.GetDependentRoot(duty.Proposer, epoch, head)) {
+		if c.GetDuties(duty.Proposer, epoch, c.GetBoundaryRoot(head, epoch)) != c.GetDuties(duty.Proposer, epoch,
+			c.GetDependentRoot(duty.Proposer, epoch, head)) {
 			t.Fatalf("the proposers of epoch %d differ between the v1 root and the v2 root", epoch)
 		}
 	})

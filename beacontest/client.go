@@ -126,7 +126,9 @@ func newStatusError(statusCode int, format string, arguments ...any) *upstream.S
 }
 
 // fetch sends a request and computes its response with answer. A fault of the body makes the response undecodable.
-func fetch[T any](ctx context.Context, c *client, endpoint Endpoint, rowCount int, answer func(nodeState) (T, error)) (response T, err error) {
+func fetch[T any](
+	ctx context.Context, c *client, endpoint Endpoint, rowCount int, answer func(nodeState) (T, error),
+) (response T, err error) {
 	state, err := c.sendRequest(ctx, endpoint, rowCount)
 	if err != nil {
 		return response, err
@@ -188,14 +190,20 @@ func (c *client) GetHeader(ctx context.Context, root duty.Root) (upstream.Header
 }
 
 func (c *client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {
-	return fetch(ctx, c, EndpointSyncing, 0, func(s nodeState) (upstream.SyncStatus, error) { return s.getSyncStatus(), nil })
+	return fetch(ctx, c, EndpointSyncing, 0, func(s nodeState) (upstream.SyncStatus, error) {
+		return s.getSyncStatus(), nil
+	})
 }
 
 func (c *client) GetFinalityCheckpoints(ctx context.Context) (upstream.FinalityCheckpoints, error) {
-	return fetch(ctx, c, EndpointFinality, 0, func(s nodeState) (upstream.FinalityCheckpoints, error) { return s.getCheckpoints(), nil })
+	return fetch(ctx, c, EndpointFinality, 0, func(s nodeState) (upstream.FinalityCheckpoints, error) {
+		return s.getCheckpoints(), nil
+	})
 }
 
-func (c *client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
+func (c *client) PostValidators(
+	ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
 	_, err := fetch(ctx, c, EndpointValidators, len(ids), func(s nodeState) (any, error) {
 		return nil, s.lookUpValidators(ids, limitRows(s, len(ids), addRow))
 	})
@@ -215,30 +223,42 @@ func (c *client) PostStateValidators(
 	return err
 }
 
-func (c *client) GetValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
+func (c *client) GetValidators(
+	ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
 	if err := validateQueryIDCount(len(ids)); err != nil {
 		return err
 	}
 	return c.PostValidators(ctx, ids, addRow)
 }
 
-func (c *client) GetProposerDutiesV2(ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetProposerDutiesV2(
+	ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointProposer, epoch: epoch, isV2: true}, addRow)
 }
 
-func (c *client) GetProposerDutiesV1(ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetProposerDutiesV1(
+	ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointProposer, epoch: epoch}, addRow)
 }
 
-func (c *client) GetAttesterDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetAttesterDuties(
+	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointAttester, epoch: epoch, indices: indices}, addRow)
 }
 
-func (c *client) GetPTCDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetPTCDuties(
+	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointPTC, epoch: epoch, indices: indices}, addRow)
 }
 
-func (c *client) GetSyncDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) error {
+func (c *client) GetSyncDuties(
+	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc,
+) error {
 	_, err := c.fetchDuties(ctx, dutyRequest{endpoint: EndpointSync, epoch: epoch, indices: indices}, addRow)
 	return err
 }

@@ -16,43 +16,67 @@ type FaultKind string
 
 // The fault kinds. A comment names the parameters that the kind reads, with their defaults.
 var (
-	FaultHang        = defineFault("hang", failsRequests|impairsStream)    // Requests block until the fault ends, and streams are silent.
-	FaultCutOff      = defineFault("cut_off", failsRequests|impairsStream) // Connections close without a response.
-	FaultError       = defineFault("error", failsRequests|impairsStream)   // Requests fail with StatusCode (500). Open streams continue.
-	FaultSlow        = defineFault("slow", 0)                              // Each request takes Delay (900 ms) longer.
-	FaultRateLimited = defineFault("rate_limited", 0)                      // A request within 1/Rate (20) seconds of the last accepted one gets 429.
+	FaultHang = defineFault("hang",
+		failsRequests|impairsStream) // Requests block until the fault ends, and streams are silent.
+	FaultCutOff = defineFault("cut_off", failsRequests|impairsStream) // Connections close without a response.
+	FaultError  = defineFault("error",
+		failsRequests|impairsStream) // Requests fail with StatusCode (500). Open streams continue.
+	FaultSlow        = defineFault("slow", 0) // Each request takes Delay (900 ms) longer.
+	FaultRateLimited = defineFault("rate_limited",
+		0) // A request within 1/Rate (20) seconds of the last accepted one gets 429.
 
-	FaultSyncing        = defineFault("syncing", stopsHead|setsSyncing|failsDuties)  // The head stops, is_syncing is true and duty requests get 503.
-	FaultFrozen         = defineFault("frozen", stopsHead)                           // The head stops.
-	FaultLagging        = defineFault("lagging", 0)                                  // Each block is imported Delay (5 slots) late.
-	FaultRestarted      = defineFault("restarted", 0)                                // Streams close. The head moves back Depth (2 epochs) slots, and catches up until End.
-	FaultMinorityFork   = defineFault("minority_fork", followsFork)                  // The node replaces Depth (2 epochs + 1) slots by a branch that has a block with Probability (1).
+	FaultSyncing = defineFault("syncing",
+		stopsHead|setsSyncing|failsDuties) // The head stops, is_syncing is true and duty requests get 503.
+	FaultFrozen  = defineFault("frozen", stopsHead) // The head stops.
+	FaultLagging = defineFault("lagging",
+		0) // Each block is imported Delay (5 slots) late.
+	FaultRestarted = defineFault("restarted",
+		0) // Streams close. The head moves back Depth (2 epochs) slots, and catches up until End.
+	FaultMinorityFork = defineFault("minority_fork",
+		followsFork) // The node replaces Depth (2 epochs + 1) slots by a branch that has a block with Probability (1).
 	FaultOptimisticFork = defineFault("optimistic_fork", followsFork|setsOptimistic) // The same, with the optimistic flag.
-	FaultOldBranch      = defineFault("old_branch", 0)                               // For Delay (half a slot) after a reorg, only streams show the new branch.
+	FaultOldBranch      = defineFault("old_branch",
+		0) // For Delay (half a slot) after a reorg, only streams show the new branch.
 
-	FaultOptimistic         = defineFault("optimistic", setsOptimistic)               // The optimistic flag is set.
-	FaultBriefOptimistic    = defineFault("brief_optimistic", setsOptimistic|isBrief) // The optimistic flag is set for Delay (400 ms) after each import.
-	FaultSyncingFlag        = defineFault("syncing_flag", setsSyncing)                // is_syncing is true, and nothing else changes.
-	FaultBriefSyncing       = defineFault("brief_syncing", setsSyncing|isBrief)       // is_syncing is true for Delay (400 ms) after each import.
-	FaultSyncDistanceChange = defineFault("sync_distance_change", 0)                  // The node uses the other meaning of sync_distance.
-	FaultWrongClock         = defineFault("wrong_clock", 0)                           // Step (1.2 s) is added to the node's clock.
-	FaultOtherChain         = defineFault("other_chain", changesIdentity)             // The node serves another genesis. Streams close at the start and the end.
-	FaultWrongSpec          = defineFault("wrong_spec", changesIdentity)              // The spec has twice the slot duration. Streams close at the start and the end.
+	FaultOptimistic      = defineFault("optimistic", setsOptimistic) // The optimistic flag is set.
+	FaultBriefOptimistic = defineFault("brief_optimistic",
+		setsOptimistic|isBrief) // The optimistic flag is set for Delay (400 ms) after each import.
+	FaultSyncingFlag = defineFault("syncing_flag",
+		setsSyncing) // is_syncing is true, and nothing else changes.
+	FaultBriefSyncing = defineFault("brief_syncing",
+		setsSyncing|isBrief) // is_syncing is true for Delay (400 ms) after each import.
+	FaultSyncDistanceChange = defineFault("sync_distance_change",
+		0) // The node uses the other meaning of sync_distance.
+	FaultWrongClock = defineFault("wrong_clock",
+		0) // Step (1.2 s) is added to the node's clock.
+	FaultOtherChain = defineFault("other_chain",
+		changesIdentity) // The node serves another genesis. Streams close at the start and the end.
+	FaultWrongSpec = defineFault("wrong_spec",
+		changesIdentity) // The spec has twice the slot duration. Streams close at the start and the end.
 
-	FaultStreamStalled    = defineFault("stream_stalled", impairsStream)     // Streams stay open and lose every event.
-	FaultStreamDropped    = defineFault("stream_dropped", impairsStream)     // Streams close, and new ones close after their headers.
-	FaultStreamLossy      = defineFault("stream_lossy", impairsStream)       // Streams lose each event with Probability (0.5).
-	FaultStreamBuffered   = defineFault("stream_buffered", impairsStream)    // A proxy forwards events only once it holds 8, and keeps the last.
-	FaultStreamUnanswered = defineFault("stream_unanswered", impairsStream)  // A subscription that lists head_v2 gets no response.
+	FaultStreamStalled = defineFault("stream_stalled", impairsStream) // Streams stay open and lose every event.
+	FaultStreamDropped = defineFault("stream_dropped",
+		impairsStream) // Streams close, and new ones close after their headers.
+	FaultStreamLossy = defineFault("stream_lossy",
+		impairsStream) // Streams lose each event with Probability (0.5).
+	FaultStreamBuffered = defineFault("stream_buffered",
+		impairsStream) // A proxy forwards events only once it holds 8, and keeps the last.
+	FaultStreamUnanswered = defineFault("stream_unanswered",
+		impairsStream) // A subscription that lists head_v2 gets no response.
 	FaultReorgWithoutHead = defineFault("reorg_without_head", impairsStream) // A reorg sends only chain_reorg.
-	FaultFutureHead       = defineFault("future_head", impairsStream)        // The first head event announces a slot Depth (1,000) ahead.
+	FaultFutureHead       = defineFault("future_head",
+		impairsStream) // The first head event announces a slot Depth (1,000) ahead.
 
-	FaultTruncatedBody      = defineFault("truncated_body", failsRequests)     // The JSON body ends early.
-	FaultOversizedBody      = defineFault("oversized_body", failsRequests)     // 1 GiB of white space precedes the JSON body.
-	FaultInconsistentBody   = defineFault("inconsistent_body", failsDuties)    // Duty rows have the next epoch's slots or an unrequested validator.
-	FaultEmptySyncIndices   = defineFault("empty_sync_indices", failsDuties)   // Sync committee members have no positions.
-	FaultWrongDependentRoot = defineFault("wrong_dependent_root", failsDuties) // Duty responses name the root of one epoch earlier.
-	FaultRejectsExited      = defineFault("rejects_exited", 0)                 // An attester request, or one to Endpoint, that names an exited validator gets StatusCode (500).
+	FaultTruncatedBody = defineFault("truncated_body", failsRequests) // The JSON body ends early.
+	FaultOversizedBody = defineFault("oversized_body",
+		failsRequests) // 1 GiB of white space precedes the JSON body.
+	FaultInconsistentBody = defineFault("inconsistent_body",
+		failsDuties) // Duty rows have the next epoch's slots or an unrequested validator.
+	FaultEmptySyncIndices   = defineFault("empty_sync_indices", failsDuties) // Sync committee members have no positions.
+	FaultWrongDependentRoot = defineFault("wrong_dependent_root",
+		failsDuties) // Duty responses name the root of one epoch earlier.
+	FaultRejectsExited = defineFault("rejects_exited",
+		0) // An attester request, or one to Endpoint, that names an exited validator gets StatusCode (500).
 
 	// FaultUnderstatedReorg sends only chain_reorg for a reorg, and its depth is 1 plus the number of new blocks above
 	// the old head's slot. Nimbus did both before 26.8.
@@ -117,19 +141,29 @@ func ListFaultKinds() []FaultKind { return slices.Sorted(maps.Keys(faultEffects)
 // listVariants returns the parameters that DrawFault chooses from. The first variant has the defaults.
 func (k FaultKind) listVariants(config *ChainConfig) []Fault {
 	slot, epoch := config.SlotDuration, config.SlotsPerEpoch
-	forks := []Fault{{Depth: 2*epoch + 1, Probability: 1}, {Depth: 2*epoch + 1, Probability: 0.3}, {Depth: epoch + epoch/4, Probability: 1}, {Depth: 2, Probability: 1}}
+	forks := []Fault{
+		{Depth: 2*epoch + 1, Probability: 1}, {Depth: 2*epoch + 1, Probability: 0.3},
+		{Depth: epoch + epoch/4, Probability: 1}, {Depth: 2, Probability: 1},
+	}
 	if variants, ok := map[FaultKind][]Fault{
-		FaultError:                 {{StatusCode: 500}, {StatusCode: 503}, {StatusCode: 429}, {StatusCode: 400}},
-		FaultSlow:                  {{Delay: 900 * time.Millisecond}, {Delay: 1500 * time.Millisecond}, {Delay: 3 * time.Second}},
-		FaultRateLimited:           {{Rate: 20}, {Rate: 100}},
-		FaultLagging:               {{Delay: 5 * slot}, {Delay: slot / 4}, {Delay: 2 * slot}, {Delay: 28 * slot}, {Delay: 48 * slot}},
-		FaultRestarted:             {{Depth: 2 * epoch}, {Depth: 5}},
-		FaultMinorityFork:          forks,
-		FaultOptimisticFork:        forks,
-		FaultOldBranch:             {{Delay: slot / 2}, {Delay: slot / 10}},
-		FaultBriefOptimistic:       {{Delay: 400 * time.Millisecond}},
-		FaultBriefSyncing:          {{Delay: 400 * time.Millisecond}},
-		FaultWrongClock:            {{Step: 1200 * time.Millisecond}, {Step: -1200 * time.Millisecond}, {Step: time.Minute}, {Step: -time.Minute}, {Step: 4 * time.Hour}},
+		FaultError: {{StatusCode: 500}, {StatusCode: 503}, {StatusCode: 429}, {StatusCode: 400}},
+		FaultSlow: {
+			{Delay: 900 * time.Millisecond}, {Delay: 1500 * time.Millisecond}, {Delay: 3 * time.Second},
+		},
+		FaultRateLimited: {{Rate: 20}, {Rate: 100}},
+		FaultLagging: {
+			{Delay: 5 * slot}, {Delay: slot / 4}, {Delay: 2 * slot}, {Delay: 28 * slot}, {Delay: 48 * slot},
+		},
+		FaultRestarted:       {{Depth: 2 * epoch}, {Depth: 5}},
+		FaultMinorityFork:    forks,
+		FaultOptimisticFork:  forks,
+		FaultOldBranch:       {{Delay: slot / 2}, {Delay: slot / 10}},
+		FaultBriefOptimistic: {{Delay: 400 * time.Millisecond}},
+		FaultBriefSyncing:    {{Delay: 400 * time.Millisecond}},
+		FaultWrongClock: {
+			{Step: 1200 * time.Millisecond}, {Step: -1200 * time.Millisecond}, {Step: time.Minute}, {Step: -time.Minute},
+			{Step: 4 * time.Hour},
+		},
 		FaultStreamLossy:           {{Probability: 0.5}, {Probability: 0.1}, {Probability: 0.9}},
 		FaultEmptyPayloadCommittee: {{Endpoint: EndpointPTC}},
 		FaultEarlyRequestHangs:     {{Endpoint: EndpointProposer}, {Endpoint: EndpointAttester}},
@@ -156,7 +190,8 @@ func DrawFault(random *rand.Rand, kind FaultKind, config *ChainConfig) Fault {
 
 func (f *Fault) applyDefaults(config *ChainConfig) {
 	defaults := f.Kind.listVariants(config)[0]
-	f.End, f.StatusCode, f.Depth = cmp.Or(f.End, Never), cmp.Or(f.StatusCode, defaults.StatusCode), cmp.Or(f.Depth, defaults.Depth)
+	f.End, f.StatusCode, f.Depth = cmp.Or(f.End, Never), cmp.Or(f.StatusCode, defaults.StatusCode), cmp.Or(f.Depth,
+		defaults.Depth)
 	f.Probability, f.Rate = cmp.Or(f.Probability, defaults.Probability), cmp.Or(f.Rate, defaults.Rate)
 	f.Delay, f.Step = cmp.Or(f.Delay, defaults.Delay), cmp.Or(f.Step, defaults.Step)
 	f.Endpoint = cmp.Or(f.Endpoint, defaults.Endpoint)

@@ -34,7 +34,10 @@ func TestRequestFaultsApplyUntilTheirEnd(t *testing.T) {
 		{beacontest.FaultError, syncingPath, "", 500, "injected", true},
 		{beacontest.FaultSyncing, syncingPath, "", 200, `"is_syncing":true`, true},
 		{beacontest.FaultSyncing, attesterPath, `["1"]`, 503, "syncing", true},
-		{beacontest.FaultFrozen, syncingPath, "", 200, `"head_slot":"99","is_optimistic":false,"is_syncing":false,"sync_distance":"3"`, true},
+		{
+			beacontest.FaultFrozen, syncingPath, "", 200,
+			`"head_slot":"99","is_optimistic":false,"is_syncing":false,"sync_distance":"3"`, true,
+		},
 		{beacontest.FaultMinorityFork, attesterPath, `["1"]`, 200, "dependent_root", true},
 		{beacontest.FaultOtherChain, "/eth/v1/beacon/genesis", "", 200, "genesis_validators_root", true},
 		{beacontest.FaultTruncatedBody, attesterPath, `["1"]`, 200, "dependent_root", false},
@@ -46,8 +49,10 @@ func TestRequestFaultsApplyUntilTheirEnd(t *testing.T) {
 				node, healthyNode := newNode(t, newConfig()), newNode(t, newConfig())
 				require.NoError(t, node.AddFault(beacontest.Fault{Kind: test.kind, End: node.Now() + 3*slotDuration}))
 				time.Sleep(2 * slotDuration)
-				healthy, actual := sendRequest(healthyNode, test.path, test.body, time.Second), sendRequest(node, test.path, test.body, time.Second)
-				if actual == healthy || actual.statusCode != test.statusCode || !strings.Contains(actual.body, test.text) || json.Valid([]byte(actual.body)) != test.isJSON {
+				healthy, actual := sendRequest(healthyNode, test.path, test.body, time.Second), sendRequest(node, test.path,
+					test.body, time.Second)
+				if actual == healthy || actual.statusCode != test.statusCode || !strings.Contains(actual.body, test.text) ||
+					json.Valid([]byte(actual.body)) != test.isJSON {
 					t.Errorf("during the fault: status %d, body %.300q", actual.statusCode, actual.body)
 				}
 				time.Sleep(slotDuration)
@@ -104,7 +109,8 @@ func TestStreamLosesOrClosesAsItsFaultSays(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			node := newNode(t, newConfig())
-			require.NoError(t, node.AddFault(beacontest.Fault{Kind: kind, Start: 101 * slotDuration, End: 102 * slotDuration, Probability: 1}))
+			require.NoError(t,
+				node.AddFault(beacontest.Fault{Kind: kind, Start: 101 * slotDuration, End: 102 * slotDuration, Probability: 1}))
 			time.AfterFunc(18*time.Second, func() {
 				if err := node.InjectReorg(beacontest.Reorg{Depth: 3}); err != nil {
 					t.Error(err)
@@ -118,8 +124,11 @@ func TestStreamLosesOrClosesAsItsFaultSays(t *testing.T) {
 	}
 }
 
-// newFaultyClient returns a node whose faults cover slots 100 to 109, and a client whose clock is in the middle of slot 104.
-func newFaultyClient(t *testing.T, config beacontest.Config, faults ...beacontest.Fault) (*beacontest.Node, upstream.Client, *manualClock) {
+// newFaultyClient returns a node whose faults cover slots 100 to 109, and a client whose clock is in the middle of slot
+// 104.
+func newFaultyClient(
+	t *testing.T, config beacontest.Config, faults ...beacontest.Fault,
+) (*beacontest.Node, upstream.Client, *manualClock) {
 	for _, fault := range faults {
 		fault.Start, fault.End = 100*slotDuration, 110*slotDuration
 		config.Faults = append(config.Faults, fault)
@@ -135,12 +144,27 @@ func TestSyncStatusUnderFaults(t *testing.T) {
 		expected  upstream.SyncStatus
 		dateError time.Duration
 	}{
-		"lagging":       {[]fault{{Kind: beacontest.FaultLagging, Delay: 2 * slotDuration}}, upstream.SyncStatus{HeadSlot: 102, SyncDistance: 2}, 0},
-		"restarted":     {[]fault{{Kind: beacontest.FaultRestarted, Depth: 40}}, upstream.SyncStatus{HeadSlot: 82, SyncDistance: 22}, 0},
-		"zero distance": {[]fault{{Kind: beacontest.FaultFrozen}, {Kind: beacontest.FaultSyncDistanceChange}}, upstream.SyncStatus{HeadSlot: 99}, 0},
-		"syncing flag":  {[]fault{{Kind: beacontest.FaultSyncingFlag}}, upstream.SyncStatus{HeadSlot: 104, IsSyncing: true}, 0},
-		"optimistic":    {[]fault{{Kind: beacontest.FaultOptimisticFork}}, upstream.SyncStatus{HeadSlot: 104, IsOptimistic: true}, 0},
-		"wrong clock":   {[]fault{{Kind: beacontest.FaultWrongClock, Step: time.Minute}}, upstream.SyncStatus{HeadSlot: 104, SyncDistance: 5}, time.Minute},
+		"lagging": {
+			[]fault{{Kind: beacontest.FaultLagging, Delay: 2 * slotDuration}},
+			upstream.SyncStatus{HeadSlot: 102, SyncDistance: 2}, 0,
+		},
+		"restarted": {
+			[]fault{{Kind: beacontest.FaultRestarted, Depth: 40}}, upstream.SyncStatus{HeadSlot: 82, SyncDistance: 22}, 0,
+		},
+		"zero distance": {
+			[]fault{{Kind: beacontest.FaultFrozen}, {Kind: beacontest.FaultSyncDistanceChange}},
+			upstream.SyncStatus{HeadSlot: 99}, 0,
+		},
+		"syncing flag": {
+			[]fault{{Kind: beacontest.FaultSyncingFlag}}, upstream.SyncStatus{HeadSlot: 104, IsSyncing: true}, 0,
+		},
+		"optimistic": {
+			[]fault{{Kind: beacontest.FaultOptimisticFork}}, upstream.SyncStatus{HeadSlot: 104, IsOptimistic: true}, 0,
+		},
+		"wrong clock": {
+			[]fault{{Kind: beacontest.FaultWrongClock, Step: time.Minute}}, upstream.SyncStatus{HeadSlot: 104, SyncDistance: 5},
+			time.Minute,
+		},
 	} {
 		config := newConfig()
 		_, client, clock := newFaultyClient(t, config, test.faults...)
@@ -176,11 +200,13 @@ func TestExitedValidatorIsRejectedOnlyAtTheFaultsEndpoint(t *testing.T) {
 func TestSpecSchedulesGloasFromTheUpgradeTime(t *testing.T) {
 	for outdatedEpoch, expected := range map[duty.Epoch]string{0: "18446744073709551615", 5: "5"} {
 		config := newConfig()
-		config.Chain.GloasEpoch, config.OutdatedGloasEpoch, config.UpgradeTime = 7, outdatedEpoch, 104*slotDuration+slotDuration/2+1
+		config.Chain.GloasEpoch, config.OutdatedGloasEpoch, config.UpgradeTime = 7, outdatedEpoch, 104*slotDuration+
+			slotDuration/2+1
 		_, client, clock := newFaultyClient(t, config)
 		for _, expected := range []string{expected, "7"} {
 			if spec, err := client.GetSpec(t.Context()); err != nil || spec["GLOAS_FORK_EPOCH"] != expected {
-				t.Errorf("GLOAS_FORK_EPOCH at %s is %q with error %v, expected %s", clock.now, spec["GLOAS_FORK_EPOCH"], err, expected)
+				t.Errorf("GLOAS_FORK_EPOCH at %s is %q with error %v, expected %s",
+					clock.now, spec["GLOAS_FORK_EPOCH"], err, expected)
 			}
 			clock.now++
 		}
@@ -192,8 +218,11 @@ func TestForkCommitteeCanBeNamedByTheEarlierRoot(t *testing.T) {
 		config := newConfig()
 		config.Chain.GloasEpoch, config.NamesEarlierForkRoot = 3, namesEarlierRoot
 		node, client, clock := newFaultyClient(t, config)
-		root, err := client.GetPTCDuties(t.Context(), 3, []duty.ValidatorIndex{1}, func(*duty.Definition) error { return nil })
-		if expected := node.GetChain().GetBoundaryRoot(node.GetChain().GetHead(clock.now), boundary); err != nil || root != expected {
+		root, err := client.GetPTCDuties(t.Context(), 3, []duty.ValidatorIndex{1}, func(*duty.Definition) error {
+			return nil
+		})
+		expected := node.GetChain().GetBoundaryRoot(node.GetChain().GetHead(clock.now), boundary)
+		if err != nil || root != expected {
 			t.Errorf("the dependent root is %s with error %v, expected R(%d) = %s", root, err, boundary, expected)
 		}
 	}
@@ -205,7 +234,8 @@ func TestBriefFlagFollowsEachLateImport(t *testing.T) {
 	node, _, clock := newFaultyClient(t, config, beacontest.Fault{Kind: beacontest.FaultBriefOptimistic})
 	before := node.GetState(clock.now)
 	during := node.GetState(before.Until)
-	if before.Until != node.GetChain().GetNextHeadTime(clock.now)+config.ImportDelay || during.Until != before.Until+400*time.Millisecond ||
+	if before.Until != node.GetChain().GetNextHeadTime(clock.now)+config.ImportDelay ||
+		during.Until != before.Until+400*time.Millisecond ||
 		before.IsOptimistic || !during.IsOptimistic || node.GetState(during.Until).IsOptimistic {
 		t.Errorf("state %+v before the import and %+v after it", before, during)
 	}
@@ -219,21 +249,27 @@ func TestBalancerAnswersFromBothBackends(t *testing.T) {
 		require.NoError(t, err)
 		counts[header.Slot]++
 	}
-	if state := node.GetState(clock.now); counts[99] < 35 || counts[104] < 35 || len(state.Heads) != 2 || state.ImportedHead.Slot != 104 {
+	state := node.GetState(clock.now)
+	if counts[99] < 35 || counts[104] < 35 || len(state.Heads) != 2 || state.ImportedHead.Slot != 104 {
 		t.Errorf("responses by head slot %v, state %+v", counts, state)
 	}
 }
 
 func TestRateLimitLatencyAndCostDelayOrRejectRequests(t *testing.T) {
 	config := newConfig()
-	config.Capacity.Costs = map[beacontest.Endpoint]beacontest.Cost{beacontest.EndpointAttester: {PerRequest: 160 * time.Millisecond, PerRow: time.Millisecond}}
-	_, client, clock := newFaultyClient(t, config, beacontest.Fault{Kind: beacontest.FaultSlow}, beacontest.Fault{Kind: beacontest.FaultRateLimited, Rate: 0.6})
+	config.Capacity.Costs = map[beacontest.Endpoint]beacontest.Cost{
+		beacontest.EndpointAttester: {PerRequest: 160 * time.Millisecond, PerRow: time.Millisecond},
+	}
+	_, client, clock := newFaultyClient(t, config, beacontest.Fault{Kind: beacontest.FaultSlow},
+		beacontest.Fault{Kind: beacontest.FaultRateLimited, Rate: 0.6})
 	for index, expected := range []struct {
 		latency    time.Duration
 		isRejected bool
 	}{{1062 * time.Millisecond, false}, {900 * time.Millisecond, true}, {1062 * time.Millisecond, false}} {
 		sentAt := clock.now
-		_, err := client.GetAttesterDuties(t.Context(), 3, []duty.ValidatorIndex{1, 2}, func(*duty.Definition) error { return nil })
+		_, err := client.GetAttesterDuties(t.Context(), 3, []duty.ValidatorIndex{1, 2}, func(*duty.Definition) error {
+			return nil
+		})
 		if clock.now-sentAt != expected.latency || (err != nil) != expected.isRejected {
 			t.Errorf("request %d: error %v after %s, expected %+v", index, err, clock.now-sentAt, expected)
 		}
@@ -254,12 +290,13 @@ func TestStreamAnnouncesSlotsUnderFaults(t *testing.T) {
 			node, batchTime := newNode(t, config), time.Duration(0)
 			ctx, cancel := context.WithTimeout(t.Context(), 10*slotDuration+time.Millisecond)
 			defer cancel()
-			_ = node.NewClient().FollowEvents(ctx, []upstream.Topic{upstream.HeadV2Topic}, func() {}, func(event upstream.Event) {
-				if node.Now() != batchTime {
-					batches, batchTime = append(batches, nil), node.Now()
-				}
-				batches[len(batches)-1] = append(batches[len(batches)-1], event.Slot)
-			})
+			_ = node.NewClient().FollowEvents(ctx, []upstream.Topic{upstream.HeadV2Topic}, func() {},
+				func(event upstream.Event) {
+					if node.Now() != batchTime {
+						batches, batchTime = append(batches, nil), node.Now()
+					}
+					batches[len(batches)-1] = append(batches[len(batches)-1], event.Slot)
+				})
 		})
 		if actual := fmt.Sprint(batches); actual != expected {
 			t.Errorf("%s: batches %s, expected %s", kind, actual, expected)
@@ -291,7 +328,8 @@ func TestStateDescribesResponsesUnderDrawnFaults(t *testing.T) {
 			clock := &manualClock{now: at}
 			header, err := node.NewClientWithClock(clock).GetHeadHeader(t.Context())
 			isListed := slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool { return head.Root == header.Root })
-			if clock.now == at && !state.IsOtherChain && !state.HasFault(beacontest.FaultRateLimited) && (err == nil && !isListed || err != nil && state.AnswersAll) {
+			if clock.now == at && !state.IsOtherChain && !state.HasFault(beacontest.FaultRateLimited) &&
+				(err == nil && !isListed || err != nil && state.AnswersAll) {
 				t.Fatalf("header %+v and error %v in state %+v", header, err, state)
 			}
 			at = state.Until

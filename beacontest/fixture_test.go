@@ -27,7 +27,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // newConfig returns a chain of 1,000 validators whose slot 100 (epoch 3) starts in the current second.
 func newConfig() beacontest.Config {
-	return beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 1000)}
+	return beacontest.Config{
+		Chain: beacontest.NewChainConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 1000),
+	}
 }
 
 func newNode(t testing.TB, config beacontest.Config) *beacontest.Node {
@@ -77,7 +79,9 @@ func sendRequest(node *beacontest.Node, path, body string, timeout time.Duration
 
 func assertResponse(t *testing.T, node *beacontest.Node, path, body string, expectedStatus int, expectedText string) {
 	t.Helper()
-	if actual := sendRequest(node, path, body, time.Minute); actual.statusCode != expectedStatus || !strings.Contains(actual.body, expectedText) {
-		t.Errorf("%s %s: status %d, body %.300q, error %v; expected status %d and %q", path, body, actual.statusCode, actual.body, actual.err, expectedStatus, expectedText)
+	actual := sendRequest(node, path, body, time.Minute)
+	if actual.statusCode != expectedStatus || !strings.Contains(actual.body, expectedText) {
+		t.Errorf("%s %s: status %d, body %.300q, error %v; expected status %d and %q",
+			path, body, actual.statusCode, actual.body, actual.err, expectedStatus, expectedText)
 	}
 }

@@ -34,7 +34,9 @@ type parseFunc func(*http.Request) (rowCount int, encode encodeFunc, err error)
 func (n *Node) buildMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	addRoute := func(pattern string, endpoint Endpoint, parse parseFunc) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { writeError(w, n.serveRequest(w, r, endpoint, parse)) })
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			writeError(w, n.serveRequest(w, r, endpoint, parse))
+		})
 	}
 	addStaticRoute := func(path string, endpoint Endpoint, getBody func(nodeState) object) {
 		addRoute("GET /eth/v1/"+path, endpoint, func(*http.Request) (int, encodeFunc, error) {
@@ -44,7 +46,9 @@ func (n *Node) buildMux() *http.ServeMux {
 	addStaticRoute("beacon/genesis", EndpointGenesis, buildGenesisBody)
 	addStaticRoute("config/spec", EndpointSpec, buildSpecBody)
 	addStaticRoute("node/syncing", EndpointSyncing, buildSyncStatusBody)
-	addStaticRoute("node/version", EndpointVersion, func(nodeState) object { return object{"data": object{"version": "dutysim"}} })
+	addStaticRoute("node/version", EndpointVersion, func(nodeState) object {
+		return object{"data": object{"version": "dutysim"}}
+	})
 	addStaticRoute("beacon/headers/head", EndpointHeader, buildHeadHeaderBody)
 	addRoute("GET /eth/v1/beacon/headers/{id}", EndpointHeaderByRoot, parseHeaderRequest)
 	addStaticRoute("beacon/headers/genesis", EndpointGenesis, buildGenesisHeaderBody)
@@ -54,12 +58,17 @@ func (n *Node) buildMux() *http.ServeMux {
 	addRoute("POST /eth/v1/beacon/states/{root}/validators", EndpointValidators, n.parseStateLookup)
 	addRoute("GET /eth/v1/beacon/states/head/committees", EndpointAttester, n.parseCommitteesRequest)
 	for _, endpoint := range []Endpoint{EndpointAttester, EndpointSync, EndpointPTC} {
-		addRoute("POST /eth/v1/validator/duties/"+string(endpoint)+"/{epoch}", endpoint, n.newDutyParser(dutyRequest{endpoint: endpoint}))
+		addRoute("POST /eth/v1/validator/duties/"+string(endpoint)+"/{epoch}", endpoint,
+			n.newDutyParser(dutyRequest{endpoint: endpoint}))
 	}
-	addRoute("GET /eth/v1/validator/duties/proposer/{epoch}", EndpointProposer, n.newDutyParser(dutyRequest{endpoint: EndpointProposer}))
-	addRoute("GET /eth/v2/validator/duties/proposer/{epoch}", EndpointProposer, n.newDutyParser(dutyRequest{endpoint: EndpointProposer, isV2: true}))
+	addRoute("GET /eth/v1/validator/duties/proposer/{epoch}", EndpointProposer,
+		n.newDutyParser(dutyRequest{endpoint: EndpointProposer}))
+	addRoute("GET /eth/v2/validator/duties/proposer/{epoch}", EndpointProposer,
+		n.newDutyParser(dutyRequest{endpoint: EndpointProposer, isV2: true}))
 	addBlockRoutes(addRoute)
-	mux.HandleFunc("GET /eth/v1/events", func(w http.ResponseWriter, r *http.Request) { writeError(w, n.serveEvents(w, r)) })
+	mux.HandleFunc("GET /eth/v1/events", func(w http.ResponseWriter, r *http.Request) {
+		writeError(w, n.serveEvents(w, r))
+	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, newStatusError(http.StatusNotFound, "no route for %s %.200q", r.Method, r.URL.Path))
 	})

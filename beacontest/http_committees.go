@@ -26,8 +26,8 @@ func (n *Node) parseCommitteesRequest(r *http.Request) (int, encodeFunc, error) 
 	}, err
 }
 
-// encodeCommittees writes the committees that GetCommittee describes. An inactive validator keeps its position there, so
-// an index beyond the registry stands in for it.
+// encodeCommittees writes the committees that GetCommittee describes. An inactive validator keeps its position there,
+// so an index beyond the registry stands in for it.
 func (d Duties) encodeCommittees(e *encoder) error {
 	slotCount, committeeCount := d.chain.config.SlotsPerEpoch, d.getCommitteeCount()
 	var row []byte
@@ -36,7 +36,8 @@ func (d Duties) encodeCommittees(e *encoder) error {
 		row = appendUint(append(row[:0], e.separator...), `{"index":"`, committeeIndex)
 		row = append(appendUint(row, `","slot":"`, uint64(d.chain.GetFirstSlot(d.epoch))+slotIndex), `","validators":[`...)
 		prefix := `"`
-		for position := committeeIndex*slotCount + slotIndex; position < d.positionCount; position += committeeCount * slotCount {
+		for position := committeeIndex*slotCount +
+			slotIndex; position < d.positionCount; position += committeeCount * slotCount {
 			index := d.shuffling.getIndex(position)
 			if !d.chain.IsActive(duty.ValidatorIndex(index), d.activeEpoch) {
 				index += d.positionCount

@@ -15,7 +15,8 @@ type object = map[string]any
 func buildGenesisBody(s nodeState) object {
 	genesis := s.getGenesis()
 	return object{"data": object{
-		"genesis_time": strconv.FormatInt(genesis.Time.Unix(), 10), "genesis_validators_root": genesis.ValidatorsRoot, "genesis_fork_version": "0x10000000",
+		"genesis_time": strconv.FormatInt(genesis.Time.Unix(), 10), "genesis_validators_root": genesis.ValidatorsRoot,
+		"genesis_fork_version": "0x10000000",
 	}}
 }
 
@@ -53,9 +54,13 @@ func buildGenesisHeaderBody(s nodeState) object {
 
 func convertHeader(header upstream.Header, proposer duty.ValidatorIndex) object {
 	const signatureBytes = 96
-	message := object{"slot": header.Slot, "proposer_index": proposer, "parent_root": header.ParentRoot, "state_root": header.Root, "body_root": header.Root}
+	message := object{
+		"slot": header.Slot, "proposer_index": proposer, "parent_root": header.ParentRoot, "state_root": header.Root,
+		"body_root": header.Root,
+	}
 	return object{"execution_optimistic": header.IsOptimistic, "finalized": false, "data": object{
-		"root": header.Root, "canonical": true, "header": object{"message": message, "signature": "0x" + strings.Repeat("00", signatureBytes)},
+		"root": header.Root, "canonical": true,
+		"header": object{"message": message, "signature": "0x" + strings.Repeat("00", signatureBytes)},
 	}}
 }
 
@@ -65,7 +70,8 @@ func buildCheckpointsBody(s nodeState) object {
 		return object{"epoch": checkpoint.Epoch, "root": checkpoint.Root}
 	}
 	return object{"execution_optimistic": checkpoints.IsOptimistic, "finalized": false, "data": object{
-		"previous_justified": convert(checkpoints.PreviousJustified), "current_justified": convert(checkpoints.CurrentJustified), "finalized": convert(checkpoints.Finalized),
+		"previous_justified": convert(checkpoints.PreviousJustified),
+		"current_justified":  convert(checkpoints.CurrentJustified), "finalized": convert(checkpoints.Finalized),
 	}}
 }
 
@@ -76,8 +82,10 @@ func buildEventBody(chain *Chain, event upstream.Event) object {
 	}
 	if event.Topic == upstream.ChainReorgTopic {
 		return object{
-			"slot": event.Slot, "epoch": epoch, "depth": strconv.FormatUint(event.Depth, 10), "execution_optimistic": event.IsOptimistic,
-			"old_head_block": event.OldHead, "new_head_block": event.Block, "old_head_state": event.OldHead, "new_head_state": event.Block,
+			"slot": event.Slot, "epoch": epoch, "depth": strconv.FormatUint(event.Depth, 10),
+			"execution_optimistic": event.IsOptimistic,
+			"old_head_block":       event.OldHead, "new_head_block": event.Block, "old_head_state": event.OldHead,
+			"new_head_state": event.Block,
 		}
 	}
 	head := object{

@@ -74,7 +74,8 @@ func (r *dutyRequest) encodeResponse(e *encoder, s nodeState) error {
 	defer fmt.Fprint(e, "]")
 	return s.listDuties(r, func(row *duty.Definition) error {
 		if r.endpoint == EndpointSync && len(row.SyncCommitteeIndices) == 0 {
-			return e.writeRow(fmt.Appendf(e.beginRow(), `{"pubkey":"%s","validator_index":"%d","validator_sync_committee_indices":[]}`, row.PublicKey, row.ValidatorIndex))
+			return e.writeRow(fmt.Appendf(e.beginRow(),
+				`{"pubkey":"%s","validator_index":"%d","validator_sync_committee_indices":[]}`, row.PublicKey, row.ValidatorIndex))
 		}
 		return e.writeRow(row.AppendJSON(e.beginRow()))
 	})
@@ -129,13 +130,17 @@ func encodeValidators(e *encoder, s nodeState, ids []upstream.ValidatorID, statu
 	return s.lookUpValidators(ids, func(row *upstream.Validator) error {
 		withdrawableEpoch := min(row.ExitEpoch, duty.FarFutureEpoch-withdrawabilityDelayEpochs) + withdrawabilityDelayEpochs
 		status := getValidatorStatus(row, withdrawableEpoch, s.chain.GetEpoch(s.head.Slot))
-		if group, _, _ := strings.Cut(status, "_"); len(statuses) > 0 && !slices.Contains(statuses, status) && !slices.Contains(statuses, group) {
+		group, _, _ := strings.Cut(status, "_")
+		if len(statuses) > 0 && !slices.Contains(statuses, status) && !slices.Contains(statuses, group) {
 			return nil
 		}
-		buffer := append(append(appendUint(e.beginRow(), `{"index":"`, uint64(row.Index)), `","balance":"32000000000","status":"`...), status...)
+		buffer := append(append(appendUint(e.beginRow(), `{"index":"`, uint64(row.Index)),
+			`","balance":"32000000000","status":"`...), status...)
 		buffer = hex.AppendEncode(append(buffer, `","validator":{"pubkey":"0x`...), row.PublicKey[:])
-		buffer = append(buffer, `","withdrawal_credentials":"0x0100000000000000000000000000000000000000000000000000000000000001"`...)
-		buffer = appendUint(buffer, `,"effective_balance":"32000000000","slashed":false,"activation_eligibility_epoch":"`, uint64(s.chain.GetLifecycle(row.Index).DepositEpoch))
+		buffer = append(buffer,
+			`","withdrawal_credentials":"0x0100000000000000000000000000000000000000000000000000000000000001"`...)
+		buffer = appendUint(buffer, `,"effective_balance":"32000000000","slashed":false,"activation_eligibility_epoch":"`,
+			uint64(s.chain.GetLifecycle(row.Index).DepositEpoch))
 		buffer = appendUint(buffer, `","activation_epoch":"`, uint64(row.ActivationEpoch))
 		buffer = appendUint(buffer, `","exit_epoch":"`, uint64(row.ExitEpoch))
 		return e.writeRow(append(appendUint(buffer, `","withdrawable_epoch":"`, uint64(withdrawableEpoch)), `"}}`...))

@@ -119,14 +119,17 @@ func TestQueueIsBoundedAndDropsCancelledRequests(t *testing.T) {
 			}
 			group.Go(func() {
 				actual := sendRequest(node, attesterPath, `["1","2"]`, expected.timeout)
-				if elapsed := time.Since(start); elapsed != expected.elapsed || actual.statusCode != expected.statusCode || actual.retryAfter != expected.retryAfter {
+				elapsed := time.Since(start)
+				if elapsed != expected.elapsed || actual.statusCode != expected.statusCode ||
+					actual.retryAfter != expected.retryAfter {
 					t.Errorf("request %d: %+v after %s, expected %+v", index, actual, elapsed, expected)
 				}
 			})
 			synctest.Wait()
 		}
 		group.Wait()
-		if count := node.GetRequestCounts()[0]; count.Requests[beacontest.EndpointAttester] != 5 || count.RejectedCount != 1 || count.CancelledCount != 1 {
+		count := node.GetRequestCounts()[0]
+		if count.Requests[beacontest.EndpointAttester] != 5 || count.RejectedCount != 1 || count.CancelledCount != 1 {
 			t.Errorf("first second: %+v", count)
 		}
 	})

@@ -62,7 +62,10 @@ func (w *pipeResponseWriter) Header() http.Header { return w.header }
 func (w *pipeResponseWriter) WriteHeader(statusCode int) {
 	if w.response == nil {
 		status := fmt.Sprint(statusCode, " ", http.StatusText(statusCode))
-		w.response = &http.Response{Status: status, StatusCode: statusCode, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: w.header.Clone(), ContentLength: -1}
+		w.response = &http.Response{
+			Status: status, StatusCode: statusCode, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: w.header.Clone(),
+			ContentLength: -1,
+		}
 		close(w.ready)
 	}
 }

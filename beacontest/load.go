@@ -46,7 +46,8 @@ func (q *requestQueue) addRequest(endpoint Endpoint, rowCount uint64, at time.Du
 		q.busyUntil = at
 	}
 	if queueLength := cmp.Or(q.capacity.QueueLength, DefaultQueueLength); len(q.tickets) > queueLength {
-		err := newStatusError(cmp.Or(q.capacity.StatusCode, http.StatusTooManyRequests), "request queue is full at queue_length %d", queueLength)
+		err := newStatusError(cmp.Or(q.capacity.StatusCode, http.StatusTooManyRequests),
+			"request queue is full at queue_length %d", queueLength)
 		err.RetryAfter = max(err.RetryAfter, (q.busyUntil - at + time.Second - 1).Truncate(time.Second))
 		return noTicket, err
 	}

@@ -49,7 +49,9 @@ func NewNode(chain *Chain, config NodeConfig) (*Node, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, genesisTime: chain.config.GenesisTime, random: rand.New(rand.NewPCG(config.Seed, chain.config.Seed))}
+	n := &Node{
+		config: config, genesisTime: chain.config.GenesisTime, random: rand.New(rand.NewPCG(config.Seed, chain.config.Seed)),
+	}
 	n.queue.capacity, n.getMux = &n.config.Capacity, sync.OnceValue(n.buildMux)
 	n.timeline = newTimeline(&n.config, chain, config.Faults)
 	return n, nil

@@ -118,7 +118,8 @@ var endpoints = [...]Endpoint{
 func (c *NodeConfig) validate() error {
 	errs := []error{
 		bounds.CheckFields(*c),
-		bounds.CheckCondition(c.LatencyP99 == 0 || c.LatencyP50 > 0 && c.LatencyP50 <= c.LatencyP99, "latency_p50 %s is outside (0, latency_p99 %s]", c.LatencyP50, c.LatencyP99),
+		bounds.CheckCondition(c.LatencyP99 == 0 || c.LatencyP50 > 0 && c.LatencyP50 <= c.LatencyP99,
+			"latency_p50 %s is outside (0, latency_p99 %s]", c.LatencyP50, c.LatencyP99),
 	}
 	for _, endpoint := range append(slices.Sorted(maps.Keys(c.Capacity.Costs)), c.MissingEndpoints...) {
 		errs = append(errs, validateEndpoint(endpoint))

@@ -53,8 +53,10 @@ func (s nodeState) getSpec() map[string]string {
 	}
 	for key, value := range map[string]uint64{
 		"SLOT_DURATION_MS": uint64(config.SlotDuration.Milliseconds()), "SLOTS_PER_EPOCH": config.SlotsPerEpoch,
-		"EPOCHS_PER_SYNC_COMMITTEE_PERIOD": config.EpochsPerSyncPeriod, "SYNC_COMMITTEE_SIZE": config.SyncCommitteeSize, "PTC_SIZE": config.PayloadCommitteeSize,
-		"ALTAIR_FORK_EPOCH": uint64(config.AltairEpoch), "FULU_FORK_EPOCH": uint64(config.FuluEpoch), "GLOAS_FORK_EPOCH": uint64(config.GloasEpoch),
+		"EPOCHS_PER_SYNC_COMMITTEE_PERIOD": config.EpochsPerSyncPeriod, "SYNC_COMMITTEE_SIZE": config.SyncCommitteeSize,
+		"PTC_SIZE":          config.PayloadCommitteeSize,
+		"ALTAIR_FORK_EPOCH": uint64(config.AltairEpoch), "FULU_FORK_EPOCH": uint64(config.FuluEpoch),
+		"GLOAS_FORK_EPOCH": uint64(config.GloasEpoch),
 	} {
 		spec[key] = strconv.FormatUint(value, 10)
 	}
@@ -73,7 +75,10 @@ func (s nodeState) getSpec() map[string]string {
 }
 
 func (s nodeState) getSyncStatus() upstream.SyncStatus {
-	status := upstream.SyncStatus{HeadSlot: s.head.Slot, IsSyncing: s.hasEffect(setsSyncing), IsOptimistic: s.hasEffect(setsOptimistic), Date: s.getDate()}
+	status := upstream.SyncStatus{
+		HeadSlot: s.head.Slot, IsSyncing: s.hasEffect(setsSyncing), IsOptimistic: s.hasEffect(setsOptimistic),
+		Date: s.getDate(),
+	}
 	if status.IsSyncing || s.config.ZeroSyncDistance == s.hasFault(FaultSyncDistanceChange) {
 		status.SyncDistance = uint64(s.getCurrentSlot() - s.head.Slot)
 	}
@@ -97,7 +102,8 @@ func (s nodeState) getCheckpoints() upstream.FinalityCheckpoints {
 
 func validateQueryIDCount(idCount int) error {
 	if idCount > upstream.MaxQueryIDCount {
-		return newStatusError(http.StatusBadRequest, "query has %d ids, expected at most %d", idCount, upstream.MaxQueryIDCount)
+		return newStatusError(http.StatusBadRequest, "query has %d ids, expected at most %d",
+			idCount, upstream.MaxQueryIDCount)
 	}
 	return nil
 }
@@ -151,7 +157,8 @@ type dutyRequest struct {
 }
 
 var endpointDutyTypes = map[Endpoint]duty.Type{
-	EndpointAttester: duty.Attester, EndpointProposer: duty.Proposer, EndpointSync: duty.SyncMessage, EndpointPTC: duty.PayloadAttester,
+	EndpointAttester: duty.Attester, EndpointProposer: duty.Proposer, EndpointSync: duty.SyncMessage,
+	EndpointPTC: duty.PayloadAttester,
 }
 
 func (r *dutyRequest) countRows(node *Node) int {
@@ -196,11 +203,14 @@ func (s nodeState) validateDutyRequest(request *dutyRequest, currentEpoch duty.E
 	case request.isV2 && s.config.V1Only:
 		return newStatusError(http.StatusNotFound, "the v2 proposer endpoint is missing")
 	case s.hasFault(FaultSyncing):
-		return newStatusError(http.StatusServiceUnavailable, "node is syncing: head slot %d, current slot %d", s.head.Slot, s.getCurrentSlot())
+		return newStatusError(http.StatusServiceUnavailable, "node is syncing: head slot %d, current slot %d",
+			s.head.Slot, s.getCurrentSlot())
 	case request.epoch > maxEpoch:
-		return newStatusError(http.StatusBadRequest, "epoch %d is above the highest available epoch %d", request.epoch, maxEpoch)
+		return newStatusError(http.StatusBadRequest, "epoch %d is above the highest available epoch %d",
+			request.epoch, maxEpoch)
 	case !s.chain.IsEnabled(endpointDutyTypes[request.endpoint], forkTestEpoch):
-		return newStatusError(http.StatusBadRequest, "epoch %d is before the fork that adds %s duties", forkTestEpoch, request.endpoint)
+		return newStatusError(http.StatusBadRequest, "epoch %d is before the fork that adds %s duties",
+			forkTestEpoch, request.endpoint)
 	case request.endpoint != EndpointProposer && len(request.indices) == 0:
 		return newStatusError(http.StatusBadRequest, "array of validator indices is empty")
 	}
@@ -249,7 +259,9 @@ func (s nodeState) listDuties(request *dutyRequest, addRow upstream.AddDutyFunc)
 	}
 	if isInconsistent && dutyType == duty.SyncMessage {
 		index := duty.ValidatorIndex(s.chain.config.ValidatorCount)
-		sendRow(duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0}})
+		sendRow(duty.Definition{
+			PublicKey: GetPublicKey(index), ValidatorIndex: index, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0},
+		})
 	}
 	return err
 }

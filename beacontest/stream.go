@@ -27,7 +27,9 @@ type stream struct {
 	futureHeadStart time.Duration
 }
 
-func (c *client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+func (c *client) FollowEvents(
+	ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event),
+) error {
 	s := &stream{client: c, topics: topics, futureHeadStart: -1}
 	if err := s.connect(ctx); err != nil {
 		return err
@@ -67,7 +69,8 @@ func (s *stream) connect(ctx context.Context) (err error) {
 		return ctx.Err()
 	}
 	for err = s.node.admitSubscription(s.view, at); err == nil; err = s.waitForNextView(ctx) {
-		isUnanswered := s.view.isHung() || s.view.hasFault(FaultStreamUnanswered) && slices.Contains(s.topics, upstream.HeadV2Topic)
+		isUnanswered := s.view.isHung() ||
+			s.view.hasFault(FaultStreamUnanswered) && slices.Contains(s.topics, upstream.HeadV2Topic)
 		if err := s.view.getFailure(EndpointEvents, &s.node.config); err != nil || !isUnanswered {
 			return cmp.Or(err, s.validateTopics())
 		}
@@ -145,7 +148,8 @@ func (s *stream) announceHead(oldHead Block) {
 
 // addEvent appends event under topic, unless the topic is not subscribed or the event is lost.
 func (s *stream) addEvent(topic upstream.Topic, event upstream.Event) {
-	if fault := s.view.findFault(FaultStreamLossy); slices.Contains(s.topics, topic) && (fault == nil || s.node.drawFraction() >= fault.Probability) {
+	fault := s.view.findFault(FaultStreamLossy)
+	if slices.Contains(s.topics, topic) && (fault == nil || s.node.drawFraction() >= fault.Probability) {
 		event.Topic = topic
 		s.events = append(s.events, event)
 	}

@@ -128,7 +128,8 @@ func (t *timeline) getChainTime(v *view, at time.Duration) time.Duration {
 			chainTime = min(chainTime, max(fault.Start, at-fault.Delay))
 		case fault.Kind == FaultRestarted:
 			remainingShare := float64(fault.End-at) / float64(fault.End-fault.Start)
-			chainTime = min(chainTime, at-time.Duration(math.Ceil(float64(fault.Depth)*float64(v.chain.config.SlotDuration)*remainingShare)))
+			chainTime = min(chainTime,
+				at-time.Duration(math.Ceil(float64(fault.Depth)*float64(v.chain.config.SlotDuration)*remainingShare)))
 		case fault.Kind == FaultOldBranch:
 			for _, reorg := range v.chain.config.Reorgs {
 				if importTime := reorg.At + t.config.ImportDelay; fault.Start <= importTime && at < importTime+fault.Delay {
@@ -146,7 +147,9 @@ func (t *timeline) findImportTime(v *view, headTime time.Duration) time.Duration
 	if t.getChainTime(v, low) >= headTime {
 		return low
 	}
-	return low + time.Duration(sort.Search(int(high-low), func(delay int) bool { return t.getChainTime(v, low+time.Duration(delay)) >= headTime }))
+	return low + time.Duration(sort.Search(int(high-low), func(delay int) bool {
+		return t.getChainTime(v, low+time.Duration(delay)) >= headTime
+	}))
 }
 
 // getClockError returns the node's clock minus true time.
@@ -190,7 +193,8 @@ func (t *timeline) computeState(at time.Duration) State {
 	stream := t.computeView(EndpointEvents, streamBackend, at)
 	state := State{
 		Until: stream.until, ImportedHead: stream.head, ClockError: t.getClockError(stream, at),
-		AnswersAll: true, AnnouncesAll: !stream.hasEffect(impairsStream) && !slices.Contains(t.config.MissingEndpoints, EndpointEvents),
+		AnswersAll:   true,
+		AnnouncesAll: !stream.hasEffect(impairsStream) && !slices.Contains(t.config.MissingEndpoints, EndpointEvents),
 	}
 	for index := range t.faults {
 		if fault := &t.faults[index]; fault.Start <= at && at < fault.End {
@@ -202,7 +206,8 @@ func (t *timeline) computeState(at time.Duration) State {
 		return state
 	}
 	for _, endpoint := range endpoints {
-		for backend := 1; backend <= backendCount && endpoint != EndpointEvents && !slices.Contains(t.config.MissingEndpoints, endpoint); backend++ {
+		for backend := 1; backend <= backendCount && endpoint != EndpointEvents &&
+			!slices.Contains(t.config.MissingEndpoints, endpoint); backend++ {
 			state.addView(t.computeView(endpoint, backend, at))
 		}
 	}
@@ -212,11 +217,13 @@ func (t *timeline) computeState(at time.Duration) State {
 func (s *State) addView(v *view) {
 	s.Until = min(s.Until, v.until)
 	s.AnswersAll = s.AnswersAll && !v.hasEffect(failsRequests|failsDuties)
-	s.IsOptimistic, s.IsOtherChain = s.IsOptimistic || v.hasEffect(setsOptimistic), s.IsOtherChain || v.hasEffect(changesIdentity)
+	s.IsOptimistic, s.IsOtherChain = s.IsOptimistic || v.hasEffect(setsOptimistic), s.IsOtherChain ||
+		v.hasEffect(changesIdentity)
 	if fault := v.findFault(FaultSlow); fault != nil {
 		s.ExtraLatency = max(s.ExtraLatency, fault.Delay)
 	}
-	if !v.hasEffect(failsRequests|changesIdentity) && !slices.ContainsFunc(s.Heads, func(head Block) bool { return head.Root == v.head.Root }) {
+	if !v.hasEffect(failsRequests|changesIdentity) &&
+		!slices.ContainsFunc(s.Heads, func(head Block) bool { return head.Root == v.head.Root }) {
 		s.Heads = append(s.Heads, v.head)
 	}
 }

@@ -47,7 +47,8 @@ func measureBusyHost(w *worker, load neighborLoad) {
 	// Otherwise the page faults of this process would count as the daemon's lag.
 	dutyd.LockMemory(slog.New(slog.DiscardHandler))
 	config := w.chain.GetConfig()
-	config.SlotDuration, config.GenesisTime = busySlotDuration, time.Now().Truncate(time.Second).Add(-(startSlot+1)*busySlotDuration+busySlotDuration/2)
+	config.SlotDuration, config.GenesisTime = busySlotDuration, time.Now().Truncate(time.Second).Add(-(startSlot+
+		1)*busySlotDuration+busySlotDuration/2)
 	w.chain = fatal.RequireValue(beacontest.NewChain(config))
 	w.RuntimeDirectory = fatal.RequireValue(os.MkdirTemp("/dev/shm", "dutyd-bench-"))
 	defer os.RemoveAll(w.RuntimeDirectory)

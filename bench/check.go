@@ -17,20 +17,29 @@ const notificationDelay = 250 * time.Millisecond
 // checkRoot requires root to have been canonical at some time between start and end.
 func checkRoot(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root, start, end time.Time) error {
 	epoch := c.GetEpoch(slot)
-	if expected := c.GetCanonicalRoot(dutyType, epoch, c.GetElapsed(end)); root != expected && root != c.GetCanonicalRoot(dutyType, epoch, c.GetElapsed(start)-notificationDelay) {
+	expected := c.GetCanonicalRoot(dutyType, epoch, c.GetElapsed(end))
+	if root != expected && root != c.GetCanonicalRoot(dutyType, epoch, c.GetElapsed(start)-notificationDelay) {
 		return fmt.Errorf("%s duties of slot %d have dependent root %s, expected %s", dutyType, slot, root, expected)
 	}
 	return nil
 }
 
 func isSameDefinition(a, b duty.Definition) bool {
-	return a.PublicKey == b.PublicKey && a.ValidatorIndex == b.ValidatorIndex && a.Slot == b.Slot && a.CommitteeIndex == b.CommitteeIndex &&
+	return a.PublicKey == b.PublicKey && a.ValidatorIndex == b.ValidatorIndex && a.Slot == b.Slot &&
+		a.CommitteeIndex == b.CommitteeIndex &&
 		a.CommitteeLength == b.CommitteeLength && a.CommitteesAtSlot == b.CommitteesAtSlot &&
 		a.ValidatorCommitteeIndex == b.ValidatorCommitteeIndex && slices.Equal(a.SyncCommitteeIndices, b.SyncCommitteeIndices)
 }
 
 // checkDefinitions requires definitions to be exactly those of validators.
-func checkDefinitions(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root, validators []duty.ValidatorIndex, definitions []duty.Definition) error {
+func checkDefinitions(
+	c *beacontest.Chain,
+	dutyType duty.Type,
+	slot duty.Slot,
+	root duty.Root,
+	validators []duty.ValidatorIndex,
+	definitions []duty.Definition,
+) error {
 	if len(definitions) != len(validators) {
 		return fmt.Errorf("slot %d has %d %s definitions, expected %d", slot, len(definitions), dutyType, len(validators))
 	}
@@ -48,7 +57,9 @@ func listAssigned(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot, root 
 }
 
 // checkResult checks the answer to an attester query that was sent at sentAt. Callers count unresolved answers.
-func checkResult(c *beacontest.Chain, slot duty.Slot, index duty.ValidatorIndex, result *duty.Result, sentAt time.Time) error {
+func checkResult(
+	c *beacontest.Chain, slot duty.Slot, index duty.ValidatorIndex, result *duty.Result, sentAt time.Time,
+) error {
 	if result.Status == duty.Unresolved {
 		return nil
 	}
@@ -71,7 +82,8 @@ func checkSetResult(c *beacontest.Chain, slot duty.Slot, result *duty.SetResult,
 	if err := checkRoot(c, duty.Attester, slot, root, sentAt, time.Now()); err != nil {
 		return err
 	}
-	return checkDefinitions(c, duty.Attester, slot, root, listAssigned(c, duty.Attester, slot, root), slices.Collect(result.Definitions.Values()))
+	return checkDefinitions(c, duty.Attester, slot, root, listAssigned(c, duty.Attester, slot, root),
+		slices.Collect(result.Definitions.Values()))
 }
 
 // streamChecker requires one subscription to deliver each slot in order, and each of its duties exactly once.
@@ -105,10 +117,19 @@ func (s *streamChecker) checkEvent(event *duty.Event) error {
 	s.pending[event.Type] = nil
 	switch {
 	case event.Status != duty.Fired && (event.Status != duty.Expired || !s.isReplay):
-		return fmt.Errorf("%s event of slot %d is %s (%s), expected fired", event.Type, event.Slot, event.Status, event.Reason)
+		return fmt.Errorf("%s event of slot %d is %s (%s), expected fired",
+			event.Type, event.Slot, event.Status, event.Reason)
 	case event.Slot+1 != s.nextSlot || event.DependentRoot != root || !slices.Equal(event.Validators, expected):
-		return fmt.Errorf("%s event of slot %d with root %s and %d validators differs from the %d pending duties of slot %d with root %s",
-			event.Type, event.Slot, event.DependentRoot, len(event.Validators), len(expected), s.nextSlot-1, root)
+		return fmt.Errorf(
+			"%s event of slot %d with root %s and %d validators differs from the %d pending duties of slot %d with root %s",
+			event.Type,
+			event.Slot,
+			event.DependentRoot,
+			len(event.Validators),
+			len(expected),
+			s.nextSlot-1,
+			root,
+		)
 	case event.Status == duty.Expired:
 		return nil
 	}

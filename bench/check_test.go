@@ -17,9 +17,13 @@ func listCorrectEvents(c *beacontest.Chain, slot duty.Slot) []duty.Event {
 	events := []duty.Event{{Kind: duty.SlotEvent, Slot: slot}}
 	for dutyType := range duty.PayloadAttester {
 		root := getFinalRoot(c, dutyType, slot)
-		event := duty.Event{Kind: duty.DutyEvent, Slot: slot, Type: dutyType, Status: duty.Fired, DependentRoot: root, Validators: listAssigned(c, dutyType, slot, root)}
+		event := duty.Event{
+			Kind: duty.DutyEvent, Slot: slot, Type: dutyType, Status: duty.Fired, DependentRoot: root,
+			Validators: listAssigned(c, dutyType, slot, root),
+		}
 		for _, index := range event.Validators {
-			event.Definitions = append(event.Definitions, c.GetDuties(dutyType, c.GetEpoch(slot), root).GetDefinition(slot, index))
+			event.Definitions = append(event.Definitions,
+				c.GetDuties(dutyType, c.GetEpoch(slot), root).GetDefinition(slot, index))
 		}
 		events = append(events, event)
 	}

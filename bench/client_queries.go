@@ -34,7 +34,9 @@ func measureClientQueries(w *worker) {
 	w.addValues("unresolved_percent", counts.getUnresolvedPercent())
 }
 
-func (w *worker) queryConcurrently(metric string, apiClient *client.Client, slot duty.Slot, validators []duty.ValidatorIndex) []duty.Result {
+func (w *worker) queryConcurrently(
+	metric string, apiClient *client.Client, slot duty.Slot, validators []duty.ValidatorIndex,
+) []duty.Result {
 	results, start := make([]duty.Result, len(validators)), time.Now()
 	var group sync.WaitGroup
 	for index, validator := range validators {

@@ -34,11 +34,13 @@ func measureCommands(w *worker) {
 		var set duty.SetResult
 		fatal.ExitOnError(json.Unmarshal(w.timeCommand("query_set", arguments...), &set))
 		var result duty.Result
-		fatal.ExitOnError(json.Unmarshal(w.timeCommand("query_key", append(arguments, beacontest.GetPublicKey(index).String())...), &result))
+		fatal.ExitOnError(json.Unmarshal(w.timeCommand("query_key",
+			append(arguments, beacontest.GetPublicKey(index).String())...), &result))
 		if set.Status == duty.Unresolved || result.Status == duty.Unresolved {
 			fatal.ExitOnError(fmt.Errorf("slot %d is unresolved without a reorg", slot))
 		}
-		fatal.ExitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start), checkResult(w.chain, slot, index, &result, start)))
+		fatal.ExitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start),
+			checkResult(w.chain, slot, index, &result, start)))
 	}
 	d.terminateProcess()
 	w.measureRecords()
@@ -63,23 +65,34 @@ func (w *worker) measureRecords() {
 		{"cluster", selected.Cluster, func(_ duty.Slot, index duty.ValidatorIndex) bool {
 			return validators[index].Cluster == selected.Cluster
 		}},
-		{"validator", beacontest.GetPublicKey(selected.Index).String(), func(_ duty.Slot, index duty.ValidatorIndex) bool { return index == selected.Index }},
+		{
+			"validator", beacontest.GetPublicKey(selected.Index).String(), func(_ duty.Slot, index duty.ValidatorIndex) bool {
+				return index == selected.Index
+			},
+		},
 	} {
-		output := w.timeCommand("records_"+filter.name, "records", "--data-dir", w.newConfig().DataDir, "--"+filter.name, filter.value)
+		output := w.timeCommand("records_"+filter.name, "records", "--data-dir", w.newConfig().DataDir, "--"+filter.name,
+			filter.value)
 		fatal.ExitOnError(w.checkRecords(slices.Collect(bytes.Lines(output)), attesters, filter.isSelected))
 	}
 }
 
-func (w *worker) checkRecords(lines [][]byte, attesters [][]duty.ValidatorIndex, isSelected func(duty.Slot, duty.ValidatorIndex) bool) error {
+func (w *worker) checkRecords(
+	lines [][]byte, attesters [][]duty.ValidatorIndex, isSelected func(duty.Slot, duty.ValidatorIndex) bool,
+) error {
 	for slot := range duty.Slot(len(attesters)) {
-		expected := slices.DeleteFunc(slices.Clone(attesters[slot]), func(index duty.ValidatorIndex) bool { return !isSelected(slot, index) })
+		expected := slices.DeleteFunc(slices.Clone(attesters[slot]), func(index duty.ValidatorIndex) bool {
+			return !isSelected(slot, index)
+		})
 		if len(expected) == 0 {
 			continue
 		}
 		if len(lines) == 0 {
 			return fmt.Errorf("records printed no event for slot %d", slot)
 		}
-		if err := checkDefinitions(w.chain, duty.Attester, slot, getFinalRoot(w.chain, duty.Attester, slot), expected, decodeEvent(lines[0]).Definitions); err != nil {
+		err := checkDefinitions(w.chain, duty.Attester, slot, getFinalRoot(w.chain, duty.Attester, slot), expected,
+			decodeEvent(lines[0]).Definitions)
+		if err != nil {
 			return err
 		}
 		lines = lines[1:]
@@ -98,16 +111,20 @@ func (w *worker) fillStore(validators []duty.Validator) (attesters [][]duty.Vali
 	s := fatal.RequireValue(store.Open(context.Background(), options))
 	for slot := range duty.Slot(storedSlotCount / w.Divisor) {
 		root := getFinalRoot(w.chain, duty.Attester, slot)
-		duties, rows := w.chain.GetDuties(duty.Attester, w.chain.GetEpoch(slot), root), &record.Rows{Validators: listAssigned(w.chain, duty.Attester, slot, root)}
+		duties, rows := w.chain.GetDuties(duty.Attester, w.chain.GetEpoch(slot),
+			root), &record.Rows{Validators: listAssigned(w.chain, duty.Attester, slot, root)}
 		for _, index := range rows.Validators {
 			rows.Clusters = append(rows.Clusters, record.NewClusterKey(validators[index].Cluster))
 			rows.Definitions = append(rows.Definitions, duties.GetDefinition(slot, index))
 		}
 		header := duty.Event{
-			ID: duty.EventID{Slot: slot, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Type: duty.Attester, Status: duty.Fired, DependentRoot: root,
-			Slot: slot, Epoch: w.chain.GetEpoch(slot), SlotStart: w.chain.GetSpec().SlotStart(slot), SlotEnd: w.chain.GetSpec().SlotStart(slot + 1),
+			ID: duty.EventID{Slot: slot, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Type: duty.Attester,
+			Status: duty.Fired, DependentRoot: root,
+			Slot: slot, Epoch: w.chain.GetEpoch(slot), SlotStart: w.chain.GetSpec().SlotStart(slot),
+			SlotEnd: w.chain.GetSpec().SlotStart(slot + 1),
 		}
-		fatal.ExitOnError(errors.Join(s.Commit(record.Commit{Records: []record.Record{{Header: header, Rows: rows}}}), s.Maintain(0)))
+		fatal.ExitOnError(errors.Join(s.Commit(record.Commit{Records: []record.Record{{Header: header, Rows: rows}}}),
+			s.Maintain(0)))
 		attesters = append(attesters, rows.Validators)
 	}
 	var status duty.StoreStatus

@@ -95,10 +95,12 @@ func (i *instance) writeCredentials() []string {
 	var grants strings.Builder
 	fmt.Fprintf(&grants, "- {token-file: %q, role: read}\n", writeFile(monitorToken, monitorToken))
 	for token, clusterIDs := range scopes {
-		fmt.Fprintf(&grants, "- {token-file: %q, role: read, clusters: [%s]}\n", writeFile(token, token), strings.Join(clusterIDs, ", "))
+		fmt.Fprintf(&grants, "- {token-file: %q, role: read, clusters: [%s]}\n",
+			writeFile(token, token), strings.Join(clusterIDs, ", "))
 	}
 	return []string{
 		"--access-file", writeFile("access.yaml", grants.String()),
-		"--tls-cert-file", writeFile("tls.crt", i.Certificate.CertificatePEM), "--tls-key-file", writeFile("tls.key", i.Certificate.KeyPEM),
+		"--tls-cert-file", writeFile("tls.crt", i.Certificate.CertificatePEM), "--tls-key-file",
+		writeFile("tls.key", i.Certificate.KeyPEM),
 	}
 }

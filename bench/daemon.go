@@ -62,7 +62,8 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 	dataFlag, runtimeFlag := "--data-dir="+config.DataDir+"-"+string(format), "--runtime-dir="+config.RuntimeDir
 	fatal.ExitOnError(newCommand(w.Binary, "init", dataFlag, runtimeFlag).Run())
 	d := &daemon{instance: &w.instance, listPath: listPath, arguments: []string{
-		"run", dataFlag, runtimeFlag, "--validators", listPath, "--beacon-nodes", config.BeaconNodes[0], "--listen", "127.0.0.1:0",
+		"run", dataFlag, runtimeFlag, "--validators", listPath, "--beacon-nodes", config.BeaconNodes[0], "--listen",
+		"127.0.0.1:0",
 		"--max-drift", config.MaxDrift.String(), "--duty-offsets", strings.Join(offsets, ","),
 	}}
 	d.arguments = append(d.arguments, w.writeCredentials()...)
@@ -80,7 +81,8 @@ func (w *worker) startDaemon(latency latencyModel, extraArguments ...string) *da
 	d.startUntilReady()
 	apiClient := d.newClient()
 	waitUntil("the next epoch is resolved", func() bool {
-		return fatal.RequireValue(apiClient.QueryDuty(context.Background(), duty.Attester, startSlot+slotsPerEpoch, 0)).Status != duty.Unresolved
+		return fatal.RequireValue(apiClient.QueryDuty(context.Background(), duty.Attester, startSlot+slotsPerEpoch,
+			0)).Status != duty.Unresolved
 	})
 	return d
 }
@@ -98,10 +100,11 @@ func (d *daemon) getLogPath() string { return filepath.Join(d.instance.Directory
 // startProcess returns at once. An unexpected exit ends the benchmark.
 func (d *daemon) startProcess() {
 	fatal.ExitOnError(os.RemoveAll(d.getLogPath()))
-	d.process = fatal.RequireValue(process.Start(d.instance.newNodeCommand(d.arguments...), d.getLogPath(), func(exitCode int, unexpectedExit error) {
-		fatal.ExitOnError(unexpectedExit)
-		d.exitCode = exitCode
-	}))
+	d.process = fatal.RequireValue(process.Start(d.instance.newNodeCommand(d.arguments...), d.getLogPath(),
+		func(exitCode int, unexpectedExit error) {
+			fatal.ExitOnError(unexpectedExit)
+			d.exitCode = exitCode
+		}))
 	go d.trackPeakMemory(fatal.RequireValue(procfs.NewProc(d.process.GetID())))
 }
 

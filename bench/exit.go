@@ -48,7 +48,9 @@ func measureExitsWithSubscribers(w *worker) {
 		d.startUntilReady()
 		w.measureExit("exit", d.address, func() { d.terminateProcess() })
 		floor := w.restrictProcessors(newRoleCommand(exitFloorRole, nil))
-		w.measureExit("floor_exit", startServer(floor), func() { fatal.ExitOnError(errors.Join(floor.Process.Signal(syscall.SIGTERM), floor.Wait())) })
+		w.measureExit("floor_exit", startServer(floor), func() {
+			fatal.ExitOnError(errors.Join(floor.Process.Signal(syscall.SIGTERM), floor.Wait()))
+		})
 	}
 }
 

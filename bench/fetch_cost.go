@@ -55,8 +55,8 @@ func measureIdleCPU(w *worker) {
 
 func measureEpochCPU(w *worker) { w.recordCPU(tailLatency, "cpu_per_epoch_s", slotsPerEpoch) }
 
-// recordCPU adds the CPU time per slotCount slots of a daemon with one subscriber, and that of a floor that only sleeps, syncs
-// and sends at each due time. The runtime directory is in memory, as /run is.
+// recordCPU adds the CPU time per slotCount slots of a daemon with one subscriber, and that of a floor that only
+// sleeps, syncs and sends at each due time. The runtime directory is in memory, as /run is.
 func (w *worker) recordCPU(latency latencyModel, metric string, slotCount int) {
 	w.RuntimeDirectory = fatal.RequireValue(os.MkdirTemp("/dev/shm", "dutyd-bench-"))
 	defer os.RemoveAll(w.RuntimeDirectory)
@@ -103,8 +103,8 @@ func (w *worker) startCPUFloor(options duty.SubscribeOptions) (processID int) {
 	return command.Process.Pid
 }
 
-// measureUpload adds the mean size of an epoch's request bodies. It leaves out the start, and has an epoch per usual slot.
-// The floor is the body of one attester request.
+// measureUpload adds the mean size of an epoch's request bodies. It leaves out the start, and has an epoch per usual
+// slot. The floor is the body of one attester request.
 func measureUpload(w *worker) {
 	w.replaceSlots(uploadSlotDuration, uploadSlotsPerEpoch)
 	w.Phase = scheduler.DefaultMaxDrift - uploadSlotDuration/20
@@ -132,8 +132,8 @@ func measureUpload(w *worker) {
 	d.terminateProcess()
 }
 
-// measurePeakMemory adds the peak RSS after a cold start, after the start of the next epoch, and after reloads that remove
-// and add a validator. The floor is the size of what the node must hold.
+// measurePeakMemory adds the peak RSS after a cold start, after the start of the next epoch, and after reloads that
+// remove and add a validator. The floor is the size of what the node must hold.
 func measurePeakMemory(w *worker) {
 	d := w.startDaemon(tailLatency)
 	w.addValues("peak_rss_1_start_mib", d.getPeakResidentMiB())

@@ -31,8 +31,8 @@ const (
 	pollInterval = 4 * time.Millisecond
 )
 
-// measureLinkReorgs measures the time from a reorg until a query returns the new attesters, with three beacon nodes behind one
-// link. The floor is the transfer of one response on the idle link, from a node without latency.
+// measureLinkReorgs measures the time from a reorg until a query returns the new attesters, with three beacon nodes
+// behind one link. The floor is the transfer of one response on the idle link, from a node without latency.
 func measureLinkReorgs(w *worker, config networkConfig, latency latencyModel) {
 	firstSlot := startSlot + duty.Slot(2*linkReorgIntervalSlots/min(w.Divisor, linkReorgIntervalSlots))
 	for slot := firstSlot; slot < firstSlot+duty.Slot(w.SlotCount); slot += linkReorgIntervalSlots {
@@ -83,9 +83,9 @@ func (w *worker) waitForAttesters(d *daemon) (time.Time, []threadSample) {
 	return time.Now(), stopSampling()
 }
 
-// measureColdStarts starts daemons on new stores, with a list of public keys, and measures the time until they are ready.
-// The floor parses the list, and then downloads the lookups, all at once, and the attesters, from a node without latency.
-// It decodes nothing.
+// measureColdStarts starts daemons on new stores, with a list of public keys, and measures the time until they are
+// ready. The floor parses the list, and then downloads the lookups, all at once, and the attesters, from a node without
+// latency. It decodes nothing.
 func measureColdStarts(w *worker, latency latencyModel) {
 	floorNetwork := w.startNetwork(networkConfig{}, 1, noLatency)
 	lookupBodies := w.encodeLookupBodies()

@@ -25,7 +25,8 @@ func measureFirstFirings(w *worker) {
 		start := time.Now()
 		d.startUntilListening()
 		err := errors.New("the attestations did not fire after a restart")
-		for event, receivedAt := range d.openEvents(duty.SubscribeOptions{FromSlot: &slot, ToSlot: &slot}, w.getStreamBufferSize(), 0) {
+		for event, receivedAt := range d.openEvents(duty.SubscribeOptions{FromSlot: &slot, ToSlot: &slot},
+			w.getStreamBufferSize(), 0) {
 			if event.Type == duty.Attester && event.Status == duty.Fired {
 				w.addDuration("submitted", event.FiredAt.Sub(start))
 				w.addDuration("received", receivedAt.Sub(start))

@@ -59,9 +59,12 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 	config, rowCount := floorConfig{Directory: w.Directory}, w.getRowsPerSlot()
 	for slot := *options.FromSlot; slot <= *options.ToSlot; slot++ {
 		// An aggregation's record refers to the rows that the attestation's record has stored.
-		for dutyType, rows := range [...]struct{ stored, sent int }{duty.Proposer: {1, 1}, duty.Attester: {rowCount, rowCount}, duty.Aggregator: {0, rowCount}} {
+		for dutyType, rows := range [...]struct{ stored, sent int }{
+			duty.Proposer: {1, 1}, duty.Attester: {rowCount, rowCount}, duty.Aggregator: {0, rowCount},
+		} {
 			dueAt := w.getFloorDueTime(duty.Type(dutyType), slot)
-			config.Firings = append(config.Firings, floorFiring{dueAt, storedHeaderSize + rows.stored*storedRowSize, streamHeaderSize + rows.sent*streamRowSize})
+			config.Firings = append(config.Firings,
+				floorFiring{dueAt, storedHeaderSize + rows.stored*storedRowSize, streamHeaderSize + rows.sent*streamRowSize})
 		}
 	}
 	lines := openDataLines("http://"+w.startFloorServer(config)+"/firings", w.getStreamBufferSize(), checkDelay)

@@ -50,7 +50,8 @@ func (w *worker) recordLag(options duty.SubscribeOptions, events iter.Seq2[*duty
 			dueAt := w.getDueTime(event.Type, event.Slot)
 			// The margin covers a wall clock that is slewed against the monotonic clock during the sync.
 			if submittedAt := event.FiredAt.Add(-event.SyncDuration); submittedAt.Before(dueAt.Add(-100 * time.Microsecond)) {
-				fatal.ExitOnError(fmt.Errorf("event %s was submitted to the store %s before its due time", event.ID, dueAt.Sub(submittedAt)))
+				fatal.ExitOnError(fmt.Errorf("event %s was submitted to the store %s before its due time",
+					event.ID, dueAt.Sub(submittedAt)))
 			}
 			lags[dueAt] = receivedAt.Sub(dueAt)
 		}

@@ -60,7 +60,8 @@ func measureLibraryQueries(w *worker) {
 		result := s.QueryDuty(duty.Attester, slot, index)
 		w.addValues("duty_us", time.Since(middle).Seconds()*1e6)
 		w.addValues("set_us", middle.Sub(start).Seconds()*1e6)
-		fatal.ExitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start), checkResult(w.chain, slot, index, &result, start)))
+		fatal.ExitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start),
+			checkResult(w.chain, slot, index, &result, start)))
 		counts.countStatus(set.Status)
 	}
 	w.addValues("unresolved_percent", counts.getUnresolvedPercent())

@@ -44,11 +44,15 @@ func main() {
 	flag.IntVar(&o.template.SlotCount, "slots", 128, "number of measured slots; use whole epochs of 32 for CPU figures")
 	flag.StringVar(&o.template.Binary, "dutyd", "bin/dutyd", "`path` of the daemon")
 	flag.StringVar(&o.template.Directory, "directory", os.TempDir(), "`path` of a directory on the disk to measure")
-	flag.StringVar(&o.template.NodeCPUs, "node-cpus", "", "`list` of processors to which taskset pins each daemon and floor; use it with one case at a time")
-	flag.StringVar(&o.template.PhasePattern, "phases", "", "regular `expression` that selects the phases of the peak and overload cases, and of beacon-load")
-	flag.BoolVar(&o.isBusyHost, "busy-host", false, "run only the host cases, which have 12 s slots and load this machine's disk, memory and processors")
+	flag.StringVar(&o.template.NodeCPUs, "node-cpus", "",
+		"`list` of processors to which taskset pins each daemon and floor; use it with one case at a time")
+	flag.StringVar(&o.template.PhasePattern, "phases", "",
+		"regular `expression` that selects the phases of the peak and overload cases, and of beacon-load")
+	flag.BoolVar(&o.isBusyHost, "busy-host", false,
+		"run only the host cases, which have 12 s slots and load this machine's disk, memory and processors")
 	flag.DurationVar(&o.template.CommitLead, "commit-lead", 0, "the daemon's --commit-lead in the host cases")
-	flag.StringVar(&o.template.NeighborCgroup, "neighbor-cgroup", "", "`path` of an existing cgroup for the load of the host cases")
+	flag.StringVar(&o.template.NeighborCgroup, "neighbor-cgroup", "",
+		"`path` of an existing cgroup for the load of the host cases")
 	flag.Parse()
 	o.template.ProcessorCount = nodeProcessorCount
 	o.template.Divisor = 1
@@ -71,7 +75,8 @@ func (o *options) runSelectedCases(results *sampleSet) error {
 		return o.runCases(listBusyHostCases(), o.getExclusiveParallelCount(), results)
 	}
 	// Burst cases saturate the disk, so they do not run beside the cases that measure firings.
-	return errors.Join(o.runCases(listSteadyCases(), o.parallelCount, results), o.runCases(listBurstCases(), o.parallelCount, results),
+	return errors.Join(o.runCases(listSteadyCases(), o.parallelCount, results),
+		o.runCases(listBurstCases(), o.parallelCount, results),
 		o.runCases(slices.Concat(listExclusiveCases(), listFetchCases()), o.getExclusiveParallelCount(), results))
 }
 
@@ -99,7 +104,9 @@ func (o *options) runCases(cases []benchmarkCase, parallelCount int, results *sa
 	group.SetLimit(max(1, parallelCount))
 	errs := make([]error, len(instances))
 	for index, next := range instances {
-		next.Index, next.Phase = index, (firingSpacing * time.Duration(index) / time.Duration(len(instances))).Truncate(time.Millisecond)
+		next.Index, next.Phase = index, (firingSpacing * time.Duration(index) / time.Duration(len(instances))).Truncate(
+			time.Millisecond,
+		)
 		group.Go(func() error {
 			errs[index] = runWorker(next, results)
 			return nil

@@ -25,7 +25,8 @@ const (
 	steadyWriteInterval   = 4 * time.Second
 	saturatingWriterCount = 4
 	pageCacheSize         = 256 << 20
-	// A CPU burst runs burstThreadsPerCPU threads per processor, from burstMargin before a due time until as long after it.
+	// A CPU burst runs burstThreadsPerCPU threads per processor, from burstMargin before a due time until as long after
+	// it.
 	burstThreadsPerCPU = 8
 	burstMargin        = 250 * time.Millisecond
 )
@@ -87,7 +88,8 @@ func (c *neighborConfig) writeAndSync(content []byte, meanInterval time.Duration
 // pages, such as a database's, compete with the code of other programs, which pages that read(2) has cached do not.
 func (c *neighborConfig) evictPageCache() {
 	availableSize := int(*fatal.RequireValue(fatal.RequireValue(procfs.NewDefaultFS()).Meminfo()).MemAvailableBytes)
-	fatal.RequireValue(unix.Mmap(-1, 0, (availableSize-pageCacheSize)/c.Instance.Divisor, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE))
+	fatal.RequireValue(unix.Mmap(-1, 0, (availableSize-pageCacheSize)/c.Instance.Divisor, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE))
 	file, size := c.createFile(), 16*pageCacheSize/c.Instance.Divisor
 	fatal.ExitOnError(file.Truncate(int64(size)))
 	mapping := fatal.RequireValue(unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED))

@@ -94,7 +94,10 @@ func (w *worker) measurePhase(d *daemon, loads []loadKind, storedSlot duty.Slot)
 	defer w.startFloor(options)()
 	var group sync.WaitGroup
 	defer group.Wait()
-	probe := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: end, QueriesPerSecond: probeQueriesPerSecond}
+	probe := openLoopConfig{
+		Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: end,
+		QueriesPerSecond: probeQueriesPerSecond,
+	}
 	floorProbe := probe
 	floorProbe.Address, floorProbe.IsFloor = w.startFloorServer(floorConfig{}), true
 	group.Go(func() { fatal.ExitOnError(w.collectSamples("", queryRole, probe)) })
@@ -120,7 +123,8 @@ func (w *worker) measurePhase(d *daemon, loads []loadKind, storedSlot duty.Slot)
 		root := getFinalRoot(w.chain, event.Type, event.Slot)
 		expected := listAssigned(w.chain, event.Type, event.Slot, root)
 		if !slices.Equal(event.Validators, expected) {
-			fatal.ExitOnError(fmt.Errorf("event %s has %d validators that differ from the %d assigned ones", event.ID, len(event.Validators), len(expected)))
+			fatal.ExitOnError(fmt.Errorf("event %s has %d validators that differ from the %d assigned ones",
+				event.ID, len(event.Validators), len(expected)))
 		}
 		fatal.ExitOnError(checkDefinitions(w.chain, event.Type, event.Slot, root, expected, event.Definitions))
 		dueAt := w.getDueTime(event.Type, event.Slot)

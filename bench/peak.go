@@ -74,7 +74,8 @@ func measurePeakWithTLS(w *worker) {
 func (w *worker) restartChain(startDuration time.Duration) {
 	config := w.chain.GetConfig()
 	config.Reorgs = nil
-	config.GenesisTime = time.Now().Add(startDuration + w.getConnectionLead() - peakFirstSlot*slotDuration).Truncate(slotDuration)
+	config.GenesisTime = time.Now().Add(startDuration +
+		w.getConnectionLead() - peakFirstSlot*slotDuration).Truncate(slotDuration)
 	w.chain = fatal.RequireValue(beacontest.NewChain(config))
 }
 
@@ -147,7 +148,8 @@ func (w *worker) repeatScrapes(d *daemon, config *peakConfig) {
 			continue
 		}
 		hasList = hasList || w.timeRequest("node/validators", d.getURL()+"/v1/validators")
-		if !hasList || !w.timeRequest("node/scrape", d.getURL()+"/metrics") || !w.timeRequest("node/status", d.getURL()+"/v1/status") {
+		if !hasList || !w.timeRequest("node/scrape", d.getURL()+"/metrics") ||
+			!w.timeRequest("node/status", d.getURL()+"/v1/status") {
 			log.Fatal("the daemon refused a request of the exporter")
 		}
 	}

@@ -61,13 +61,16 @@ func (w *worker) checkPeakStreams(config *peakConfig, streams []recordedStream) 
 	}
 }
 
-// isAfterReorg reports whether a reorg has replaced the duties of slot's epoch. Its misses are then counted, not refused.
+// isAfterReorg reports whether a reorg has replaced the duties of slot's epoch. Its misses are then counted, not
+// refused.
 func (c *peakChecker) isAfterReorg(slot duty.Slot) bool {
-	return len(c.chain.GetConfig().Reorgs) > 0 && slot >= peakReorgSlot && c.chain.GetEpoch(slot) == c.chain.GetEpoch(peakReorgSlot)
+	return len(c.chain.GetConfig().Reorgs) > 0 && slot >= peakReorgSlot &&
+		c.chain.GetEpoch(slot) == c.chain.GetEpoch(peakReorgSlot)
 }
 
 func (c *peakChecker) checkStream(stream *recordedStream) error {
-	checker := c.newClusterChecker(duty.SubscribeOptions{FromSlot: new(duty.Slot(peakFirstSlot)), ToSlot: &c.lastSlot}, stream.members)
+	checker := c.newClusterChecker(duty.SubscribeOptions{FromSlot: new(duty.Slot(peakFirstSlot)), ToSlot: &c.lastSlot},
+		stream.members)
 	checker.isReplay = true
 	listExpected := checker.listExpected
 	checker.listExpected = func(dutyType duty.Type, slot duty.Slot, root duty.Root) []duty.ValidatorIndex {

@@ -117,7 +117,9 @@ func (f *peakFloor) newBroadcast(dueAt time.Time, data []byte) floorBroadcast {
 
 // newFiring has one write for each stream with a duty of dutyTypes, which are due together.
 func (f *peakFloor) newFiring(header duty.Event, dutyTypes []duty.Type, validators []duty.Validator) floorBroadcast {
-	firing, texts := floorBroadcast{dueAt: f.getDueTime(dutyTypes[0], header.Slot), storedSize: storedHeaderSize}, map[string][]byte{}
+	firing, texts := floorBroadcast{
+		dueAt: f.getDueTime(dutyTypes[0], header.Slot), storedSize: storedHeaderSize,
+	}, map[string][]byte{}
 	header.Kind, header.Status = duty.DutyEvent, duty.Fired
 	header.DueAt, header.FiredAt, header.ClockEarliest, header.ClockLatest = firing.dueAt, firing.dueAt, firing.dueAt, firing.dueAt
 	for _, header.Type = range dutyTypes {

@@ -40,7 +40,9 @@ func (w *worker) listPeakStreams() []recordedStream {
 	}
 	streams := make([]recordedStream, min(maxClusterStreamCount/w.Divisor, len(members)))
 	for index := range streams {
-		streams[index] = recordedStream{cluster: getClusterID(index), token: getTenantToken(index), members: members[getClusterID(index)]}
+		streams[index] = recordedStream{
+			cluster: getClusterID(index), token: getTenantToken(index), members: members[getClusterID(index)],
+		}
 	}
 	return streams
 }
@@ -59,7 +61,8 @@ func runPeakStreams(config peakConfig) {
 	dialers.SetLimit(queryConnectionCount)
 	for index := range streams {
 		dialers.Go(func() error {
-			connection := streams[index].openConnection(w, config.Address, fmt.Sprintf("&from_slot=%d&to_slot=%d", peakFirstSlot, config.getLastSlot()))
+			connection := streams[index].openConnection(w, config.Address,
+				fmt.Sprintf("&from_slot=%d&to_slot=%d", peakFirstSlot, config.getLastSlot()))
 			readers.Go(func() { streams[index].recordResponse(connection) })
 			return nil
 		})
@@ -76,7 +79,8 @@ func runPeakStreams(config peakConfig) {
 // reserveMemory touches the pages, because a page fault in a virtual machine can take longer than a delivery.
 func (s *recordedStream) reserveMemory(slotCount int) {
 	rowCount := 2 * (len(s.members)*slotCount/slotsPerEpoch + 1)
-	s.data = bytes.Repeat([]byte{1}, smallBufferSize+(slotCount+min(rowCount, 2*slotCount))*streamHeaderSize+rowCount*streamRowSize)[:0]
+	s.data = bytes.Repeat([]byte{1},
+		smallBufferSize+(slotCount+min(rowCount, 2*slotCount))*streamHeaderSize+rowCount*streamRowSize)[:0]
 	s.receipts = slices.Repeat([]receipt{{offset: 1}}, 4*slotCount)[:0]
 }
 
@@ -84,7 +88,8 @@ func (s *recordedStream) reserveMemory(slotCount int) {
 func (s *recordedStream) openConnection(w *worker, address, parameters string) net.Conn {
 	connection := w.dialServer(address)
 	fatal.ExitOnError(connection.SetDeadline(time.Now().Add(w.getMeasuredDuration() + waitTimeout)))
-	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s%s HTTP/1.0\r\n%s\r\n", s.cluster, parameters, w.formatAuthorization(s.token)))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s%s HTTP/1.0\r\n%s\r\n",
+		s.cluster, parameters, w.formatAuthorization(s.token)))
 	fatal.ExitOnError(s.recordRead(connection))
 	if !bytes.HasPrefix(s.data[min(len(s.data), len("HTTP/1.0")):], []byte(" 200 ")) {
 		log.Fatalf("the stream of %s begins with %.200q, expected status 200", s.cluster, s.data)
@@ -120,7 +125,8 @@ func (s *recordedStream) listEvents(yield func(*duty.Event, time.Time) bool) {
 		for receipts[0].offset < offset {
 			receipts = receipts[1:]
 		}
-		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData && !yield(decodeEvent(data), receipts[0].receivedAt) {
+		data, isData := bytes.CutPrefix(line, []byte("data: "))
+		if isData && !yield(decodeEvent(data), receipts[0].receivedAt) {
 			return
 		}
 	}

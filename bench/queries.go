@@ -85,9 +85,12 @@ func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, star
 }
 
 // sendQuery checks the answer, and returns the time from scheduledAt until it arrived.
-func (q *queryLoad) sendQuery(connection net.Conn, reader *bufio.Reader, index duty.ValidatorIndex, scheduledAt time.Time) time.Duration {
+func (q *queryLoad) sendQuery(
+	connection net.Conn, reader *bufio.Reader, index duty.ValidatorIndex, scheduledAt time.Time,
+) time.Duration {
 	slot := q.getCurrentSlot() + rand.N[duty.Slot](slotsPerEpoch)
-	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n%s\r\n", slot, index, q.address, q.formatAuthorization(queryToken)))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n%s\r\n",
+		slot, index, q.address, q.formatAuthorization(queryToken)))
 	var line []byte
 	for !bytes.HasPrefix(line, []byte("{")) {
 		line = fatal.RequireValue(reader.ReadSlice('\n'))
@@ -115,7 +118,9 @@ type openLoopConfig struct {
 
 func runOpenLoop(config openLoopConfig) {
 	w := newLoadWorker(config.Instance, config.Chain)
-	load := queryLoad{worker: w, address: config.Address, isFloor: config.IsFloor, queriesPerSecond: config.QueriesPerSecond}
+	load := queryLoad{
+		worker: w, address: config.Address, isFloor: config.IsFloor, queriesPerSecond: config.QueriesPerSecond,
+	}
 	ctx, cancel := context.WithDeadline(context.Background(), config.EndTime)
 	defer cancel()
 	w.addValues("queries_per_s", load.sendQueries(ctx))

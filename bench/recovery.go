@@ -68,7 +68,8 @@ func (w *worker) measureAttesterRequest() time.Duration {
 	for index := range indices {
 		indices[index] = duty.ValidatorIndex(index)
 	}
-	url := fmt.Sprintf("http://%s/eth/v1/validator/duties/attester/%d", w.upstreamAddress, w.chain.GetEpoch(w.getCurrentSlot()))
+	url := fmt.Sprintf("http://%s/eth/v1/validator/duties/attester/%d",
+		w.upstreamAddress, w.chain.GetEpoch(w.getCurrentSlot()))
 	content := fatal.RequireValue(json.Marshal(indices))
 	start := time.Now()
 	body := requireBody(http.MethodPost, url, bytes.NewReader(content))

@@ -32,7 +32,8 @@ func measureReloads(w *worker) {
 	}
 	var counts queryCounts
 	queryCluster := func() {
-		counts.countStatus(fatal.RequireValue(apiClient.QueryClusterDuties(context.Background(), duty.Attester, w.getCurrentSlot(), otherCluster)).Status)
+		counts.countStatus(fatal.RequireValue(apiClient.QueryClusterDuties(context.Background(), duty.Attester,
+			w.getCurrentSlot(), otherCluster)).Status)
 	}
 	measureRate := func(metric string) {
 		start, initialCount := time.Now(), counts.total.Load()
@@ -44,8 +45,10 @@ func measureReloads(w *worker) {
 	reloadList := func(metric string, list []byte) time.Time {
 		fatal.ExitOnError(os.WriteFile(d.listPath, list, 0o600))
 		start := time.Now()
-		if changes := fatal.RequireValue(apiClient.Reload(context.Background())); len(changes.Added)+len(changes.Removed) != 1 {
-			fatal.ExitOnError(fmt.Errorf("the reload reports %d added and %d removed validators, expected one change", len(changes.Added), len(changes.Removed)))
+		changes := fatal.RequireValue(apiClient.Reload(context.Background()))
+		if len(changes.Added)+len(changes.Removed) != 1 {
+			fatal.ExitOnError(fmt.Errorf("the reload reports %d added and %d removed validators, expected one change",
+				len(changes.Added), len(changes.Removed)))
 		}
 		w.addDuration(metric, time.Since(start))
 		return start

@@ -82,7 +82,8 @@ func newCommand(path string, arguments ...string) *exec.Cmd {
 
 func newRoleCommand(role string, config any) *exec.Cmd {
 	command := newCommand(fatal.RequireValue(os.Executable()))
-	command.Env, command.Stdin = append(os.Environ(), roleVariable+"="+role), bytes.NewReader(fatal.RequireValue(json.Marshal(config)))
+	command.Env, command.Stdin = append(os.Environ(),
+		roleVariable+"="+role), bytes.NewReader(fatal.RequireValue(json.Marshal(config)))
 	return command
 }
 
@@ -108,7 +109,11 @@ func (i *instance) restrictProcessors(command *exec.Cmd) *exec.Cmd {
 		command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", i.ProcessorCount))
 	}
 	if i.NodeCPUs != "" {
-		command.Path, command.Args = fatal.RequireValue(exec.LookPath("taskset")), append([]string{"taskset", "--cpu-list", i.NodeCPUs}, command.Args...)
+		command.Path, command.Args = fatal.RequireValue(
+			exec.LookPath("taskset"),
+		), append(
+			[]string{"taskset", "--cpu-list", i.NodeCPUs},
+			command.Args...)
 	}
 	return command
 }

@@ -63,7 +63,8 @@ func (s *sampleSet) addRatio(name, dividend, divisor string, percent int) {
 
 // addCountAbove adds the number of values in the series source that exceed limit.
 func (s *sampleSet) addCountAbove(name, source string, limit float64) {
-	s.addValues(name, float64(len(slices.DeleteFunc(s.getSorted(source), func(value float64) bool { return value <= limit }))))
+	s.addValues(name,
+		float64(len(slices.DeleteFunc(s.getSorted(source), func(value float64) bool { return value <= limit }))))
 }
 
 func (s *sampleSet) printTable(output io.Writer) error {

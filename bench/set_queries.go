@@ -94,7 +94,9 @@ func measureSetThroughput(w *worker) {
 	defer body.Close()
 	floorAddress := w.startFloorServer(floorConfig{Body: fatal.RequireValue(io.ReadAll(body))})
 	measureRate := func(address string) float64 {
-		return w.querySets(address, time.Now().Add(2*time.Second/time.Duration(min(w.Divisor, 4))), func() duty.Slot { return slot })
+		return w.querySets(address, time.Now().Add(2*time.Second/time.Duration(min(w.Divisor, 4))), func() duty.Slot {
+			return slot
+		})
 	}
 	for range max(1, 5/w.Divisor) {
 		rate, floorRate := measureRate(d.address), measureRate(floorAddress)

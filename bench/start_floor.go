@@ -33,7 +33,8 @@ func (w *worker) measureStartFloor(listPath string) {
 	fatal.ExitOnError(command.Wait())
 }
 
-// runStartFloor hashes the list, reads and checksums the state, and syncs a new file and its directory, on one goroutine.
+// runStartFloor hashes the list, reads and checksums the state, and syncs a new file and its directory, on one
+// goroutine.
 func runStartFloor(config startFloorConfig) {
 	hash := sha256.New()
 	fatal.RequireValue(io.Copy(hash, fatal.RequireValue(os.Open(config.ListPath))))

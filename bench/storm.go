@@ -57,7 +57,8 @@ func growDescriptorTable(count int) {
 func (w *worker) measureBesideQueries(prefix string, d *daemon, applyBurst func(prefix, address string)) {
 	queries := openLoopConfig{
 		Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address,
-		EndTime: time.Now().Add(w.getConnectionLead() / time.Duration(min(w.Divisor, 4))), QueriesPerSecond: calmQueriesPerSecond,
+		EndTime:          time.Now().Add(w.getConnectionLead() / time.Duration(min(w.Divisor, 4))),
+		QueriesPerSecond: calmQueriesPerSecond,
 	}
 	var group sync.WaitGroup
 	group.Go(func() { fatal.ExitOnError(w.collectSamples(prefix+"established_", queryRole, queries)) })
@@ -111,7 +112,8 @@ func (w *worker) queryOnNewConnection(address string, start time.Time) time.Dura
 	load := &queryLoad{worker: w, address: address}
 	connection := w.dialServer(address)
 	defer connection.Close()
-	return load.sendQuery(connection, bufio.NewReaderSize(connection, 1024), duty.ValidatorIndex(w.newHotKeys().Uint64()), start)
+	return load.sendQuery(connection, bufio.NewReaderSize(connection, 1024), duty.ValidatorIndex(w.newHotKeys().Uint64()),
+		start)
 }
 
 // measureQueryAfterPause fills the accept queue of a stopped daemon with requests whose clients have timed out.

@@ -55,7 +55,9 @@ func (d *daemon) getEventsURL(options duty.SubscribeOptions) string {
 }
 
 // openEvents connects at once. It decodes each event delay after its arrival, and yields it with its arrival time.
-func (d *daemon) openEvents(options duty.SubscribeOptions, bufferSize int, delay time.Duration) iter.Seq2[*duty.Event, time.Time] {
+func (d *daemon) openEvents(
+	options duty.SubscribeOptions, bufferSize int, delay time.Duration,
+) iter.Seq2[*duty.Event, time.Time] {
 	lines := openDataLines(d.getEventsURL(options), bufferSize, delay)
 	return func(yield func(*duty.Event, time.Time) bool) {
 		for line := range lines {

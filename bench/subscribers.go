@@ -34,7 +34,10 @@ func measureLoadedStream(w *worker) {
 	options := w.selectMeasuredSlots()
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	node := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: w.chain.GetSpec().SlotStart(*options.ToSlot + 1)}
+	node := openLoopConfig{
+		Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address,
+		EndTime: w.chain.GetSpec().SlotStart(*options.ToSlot + 1),
+	}
 	node.QueriesPerSecond = loadedQueriesPerSecond / w.Divisor
 	floor := node
 	floor.Address, floor.IsFloor = w.startFloorServer(floorConfig{}), true
@@ -91,7 +94,8 @@ func measureClusterSubscribers(w *worker) {
 	var mutex sync.Mutex
 	delays := map[time.Time]time.Duration{}
 	for options.Cluster = range members {
-		checker, events := w.newClusterChecker(options, members[options.Cluster]), d.openEvents(options, smallBufferSize, clusterCheckDelay)
+		checker, events := w.newClusterChecker(options, members[options.Cluster]), d.openEvents(options, smallBufferSize,
+			clusterCheckDelay)
 		group.Go(func() {
 			for event, receivedAt := range events {
 				fatal.ExitOnError(checker.checkEvent(event))
@@ -116,7 +120,9 @@ func (w *worker) newClusterChecker(options duty.SubscribeOptions, members []duty
 	checker := newStreamChecker(w.chain, options)
 	checker.listExpected = func(dutyType duty.Type, slot duty.Slot, root duty.Root) []duty.ValidatorIndex {
 		duties := w.chain.GetDuties(dutyType, w.chain.GetEpoch(slot), root)
-		return slices.DeleteFunc(slices.Clone(members), func(index duty.ValidatorIndex) bool { return !duties.IsAssigned(slot, index) })
+		return slices.DeleteFunc(slices.Clone(members), func(index duty.ValidatorIndex) bool {
+			return !duties.IsAssigned(slot, index)
+		})
 	}
 	return checker
 }

@@ -35,7 +35,8 @@ func measureSurvey(w *worker) {
 	for range max(1, surveyRepeatCount/w.Divisor) {
 		selected, slot := validators[rand.N(len(validators))], w.getCurrentSlot()
 		inputs := strings.NewReplacer(
-			"KEY", beacontest.GetPublicKey(selected.Index).String(), "SMALL", getClusterID(w.ValidatorCount/meanClusterSize-1), "LARGE", getClusterID(0),
+			"KEY", beacontest.GetPublicKey(selected.Index).String(), "SMALL", getClusterID(w.ValidatorCount/meanClusterSize-1),
+			"LARGE", getClusterID(0),
 			"NEXT", fmt.Sprint(slot+1+rand.N[duty.Slot](slotsPerEpoch)), "NOW", fmt.Sprint(slot-1), "URL", d.getURL(),
 			"PEER", peer.getURL(),
 		)
@@ -60,7 +61,8 @@ func (w *worker) startPeerDaemon() *daemon {
 func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
 	for _, target := range []string{
 		"/livez", "/readyz", "/metrics", "/v1/status", "/v1/validators", "/v1/validators?cluster=SMALL",
-		"/v1/duties/attester/NEXT/KEY", "/v1/duties/attester/NEXT?cluster=LARGE", "/v1/duties/aggregator/NEXT", "/v1/duties/sync_message/NEXT",
+		"/v1/duties/attester/NEXT/KEY", "/v1/duties/attester/NEXT?cluster=LARGE", "/v1/duties/aggregator/NEXT",
+		"/v1/duties/sync_message/NEXT",
 	} {
 		start := time.Now()
 		body := requireBody(http.MethodGet, d.getURL()+inputs.Replace(target), nil)
@@ -73,9 +75,11 @@ func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
 
 func (w *worker) surveyCommands(d *daemon, inputs *strings.Replacer) {
 	for _, command := range []string{
-		"status", "reload", "validators", "validators --json", "validators --cluster SMALL", "duties", "duties --cluster SMALL",
+		"status", "reload", "validators", "validators --json", "validators --cluster SMALL", "duties",
+		"duties --cluster SMALL",
 		"maintenance --duration 1s --restart-only --max-proposals 64",
-		"query attester NEXT", "query attester NEXT KEY", "watch --from-slot NOW --to-slot NOW", "quorum --threshold 1 --timeout 1m URL PEER",
+		"query attester NEXT", "query attester NEXT KEY", "watch --from-slot NOW --to-slot NOW",
+		"quorum --threshold 1 --timeout 1m URL PEER",
 	} {
 		arguments := strings.Fields(inputs.Replace(command))
 		if arguments[0] != "quorum" {
@@ -97,7 +101,9 @@ func (w *worker) surveyLibrary(validators []duty.Validator) {
 			}
 			w.addDuration(name, time.Since(start))
 		}
-		timeCall("QueryDutyByPublicKey", func() bool { return s.QueryDutyByPublicKey(duty.Attester, slot, key).Status != duty.Unresolved })
+		timeCall("QueryDutyByPublicKey", func() bool {
+			return s.QueryDutyByPublicKey(duty.Attester, slot, key).Status != duty.Unresolved
+		})
 		timeCall("QueryClusterDuties", func() bool {
 			return s.QueryClusterDuties(duty.Attester, slot, selected.Cluster).Status != duty.Unresolved
 		})
@@ -105,7 +111,9 @@ func (w *worker) surveyLibrary(validators []duty.Validator) {
 		timeCall("ListValidators", func() bool { return len(slices.Collect(s.ListValidators())) == len(validators) })
 		timeCall("SetValidators", func() bool { return len(fatal.RequireValue(s.SetValidators(validators)).Removed) == 0 })
 		timeCall("Subscribe and Next", func() bool {
-			subscription := fatal.RequireValue(s.Subscribe(duty.SubscribeOptions{Cluster: selected.Cluster, FromSlot: new(slot - 1)}))
+			subscription := fatal.RequireValue(s.Subscribe(duty.SubscribeOptions{
+				Cluster: selected.Cluster, FromSlot: new(slot - 1),
+			}))
 			defer subscription.Close()
 			return fatal.RequireValue(subscription.Next(context.Background())).Slot == slot-1
 		})

@@ -99,12 +99,14 @@ func logRequest(job string, start time.Time, r tracedRequest) {
 		return
 	}
 	getOffset := func(at time.Time) int64 { return max(at.Sub(start).Milliseconds(), -1) }
-	log.Printf("%s: node %d %s: received %d, uploaded %d, answered %d, done %d; %d up, %d down, cancelled %t", job, r.Node, r.Path,
-		getOffset(r.ReceivedAt), getOffset(r.UploadedAt), getOffset(r.AnsweredAt), getOffset(r.DoneAt), r.UploadBytes, r.DownloadBytes, r.IsCancelled)
+	log.Printf("%s: node %d %s: received %d, uploaded %d, answered %d, done %d; %d up, %d down, cancelled %t",
+		job, r.Node, r.Path,
+		getOffset(r.ReceivedAt), getOffset(r.UploadedAt), getOffset(r.AnsweredAt), getOffset(r.DoneAt), r.UploadBytes,
+		r.DownloadBytes, r.IsCancelled)
 }
 
-// recordPhase adds when the first request of a route that names many validators was received, and when the last was done.
-// It returns the latter.
+// recordPhase adds when the first request of a route that names many validators was received, and when the last was
+// done. It returns the latter.
 func (w *worker) recordPhase(metric string, start, end time.Time, requests []tracedRequest, route string) time.Time {
 	var first, last time.Time
 	for _, r := range requests {

@@ -63,7 +63,9 @@ type fetchCounter struct {
 }
 
 func newUpstreamHandler() http.Handler {
-	counter := &fetchCounter{Node: fatal.RequireValue(beacontest.New(readConfig[beacontest.Config]())), roots: map[duty.Root]bool{}}
+	counter := &fetchCounter{
+		Node: fatal.RequireValue(beacontest.New(readConfig[beacontest.Config]())), roots: map[duty.Root]bool{},
+	}
 	mux := http.NewServeMux()
 	mux.Handle("/", counter.Node)
 	mux.HandleFunc("POST /eth/v1/validator/duties/attester/{epoch}", counter.countRequest)

@@ -44,7 +44,8 @@ type instance struct {
 	// ProcessorCount is the GOMAXPROCS of a daemon or a floor, or 0 for the default. NodeCPUs pins them unless empty.
 	ProcessorCount         int
 	NodeCPUs, PhasePattern string
-	// CommitLead and NeighborCgroup are for the host cases. RuntimeDirectory replaces Directory for the marker unless empty.
+	// CommitLead and NeighborCgroup are for the host cases. RuntimeDirectory replaces Directory for the marker unless
+	// empty.
 	CommitLead                       time.Duration
 	NeighborCgroup, RuntimeDirectory string
 	// Certificate is nil unless the case has TLS and tokens.
@@ -66,7 +67,8 @@ func runInstance(i instance) {
 	config.SlotDuration, config.SyncCommitteeSize = slotDuration, syncCommitteeSize
 	log.SetPrefix(fmt.Sprintf("%s (chain seed %d): ", i.CaseName, config.Seed))
 	w := &worker{instance: i, chain: fatal.RequireValue(beacontest.NewChain(config))}
-	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases(), listFetchCases(), listBusyHostCases())
+	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases(), listFetchCases(),
+		listBusyHostCases())
 	cases[slices.IndexFunc(cases, func(c benchmarkCase) bool { return c.name == i.CaseName })].measure(w)
 	w.printSamples()
 }
@@ -94,8 +96,10 @@ func (w *worker) listValidators() []duty.Validator {
 // newConfig returns the node's configuration without its validators.
 func (w *worker) newConfig() scheduler.Config {
 	config := scheduler.Config{
-		BeaconNodes: []string{"http://" + w.upstreamAddress}, MaxDrift: w.getMaxDrift(), DutyOffsets: map[duty.Type]time.Duration{},
-		DataDir: filepath.Join(w.Directory, "data"), RuntimeDir: filepath.Join(cmp.Or(w.RuntimeDirectory, w.Directory), "runtime"),
+		BeaconNodes: []string{"http://" + w.upstreamAddress}, MaxDrift: w.getMaxDrift(),
+		DutyOffsets: map[duty.Type]time.Duration{},
+		DataDir:     filepath.Join(w.Directory, "data"),
+		RuntimeDir:  filepath.Join(cmp.Or(w.RuntimeDirectory, w.Directory), "runtime"),
 	}
 	for dutyType := range duty.PayloadAttester {
 		config.DutyOffsets[dutyType] = w.getDueOffset(dutyType)

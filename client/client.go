@@ -79,16 +79,22 @@ func New(baseURL string, options Options) (*Client, error) {
 }
 
 // QueryDuty returns one validator's duty.
-func (c *Client) QueryDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) (duty.Result, error) {
+func (c *Client) QueryDuty(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex,
+) (duty.Result, error) {
 	return c.queryDuty(ctx, dutyType, slot, duty.Validator{Index: index})
 }
 
-func (c *Client) queryDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator) (duty.Result, error) {
+func (c *Client) queryDuty(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
+) (duty.Result, error) {
 	return fetchJSON[duty.Result](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d/%s", dutyType, slot, validator))
 }
 
 // QueryDutyByPublicKey returns the duty of the validator with publicKey.
-func (c *Client) QueryDutyByPublicKey(ctx context.Context, dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) (duty.Result, error) {
+func (c *Client) QueryDutyByPublicKey(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey,
+) (duty.Result, error) {
 	return fetchJSON[duty.Result](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d/%s", dutyType, slot, publicKey))
 }
 
@@ -98,7 +104,9 @@ func (c *Client) QueryDuties(ctx context.Context, dutyType duty.Type, slot duty.
 }
 
 // QueryClusterDuties is QueryDuties for the validators of one cluster, or for all if cluster is empty.
-func (c *Client) QueryClusterDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, cluster string) (duty.SetResult, error) {
+func (c *Client) QueryClusterDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, cluster string,
+) (duty.SetResult, error) {
 	if cluster == "" {
 		return c.QueryDuties(ctx, dutyType, slot)
 	}

@@ -70,7 +70,9 @@ func (c *Client) readClock(ctx context.Context, timeout time.Duration) (*clockRe
 }
 
 // joinClockRequest starts a request unless one has been in progress for less than retryInterval.
-func (c *Client) joinClockRequest(ctx context.Context, retryInterval time.Duration) (outcome *clockOutcome, retryAt time.Time) {
+func (c *Client) joinClockRequest(
+	ctx context.Context, retryInterval time.Duration,
+) (outcome *clockOutcome, retryAt time.Time) {
 	r := &c.clockRequests
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

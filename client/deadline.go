@@ -40,9 +40,10 @@ func (c *Client) isStaleNotice(event *duty.Event) bool {
 	return isOfFutureSlot && c.getElapsedTime(event) >= 0
 }
 
-// findDeadline reports whether true time is certainly inside the event's slot, and until when that holds on this host's clock.
-// Deadline is exact on the daemon's host, and SlotEnd minus MaxDrift is safe on another. The client cannot tell where it runs,
-// so it takes the earlier one. It reads the daemon's clock if only the later one leaves time to start a duty.
+// findDeadline reports whether true time is certainly inside the event's slot, and until when that holds on this host's
+// clock. Deadline is exact on the daemon's host, and SlotEnd minus MaxDrift is safe on another. The client cannot tell
+// where it runs, so it takes the earlier one. It reads the daemon's clock if only the later one leaves time to start a
+// duty.
 func (c *Client) findDeadline(ctx context.Context, event *duty.Event, now time.Time) (deadline time.Time, isOpen bool) {
 	localDeadline := event.SlotEnd.Add(-c.options.MaxDrift)
 	localMargin, daemonMargin := localDeadline.Sub(now), event.Deadline.Sub(now)
@@ -71,7 +72,9 @@ func (c *Client) needsDaemonClock(event *duty.Event, now time.Time) bool {
 }
 
 // fetchDeadline converts the end of the event's slot by a new reading of the daemon's clock.
-func (c *Client) fetchDeadline(ctx context.Context, event *duty.Event, timeout time.Duration) (deadline time.Time, isOpen bool) {
+func (c *Client) fetchDeadline(
+	ctx context.Context, event *duty.Event, timeout time.Duration,
+) (deadline time.Time, isOpen bool) {
 	reading, err := c.readClock(ctx, min(timeout, event.SlotEnd.Sub(event.SlotStart)))
 	if err != nil {
 		return time.Time{}, false

@@ -20,7 +20,9 @@ import (
 func TestSlotThatIsReadAfterItsDueTimeIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		chunks := []string{formatEvent(1, 0) + formatEvent(2, 0)}
-		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(
+			t,
+		)
 		time.Sleep(DefaultMaxDrift + duty.LateThreshold)
 		expectEvent(t, subscription, "1-1-0", duty.OnTime)
 		time.Sleep(time.Nanosecond)
@@ -31,10 +33,14 @@ func TestSlotThatIsReadAfterItsDueTimeIsLate(t *testing.T) {
 func TestUpcomingNoticeOfAStartedSlotIsSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		formatNotice := func(slot duty.Slot, untilStart time.Duration) string {
-			return encodeEvent(duty.Event{Kind: duty.UpcomingNotice, Slot: slot, Status: duty.Assigned, SlotStart: time.Now().Add(untilStart)})
+			return encodeEvent(duty.Event{
+				Kind: duty.UpcomingNotice, Slot: slot, Status: duty.Assigned, SlotStart: time.Now().Add(untilStart),
+			})
 		}
 		chunks := []string{formatNotice(1, time.Second) + formatNotice(2, 3*time.Second)}
-		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(
+			t,
+		)
 		time.Sleep(2 * time.Second)
 		if event, err := subscription.Next(t.Context()); err != nil || event.Slot != 2 {
 			t.Errorf("Next() = notice of slot %d, %v; expected slot 2", event.Slot, err)
@@ -53,7 +59,9 @@ func formatFiring(untilSlotEnd, untilDeadline time.Duration) string {
 
 // newStatusResponse returns the status of a daemon whose bound of true time is at latestOffset from now.
 func newStatusResponse(t *testing.T, latestOffset time.Duration) scriptedResponse {
-	body, err := json.Marshal(duty.NodeStatus{Clock: duty.ClockStatus{Confirmed: true, Wall: time.Now(), Latest: time.Now().Add(latestOffset)}})
+	body, err := json.Marshal(
+		duty.NodeStatus{Clock: duty.ClockStatus{Confirmed: true, Wall: time.Now(), Latest: time.Now().Add(latestOffset)}},
+	)
 	require.NoError(t, err)
 	return scriptedResponse{code: http.StatusOK, body: string(body)}
 }
@@ -65,9 +73,11 @@ func TestDaemonClockDecidesIfTheDeadlinesDisagree(t *testing.T) {
 		isUnreachable                             bool
 		expected                                  duty.Status
 	}{
-		"shared clock is 300 ms fast":       {360 * millisecond, 660 * millisecond, -300 * millisecond, false, duty.Fired},
-		"shared clock is 60 s fast":         {-56 * time.Second, 3500 * millisecond, -59500 * millisecond, false, duty.Fired},
-		"shared clock is 60 s slow":         {59 * time.Second, -1500 * millisecond, 60500 * millisecond, false, duty.Expired},
+		"shared clock is 300 ms fast": {360 * millisecond, 660 * millisecond, -300 * millisecond, false, duty.Fired},
+		"shared clock is 60 s fast":   {-56 * time.Second, 3500 * millisecond, -59500 * millisecond, false, duty.Fired},
+		"shared clock is 60 s slow": {
+			59 * time.Second, -1500 * millisecond, 60500 * millisecond, false, duty.Expired,
+		},
 		"only the daemon's clock is fast":   {-time.Second, 58500 * millisecond, 500 * millisecond, false, duty.Expired},
 		"only the daemon's clock is slow":   {4 * time.Second, -56500 * millisecond, 500 * millisecond, false, duty.Fired},
 		"the daemon's clock cannot be read": {360 * millisecond, 660 * millisecond, -300 * millisecond, true, duty.Expired},
@@ -79,7 +89,8 @@ func TestDaemonClockDecidesIfTheDeadlinesDisagree(t *testing.T) {
 					status.err = syscall.ECONNREFUSED
 				}
 				events := scriptedResponse{chunks: []string{formatFiring(test.untilSlotEnd, test.untilDeadline)}, staysOpen: true}
-				expectEvent(t, (&scriptedTransport{responses: []scriptedResponse{events, status}}).openSubscription(t), "1-1-1", test.expected)
+				expectEvent(t, (&scriptedTransport{responses: []scriptedResponse{events, status}}).openSubscription(t), "1-1-1",
+					test.expected)
 			})
 		})
 	}
@@ -88,7 +99,9 @@ func TestDaemonClockDecidesIfTheDeadlinesDisagree(t *testing.T) {
 func TestTimeoutDuringTheClockRequestConsumesNoEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		events := scriptedResponse{chunks: []string{formatFiring(-56*time.Second, 3500*time.Millisecond)}, staysOpen: true}
-		subscription := (&scriptedTransport{responses: []scriptedResponse{events, {staysOpen: true}, newStatusResponse(t, -59*time.Second)}}).openSubscription(t)
+		subscription := (&scriptedTransport{responses: []scriptedResponse{events, {staysOpen: true}, newStatusResponse(t, -59*time.Second)}}).openSubscription(
+			t,
+		)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		expectError(ctx, t, subscription, context.DeadlineExceeded)
@@ -99,7 +112,9 @@ func TestTimeoutDuringTheClockRequestConsumesNoEvent(t *testing.T) {
 func TestDeadlineThatHasPassedOnlyLocallyIsConverted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		events := scriptedResponse{chunks: []string{formatFiring(4*time.Second, -time.Minute)}, staysOpen: true}
-		subscription := (&scriptedTransport{responses: []scriptedResponse{events, newStatusResponse(t, time.Second)}}).openSubscription(t)
+		subscription := (&scriptedTransport{responses: []scriptedResponse{events, newStatusResponse(t, time.Second)}}).openSubscription(
+			t,
+		)
 		if event, err := subscription.Next(t.Context()); err != nil || time.Until(event.Deadline) != 3*time.Second {
 			t.Errorf("Next() = deadline in %s, %v; expected 3s", time.Until(event.Deadline), err)
 		}
@@ -116,9 +131,13 @@ func TestDeadlineIsNoLaterThanIsSafeOnThisHost(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			events := scriptedResponse{chunks: []string{formatFiring(untilSlotEnd, time.Minute)}, staysOpen: true}
-			subscription := (&scriptedTransport{responses: []scriptedResponse{events, newStatusResponse(t, latestOffset)}}).openSubscription(t)
-			if event, err := subscription.Next(t.Context()); err != nil || event.Status != duty.Fired || time.Until(event.Deadline) != expected {
-				t.Errorf("Next() = %s with a deadline in %s, %v; expected fired and %s", event.Status, time.Until(event.Deadline), err, expected)
+			subscription := (&scriptedTransport{responses: []scriptedResponse{events, newStatusResponse(t, latestOffset)}}).openSubscription(
+				t,
+			)
+			event, err := subscription.Next(t.Context())
+			if err != nil || event.Status != duty.Fired || time.Until(event.Deadline) != expected {
+				t.Errorf("Next() = %s with a deadline in %s, %v; expected fired and %s",
+					event.Status, time.Until(event.Deadline), err, expected)
 			}
 		})
 	}
@@ -137,12 +156,17 @@ func TestEarlierClockReadingReplacesARequestOnlyWhileItProvesTheDeadline(t *test
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				transport := &scriptedTransport{responses: []scriptedResponse{newStatusResponse(t, -clockLead), {err: syscall.ECONNREFUSED}}}
+				transport := &scriptedTransport{
+					responses: []scriptedResponse{newStatusResponse(t, -clockLead), {err: syscall.ECONNREFUSED}},
+				}
 				client, err := New("http://dutyd.test", Options{HTTPClient: &http.Client{Transport: transport}})
 				require.NoError(t, err)
 				expectStatus := func(untilSlotEnd, untilDeadline time.Duration, expected duty.Status) {
 					slotEnd := time.Now().Add(untilSlotEnd)
-					event := duty.Event{Status: duty.Fired, SlotStart: slotEnd.Add(-12 * time.Second), SlotEnd: slotEnd, Deadline: time.Now().Add(untilDeadline)}
+					event := duty.Event{
+						Status: duty.Fired, SlotStart: slotEnd.Add(-12 * time.Second), SlotEnd: slotEnd,
+						Deadline: time.Now().Add(untilDeadline),
+					}
 					if err := client.recheckStatus(t.Context(), &event, time.Now()); err != nil || event.Status != expected {
 						t.Errorf("status is %s with error %v, expected %s", event.Status, err, expected)
 					}
@@ -173,7 +197,9 @@ func TestSubscriptionsShareAClockRequest(t *testing.T) {
 		var checks sync.WaitGroup
 		for range 100 {
 			checks.Go(func() {
-				event := duty.Event{Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(time.Second), Deadline: time.Now()}
+				event := duty.Event{
+					Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(time.Second), Deadline: time.Now(),
+				}
 				if err := client.recheckStatus(t.Context(), &event, time.Now()); err != nil || event.Status != duty.Fired {
 					t.Errorf("status is %s with error %v, expected fired", event.Status, err)
 				}
@@ -190,7 +216,9 @@ func TestLostClockRequestDoesNotExpireAnotherEvent(t *testing.T) {
 		transport := &scriptedTransport{responses: []scriptedResponse{{staysOpen: true}, newStatusResponse(t, 0)}}
 		client, err := New("http://dutyd.test", Options{HTTPClient: &http.Client{Transport: transport}})
 		require.NoError(t, err)
-		first := duty.Event{Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(2 * time.Second), Deadline: time.Now()}
+		first := duty.Event{
+			Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(2 * time.Second), Deadline: time.Now(),
+		}
 		second := first
 		second.SlotEnd = time.Now().Add(time.Second)
 		go func() { _ = client.recheckStatus(t.Context(), &first, time.Now()) }()

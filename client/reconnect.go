@@ -56,7 +56,8 @@ func (s *Subscription) findFirstSlot(ctx context.Context) (duty.Slot, error) {
 		return 0, err
 	}
 	// The monotonic time since subscribedAt bounds the result if this host's wall clock is slow.
-	gap, slotDuration := min(event.SlotStart.Sub(s.subscribedAt), time.Since(s.subscribedAt)), event.SlotEnd.Sub(event.SlotStart)
+	gap, slotDuration := min(event.SlotStart.Sub(s.subscribedAt),
+		time.Since(s.subscribedAt)), event.SlotEnd.Sub(event.SlotStart)
 	if gap <= 0 || slotDuration <= 0 {
 		return event.Slot, nil
 	}

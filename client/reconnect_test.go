@@ -36,9 +36,13 @@ func TestReconnectBeforeTheFirstEventStartsAtTheSlotOfSubscribing(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		const slotDuration = time.Second
 		start := time.Now().Add(3*slotDuration - 100*time.Millisecond)
-		slot118 := encodeEvent(duty.Event{ID: duty.EventID{Slot: 118, Incarnation: 1}, Kind: duty.SlotEvent, Slot: 118, Status: duty.Missed, SlotStart: start, SlotEnd: start.Add(slotDuration)})
+		slot118 := encodeEvent(duty.Event{
+			ID: duty.EventID{Slot: 118, Incarnation: 1}, Kind: duty.SlotEvent, Slot: 118, Status: duty.Missed, SlotStart: start,
+			SlotEnd: start.Add(slotDuration),
+		})
 		transport := &scriptedTransport{responses: []scriptedResponse{
-			{}, {err: syscall.ECONNREFUSED}, {chunks: []string{": heartbeat\n", slot118}}, {chunks: []string{formatEvent(115, 1)}, staysOpen: true},
+			{}, {err: syscall.ECONNREFUSED}, {chunks: []string{": heartbeat\n", slot118}},
+			{chunks: []string{formatEvent(115, 1)}, staysOpen: true},
 		}}
 		expectEvent(t, transport.openSubscription(t), "115-1-1", duty.Fired)
 		if query := transport.queries[3]; query != "from_slot=115" {
@@ -95,21 +99,27 @@ func TestSubscriptionResumesOnANewConnectionAfterSilence(t *testing.T) {
 				protocols.SetHTTP1(!isHTTP2)
 				protocols.SetUnencryptedHTTP2(isHTTP2)
 				network := &lossyNetwork{accepted: make(chan net.Conn)}
-				server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-					if request.URL.Path != "/v1/events" {
-						_, _ = io.WriteString(writer, "{}")
-						return
-					}
-					writer.Header().Set("Content-Type", "text/event-stream")
-					_, _ = io.WriteString(writer, formatEvent(1, uint32(1+network.generation.Load())))
-					_ = http.NewResponseController(writer).Flush()
-					<-request.Context().Done()
-				})}
+				server := &http.Server{Protocols: &protocols,
+					Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+						if request.URL.Path != "/v1/events" {
+							_, _ = io.WriteString(writer, "{}")
+							return
+						}
+						writer.Header().Set("Content-Type", "text/event-stream")
+						_, _ = io.WriteString(writer, formatEvent(1, uint32(1+network.generation.Load())))
+						_ = http.NewResponseController(writer).Flush()
+						<-request.Context().Done()
+					})}
 				var serving sync.WaitGroup
 				serving.Go(func() { _ = server.Serve(network) })
 				defer serving.Wait()
 				defer server.Close()
-				client, err := New("http://daemon", Options{HTTPClient: &http.Client{Transport: &http.Transport{Protocols: &protocols, DialContext: network.dialConnection}}})
+				client, err := New(
+					"http://daemon",
+					Options{
+						HTTPClient: &http.Client{Transport: &http.Transport{Protocols: &protocols, DialContext: network.dialConnection}},
+					},
+				)
 				require.NoError(t, err)
 				subscription, err := client.Subscribe(t.Context(), duty.SubscribeOptions{})
 				require.NoError(t, err)

@@ -38,7 +38,8 @@ func (e *Error) Unwrap() error {
 	if e.isFromProxy && e.Code != http.StatusUnauthorized {
 		return duty.ErrUnavailable
 	}
-	if e.Code >= http.StatusInternalServerError || e.Code == http.StatusRequestTimeout || e.Code == http.StatusTooManyRequests {
+	if e.Code >= http.StatusInternalServerError || e.Code == http.StatusRequestTimeout ||
+		e.Code == http.StatusTooManyRequests {
 		return duty.ErrUnavailable
 	}
 	return duty.ErrRejected
@@ -105,7 +106,8 @@ func checkStatus(response *http.Response) error {
 		return nil
 	}
 	var body Error
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body); err != nil || body.Message == "" {
+	err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body)
+	if err != nil || body.Message == "" {
 		body.Message = http.StatusText(response.StatusCode) // A proxy's error page is not JSON.
 	}
 	return &Error{Code: response.StatusCode, Message: body.Message, isFromProxy: body.Code != response.StatusCode}

@@ -31,7 +31,8 @@ func TestConcurrentQueriesShareABoundedPool(t *testing.T) {
 		var queries sync.WaitGroup
 		for index := range duty.ValidatorIndex(500) {
 			queries.Go(func() {
-				if result, err := client.QueryDuty(t.Context(), duty.Attester, 1, index); err != nil || result.Status != duty.NotAssigned {
+				result, err := client.QueryDuty(t.Context(), duty.Attester, 1, index)
+				if err != nil || result.Status != duty.NotAssigned {
 					t.Errorf("QueryDuty() = %s, %v; expected not_assigned", result.Status, err)
 				}
 			})

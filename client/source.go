@@ -26,13 +26,17 @@ func (c *Client) OpenSubscription(ctx context.Context, options duty.SubscribeOpt
 }
 
 // ReadDuty is QueryDuty or QueryDutyByPublicKey for [duty.Source].
-func (c *Client) ReadDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator) (duty.Result, error) {
+func (c *Client) ReadDuty(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
+) (duty.Result, error) {
 	result, err := c.queryDuty(ctx, dutyType, slot, validator)
 	return result, classifyError(ctx, err)
 }
 
 // ReadDuties is QueryClusterDuties for [duty.Source].
-func (c *Client) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+func (c *Client) ReadDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
+) (duty.SetResult, error) {
 	result, err := c.QueryClusterDuties(ctx, dutyType, slot, clusterID)
 	return result, classifyError(ctx, err)
 }

@@ -61,7 +61,8 @@ func buildEventsTarget(options *duty.SubscribeOptions) string {
 func (c *Client) openStream(ctx context.Context, options *duty.SubscribeOptions) (*stream, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var connection atomic.Pointer[net.Conn]
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) }})
+	ctx = httptrace.WithClientTrace(ctx,
+		&httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) }})
 	idleTimer := time.AfterFunc(idleTimeout, func() {
 		// What silenced this connection, such as lost NAT state, can have silenced the pooled ones. With HTTP/2, cancel
 		// only resets the stream, and the next attempt would use the same connection.
@@ -103,7 +104,8 @@ func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptio
 		return response, nil
 	}
 	err = checkStatus(response)
-	if contentType := response.Header.Get("Content-Type"); err == nil && !strings.HasPrefix(contentType, "text/event-stream") {
+	contentType := response.Header.Get("Content-Type")
+	if err == nil && !strings.HasPrefix(contentType, "text/event-stream") {
 		err = fmt.Errorf("%w %.100q, expected text/event-stream", errContentType, contentType)
 	}
 	if err != nil {

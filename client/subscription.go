@@ -72,8 +72,8 @@ func cloneOptions(options duty.SubscribeOptions) duty.SubscribeOptions {
 }
 
 // Next waits for the next event and checks its status again on this host's clock, since socket buffers hide delay
-// from the daemon. It skips an upcoming notice whose slot has started. Act on a duty only if its status is [duty.Fired].
-// The Deadline of an open slot is converted so that it is safe on this host's clock.
+// from the daemon. It skips an upcoming notice whose slot has started. Act on a duty only if its status is
+// [duty.Fired]. The Deadline of an open slot is converted so that it is safe on this host's clock.
 //
 // The error of ctx and [duty.ErrStoreRead] consume no event. Any other error is final: [io.EOF] after ToSlot,
 // [ErrSubscriptionClosed], [ErrProtocol], an [*Error] that wraps [duty.ErrRejected], such as 401, or the error of

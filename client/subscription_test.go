@@ -51,7 +51,9 @@ func (s *scriptedTransport) RoundTrip(request *http.Request) (*http.Response, er
 		return nil, script.err
 	}
 	if script.code != 0 {
-		return &http.Response{StatusCode: script.code, Body: io.NopCloser(strings.NewReader(cmp.Or(script.body, "<html>")))}, nil
+		return &http.Response{
+			StatusCode: script.code, Body: io.NopCloser(strings.NewReader(cmp.Or(script.body, "<html>"))),
+		}, nil
 	}
 	reader, writer := io.Pipe()
 	context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Cause(request.Context())) })
@@ -64,7 +66,9 @@ func (s *scriptedTransport) RoundTrip(request *http.Request) (*http.Response, er
 			writer.Close()
 		}
 	}()
-	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: reader}, nil
+	return &http.Response{
+		StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: reader,
+	}, nil
 }
 
 func (s *scriptedTransport) newClient(t *testing.T) *Client {
@@ -139,7 +143,9 @@ func TestSubscriptionResumesAfterEachKindOfFailure(t *testing.T) {
 func TestHeartbeatsAndNextTimeoutsKeepTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		chunks := append(slices.Repeat([]string{": heartbeat\n"}, 20), formatEvent(1, 0))
-		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(
+			t,
+		)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		expectError(ctx, t, subscription, context.DeadlineExceeded)
@@ -152,7 +158,9 @@ func TestHeartbeatsAndNextTimeoutsKeepTheConnection(t *testing.T) {
 func TestDeadlineIsRecheckedWhenNextReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		chunks := []string{formatEvent(1, 1) + formatEvent(1, 2), formatEvent(2, 0)}
-		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(
+			t,
+		)
 		time.Sleep(time.Hour - DefaultMaxDrift - time.Nanosecond)
 		expectEvent(t, subscription, "1-1-1", duty.Fired)
 		time.Sleep(time.Nanosecond)
@@ -204,13 +212,17 @@ func TestSubscribeReportsFirstConnectionFailure(t *testing.T) {
 
 func TestSubscribeRejectsAnotherContentType(t *testing.T) {
 	client := (&scriptedTransport{responses: []scriptedResponse{{code: http.StatusOK}}}).newClient(t)
-	if _, err := client.Subscribe(t.Context(), duty.SubscribeOptions{}); !errors.Is(err, ErrProtocol) || !strings.Contains(err.Error(), "expected text/event-stream") {
+	_, err := client.Subscribe(t.Context(), duty.SubscribeOptions{})
+	if !errors.Is(err, ErrProtocol) || !strings.Contains(err.Error(), "expected text/event-stream") {
 		t.Errorf("Subscribe() error = %v, expected ErrProtocol that names the content type", err)
 	}
 }
 
 func TestNewRejectsInvalidURLs(t *testing.T) {
-	for _, baseURL := range []string{"", "127.0.0.1:3700", "localhost:3700", "ftp://localhost", "http://user:secret@localhost", "http://localhost?token=secret"} {
+	for _, baseURL := range []string{
+		"", "127.0.0.1:3700", "localhost:3700", "ftp://localhost", "http://user:secret@localhost",
+		"http://localhost?token=secret",
+	} {
 		if _, err := New(baseURL, Options{}); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("New(%q) error = %v, expected an error without credentials", baseURL, err)
 		}
@@ -225,7 +237,8 @@ func FuzzEventReader(f *testing.F) {
 		for {
 			expected, expectedErr := whole.readEvent()
 			actual, err := split.readEvent()
-			if !bytes.Equal(actual.AppendJSON(nil), expected.AppendJSON(nil)) || (err == nil) != (expectedErr == nil) || (err == nil) == actual.ID.IsZero() {
+			if !bytes.Equal(actual.AppendJSON(nil), expected.AppendJSON(nil)) || (err == nil) != (expectedErr == nil) ||
+				(err == nil) == actual.ID.IsZero() {
 				t.Fatalf("readEvent() = %+v, %v; expected %+v, %v", actual, err, expected, expectedErr)
 			}
 			if err != nil {

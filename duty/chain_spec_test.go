@@ -25,7 +25,9 @@ func TestSlotChangesExactlyAtItsStart(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		spec := drawChainSpec(t)
 		slot := duty.Slot(rapid.Int64Range(1, int64(maxChainAge/spec.SlotDuration)).Draw(t, "slot"))
-		for offset, expected := range map[time.Duration]duty.Slot{-2 * time.Millisecond: slot - 1, -1: slot - 1, 0: slot, spec.SlotDuration - 1: slot, spec.SlotDuration: slot + 1} {
+		for offset, expected := range map[time.Duration]duty.Slot{
+			-2 * time.Millisecond: slot - 1, -1: slot - 1, 0: slot, spec.SlotDuration - 1: slot, spec.SlotDuration: slot + 1,
+		} {
 			if actual := spec.SlotAt(spec.SlotStart(slot).Add(offset)); actual != expected {
 				t.Fatalf("SlotAt(start of slot %d + %s) = %d, expected %d", slot, offset, actual, expected)
 			}
@@ -52,7 +54,8 @@ func TestEpochContainsItsSlot(t *testing.T) {
 		spec, slot := drawChainSpec(t), duty.Slot(rapid.Uint64Max(1<<63).Draw(t, "slot"))
 		epoch := spec.EpochOf(slot)
 		first, end := spec.FirstSlot(epoch), spec.FirstSlot(epoch+1)
-		if slot < first || slot >= end || uint64(end-first) != spec.SlotsPerEpoch || spec.EpochOf(end-1) != epoch || spec.EpochOf(end) != epoch+1 {
+		if slot < first || slot >= end || uint64(end-first) != spec.SlotsPerEpoch || spec.EpochOf(end-1) != epoch ||
+			spec.EpochOf(end) != epoch+1 {
 			t.Fatalf("slot %d is in epoch %d, which spans [%d, %d)", slot, epoch, first, end)
 		}
 	})
@@ -61,7 +64,9 @@ func TestEpochContainsItsSlot(t *testing.T) {
 func TestOffsetChangesAtGloasFork(t *testing.T) {
 	spec := duty.ChainSpec{GloasForkEpoch: 10}
 	spec.Offsets[duty.Attester], spec.GloasOffsets[duty.Attester] = 4*time.Second, 3*time.Second
-	for epoch, expected := range map[duty.Epoch]time.Duration{9: 4 * time.Second, 10: 3 * time.Second, 11: 3 * time.Second} {
+	for epoch, expected := range map[duty.Epoch]time.Duration{
+		9: 4 * time.Second, 10: 3 * time.Second, 11: 3 * time.Second,
+	} {
 		if actual := spec.Offset(duty.Attester, epoch); actual != expected {
 			t.Errorf("offset in epoch %d = %s, expected %s", epoch, actual, expected)
 		}

@@ -18,7 +18,8 @@ type EventID struct {
 
 // Compare orders IDs as the event log does.
 func (id EventID) Compare(other EventID) int {
-	return cmp.Or(cmp.Compare(id.Slot, other.Slot), cmp.Compare(id.getSortIncarnation(), other.getSortIncarnation()), cmp.Compare(id.Sequence, other.Sequence))
+	return cmp.Or(cmp.Compare(id.Slot, other.Slot), cmp.Compare(id.getSortIncarnation(), other.getSortIncarnation()),
+		cmp.Compare(id.Sequence, other.Sequence))
 }
 
 // getSortIncarnation returns Incarnation, or 0 for a slot event. A process that restarts inside a slot has a higher

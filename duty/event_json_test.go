@@ -95,7 +95,9 @@ func TestEventJSONOmitsUnsetFields(t *testing.T) {
 
 func TestValidatorJSONWithoutAnIndexOrAKeyIsRefused(t *testing.T) {
 	zeroKey := `{"pubkey":"` + duty.PublicKey{}.String() + `"}`
-	for _, element := range []string{`{}`, `null`, `{"cluster":"a"}`, `{"public_key":"0x01"}`, `{"pubkey":null}`, zeroKey} {
+	for _, element := range []string{
+		`{}`, `null`, `{"cluster":"a"}`, `{"public_key":"0x01"}`, `{"pubkey":null}`, zeroKey,
+	} {
 		var validators []duty.Validator
 		if err := json.Unmarshal([]byte(`[{"index":"7"},`+element+`]`), &validators); err == nil {
 			t.Errorf("element %s decodes to validators %v, expected an error", element, validators)
@@ -104,7 +106,8 @@ func TestValidatorJSONWithoutAnIndexOrAKeyIsRefused(t *testing.T) {
 }
 
 func TestResultJSONRoundTrips(t *testing.T) {
-	expectRoundTrip(t, duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definition: newAttesterDefinition()})
+	expectRoundTrip(t,
+		duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definition: newAttesterDefinition()})
 	expectRoundTrip(t, duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator})
 	expectRoundTrip(t, duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonReorg})
 	expectRoundTrip(t, duty.SetResult{Status: duty.NotAssigned, DependentRoot: duty.Root{1}})
@@ -114,8 +117,11 @@ func TestResultJSONRoundTrips(t *testing.T) {
 		Pending: []duty.Validator{{PublicKey: duty.PublicKey{1}}},
 	})
 
-	expected := []duty.Definition{newAttesterDefinition(), {ValidatorIndex: 9, SyncCommitteeIndices: []duty.SyncCommitteeIndex{3, 511}}}
-	result := convertThroughJSON[duty.SetResult](t, map[string]any{"status": "assigned", "definitions": expected, "unknown": []int{1}})
+	expected := []duty.Definition{
+		newAttesterDefinition(), {ValidatorIndex: 9, SyncCommitteeIndices: []duty.SyncCommitteeIndex{3, 511}},
+	}
+	result := convertThroughJSON[duty.SetResult](t,
+		map[string]any{"status": "assigned", "definitions": expected, "unknown": []int{1}})
 	if actual := slices.Collect(result.Definitions.Values()); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, expected %+v", actual, expected)
 	}

@@ -108,8 +108,8 @@ type UpstreamStatus struct {
 	LastError     string `json:"last_error,omitempty"`
 }
 
-// EpochStatus says whether queries for one duty type and epoch are answered. DependentRoot is that of the duties that the node
-// holds for firing, also while they are unverified.
+// EpochStatus says whether queries for one duty type and epoch are answered. DependentRoot is that of the duties that
+// the node holds for firing, also while they are unverified.
 type EpochStatus struct {
 	Epoch         Epoch  `json:"epoch"`
 	Type          Type   `json:"type"`

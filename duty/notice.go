@@ -9,8 +9,8 @@ import (
 // It is not stored or replayed, never has status Fired, and is no permission to sign a duty.
 //
 // All notices but BatchEndNotice describe the current state. A subscriber receives them when it subscribes
-// and after each change, but only while no slot or duty event is pending, so a slow subscriber skips intermediate states.
-// Over HTTP, socket buffers can still hold earlier epoch and head notices, which the present ones follow.
+// and after each change, but only while no slot or duty event is pending, so a slow subscriber skips intermediate
+// states. Over HTTP, socket buffers can still hold earlier epoch and head notices, which the present ones follow.
 const (
 	// EpochNotice says whether the duties of Type in Epoch are Resolved, with DependentRoot, or Unresolved, with Reason.
 	EpochNotice EventKind = "epoch"

@@ -34,14 +34,18 @@ func checkTextRoundTrip[T comparable, P interface {
 type textChecker func(*testing.T, string) (string, bool)
 
 func FuzzDecimalText(f *testing.F) {
-	for _, seed := range []string{"", "0", "007", "-1", "+1", "1e3", "0x10", "1_0", " 1", "18446744073709551615", "18446744073709551616"} {
+	for _, seed := range []string{
+		"", "0", "007", "-1", "+1", "1e3", "0x10", "1_0", " 1", "18446744073709551615", "18446744073709551616",
+	} {
 		f.Add(seed)
 	}
 	pattern := regexp.MustCompile(`^0*([0-9]{1,20})$`)
 	f.Fuzz(func(t *testing.T, text string) {
 		match := pattern.FindStringSubmatch(text)
 		isDecimal := match != nil && (len(match[1]) < 20 || match[1] <= "18446744073709551615")
-		for _, check := range []textChecker{checkTextRoundTrip[duty.Slot], checkTextRoundTrip[duty.Epoch], checkTextRoundTrip[duty.ValidatorIndex]} {
+		for _, check := range []textChecker{
+			checkTextRoundTrip[duty.Slot], checkTextRoundTrip[duty.Epoch], checkTextRoundTrip[duty.ValidatorIndex],
+		} {
 			if encoded, isValid := check(t, text); isValid != isDecimal || isValid && encoded != match[1] {
 				t.Fatalf("%q decodes to %q, valid: %t", text, encoded, isValid)
 			}
@@ -62,7 +66,8 @@ func FuzzHexText(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		for pattern, check := range checkers {
 			match := pattern.FindStringSubmatch(text)
-			if encoded, isValid := check(t, text); isValid != (match != nil) || isValid && encoded != "0x"+strings.ToLower(match[1]) {
+			encoded, isValid := check(t, text)
+			if isValid != (match != nil) || isValid && encoded != "0x"+strings.ToLower(match[1]) {
 				t.Fatalf("%q decodes to %q, valid: %t, expected pattern %s", text, encoded, isValid, pattern)
 			}
 		}
@@ -70,13 +75,17 @@ func FuzzHexText(f *testing.F) {
 }
 
 func FuzzEventIDText(f *testing.F) {
-	for _, seed := range []string{"", "1-a-0", "1-0-0", "1-a", "1-a-0-0", "-1-a-0", "1-a-4294967296", "18446744073709551615-ffffffffffffffff-4294967295"} {
+	for _, seed := range []string{
+		"", "1-a-0", "1-0-0", "1-a", "1-a-0-0", "-1-a-0", "1-a-4294967296",
+		"18446744073709551615-ffffffffffffffff-4294967295",
+	} {
 		f.Add(seed)
 	}
 	pattern := regexp.MustCompile(`^0*([0-9]+-)0*([1-9a-f][0-9a-f]*-)0*([0-9]+)$`)
 	f.Fuzz(func(t *testing.T, text string) {
 		lowerCase := strings.ToLower(text)
-		if encoded, isValid := checkTextRoundTrip[duty.EventID](t, text); isValid && (!pattern.MatchString(lowerCase) || encoded != pattern.ReplaceAllString(lowerCase, "$1$2$3")) {
+		encoded, isValid := checkTextRoundTrip[duty.EventID](t, text)
+		if isValid && (!pattern.MatchString(lowerCase) || encoded != pattern.ReplaceAllString(lowerCase, "$1$2$3")) {
 			t.Fatalf("%q decodes to %q", text, encoded)
 		}
 	})
@@ -86,7 +95,9 @@ func TestEventIDsSortInLogOrder(t *testing.T) {
 	var ids []duty.EventID
 	require.NoError(t, json.Unmarshal([]byte(`["1-b-0", "1-a-1", "1-a-2", "1-b-1", "2-a-0"]`), &ids))
 	for index, id := range ids {
-		if slices.ContainsFunc(ids[index+1:], func(later duty.EventID) bool { return id.Compare(later) >= 0 || later.Compare(id) <= 0 }) {
+		if slices.ContainsFunc(ids[index+1:], func(later duty.EventID) bool {
+			return id.Compare(later) >= 0 || later.Compare(id) <= 0
+		}) {
 			t.Errorf("%s does not precede all of %s", id, ids[index+1:])
 		}
 	}
@@ -96,7 +107,9 @@ func TestEventIDsSortInLogOrder(t *testing.T) {
 }
 
 func TestTypeNamesRoundTrip(t *testing.T) {
-	for expected, name := range []string{"proposer", "attester", "aggregator", "sync_message", "sync_contribution", "payload_attester"} {
+	for expected, name := range []string{
+		"proposer", "attester", "aggregator", "sync_message", "sync_contribution", "payload_attester",
+	} {
 		if encoded, _ := checkTextRoundTrip[duty.Type](t, name); encoded != name || duty.Type(expected).String() != name {
 			t.Errorf("%q encodes to %q, and type %d is %s", name, encoded, expected, duty.Type(expected))
 		}

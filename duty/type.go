@@ -22,7 +22,9 @@ const (
 	TypeCount
 )
 
-var typeNames = [TypeCount]string{"proposer", "attester", "aggregator", "sync_message", "sync_contribution", "payload_attester"}
+var typeNames = [TypeCount]string{
+	"proposer", "attester", "aggregator", "sync_message", "sync_contribution", "payload_attester",
+}
 
 // ParseType returns the type with the given API name, such as "sync_message".
 func ParseType(name string) (Type, error) {

@@ -15,8 +15,8 @@ var elementBoundary = []byte(`},{"index":`)
 
 // DecodeValidators reads a JSON array, and calls visit for each element. visit must clone its argument to retain it.
 //
-// jx decodes a byte slice in two thirds of the time of a reader, so each part that has arrived is decoded as an array of
-// its own. A list without an elementBoundary is one part.
+// jx decodes a byte slice in two thirds of the time of a reader, so each part that has arrived is decoded as an array
+// of its own. A list without an elementBoundary is one part.
 func DecodeValidators(reader io.Reader, visit func(*ValidatorStatus)) error {
 	const bufferBytes = 256 << 10
 	scanner := bufio.NewScanner(reader)

@@ -14,14 +14,19 @@ import (
 )
 
 var listedValidators = []duty.ValidatorStatus{
-	{Index: new(duty.ValidatorIndex(1)), Cluster: `},{"index":`, State: duty.ValidatorExited, ExitEpoch: new(duty.Epoch(9))},
+	{
+		Index: new(duty.ValidatorIndex(1)), Cluster: `},{"index":`, State: duty.ValidatorExited,
+		ExitEpoch: new(duty.Epoch(9)),
+	},
 	{Index: new(duty.ValidatorIndex(2)), Cluster: `},{`, State: duty.ValidatorActive, Fenced: true},
 	{Index: new(duty.ValidatorIndex(3)), State: duty.ValidatorActive},
 	{PublicKey: duty.PublicKey{1}, Cluster: "a", State: duty.ValidatorUnknown},
 }
 
 func decodeValidators(reader io.Reader) (validators []duty.ValidatorStatus, err error) {
-	err = duty.DecodeValidators(reader, func(status *duty.ValidatorStatus) { validators = append(validators, status.Clone()) })
+	err = duty.DecodeValidators(reader, func(status *duty.ValidatorStatus) {
+		validators = append(validators, status.Clone())
+	})
 	return validators, err
 }
 

@@ -24,8 +24,8 @@ type ValidatorStatus struct {
 	ExitEpoch       *Epoch `json:"exit_epoch,omitempty"`
 }
 
-// MinimalPreference is the value of the header Prefer for which /v1/validators omits the epochs, and the public key of a
-// validator with an index.
+// MinimalPreference is the value of the header Prefer for which /v1/validators omits the epochs, and the public key of
+// a validator with an index.
 const MinimalPreference = "return=minimal"
 
 // Clone returns a copy that shares no pointer with s.

@@ -31,8 +31,8 @@ func (s *ValidatorStatus) AppendJSON(buffer []byte) []byte {
 	return append(buffer, '}')
 }
 
-// appendEscaped escapes HTML and replaces invalid UTF-8, as encoding/json does. A jx.Writer is allocated on the heap, so
-// only a text that may need an escape gets one.
+// appendEscaped escapes HTML and replaces invalid UTF-8, as encoding/json does. A jx.Writer is allocated on the heap,
+// so only a text that may need an escape gets one.
 func appendEscaped(buffer []byte, text string) []byte {
 	for _, character := range []byte(text) {
 		isPlain := character >= 'A' && character <= 'z' || character >= '-' && character <= ':'

@@ -14,7 +14,8 @@ func TestValidatorStatusCodecMatchesTheFieldTags(t *testing.T) {
 		{PublicKey: duty.PublicKey{1}, State: duty.ValidatorUnknown},
 		{Index: new(duty.ValidatorIndex(0)), State: duty.ValidatorUnknown},
 		{
-			Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{2}, Cluster: "<a&\"é\\\u2028>", State: duty.ValidatorExited,
+			Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{2}, Cluster: "<a&\"é\\\u2028>",
+			State:           duty.ValidatorExited,
 			ActivationEpoch: new(duty.Epoch(0)), ExitEpoch: new(duty.Epoch(9)), Fenced: true,
 		},
 	} {

@@ -41,14 +41,17 @@ func TestFallbackHasEachFaultOnAFirstAndOnASecondUpstream(t *testing.T) {
 func TestShortScenariosLastUnder50Seconds(t *testing.T) {
 	for _, name := range []string{"demo", "fallback", "restarts", "replicas"} {
 		if scenario := expandScenario(t, name, 1).Scenario; scenario.GetEndTime()-scenario.GetLaunchTime() > 46*time.Second {
-			t.Errorf("%s lasts %s without its setup and its check, expected at most 46s", name, scenario.GetEndTime()-scenario.GetLaunchTime())
+			t.Errorf("%s lasts %s without its setup and its check, expected at most 46s",
+				name, scenario.GetEndTime()-scenario.GetLaunchTime())
 		}
 	}
 }
 
 func TestChaosDrawsEachFaultThatProcessesSupport(t *testing.T) {
 	// Suspends and partitions need another tool, a revert needs a fixed time, and chaos has no time servers.
-	isDrawn := map[string]bool{"suspend": true, "partition": true, "revert": true, "time_server_error": true, "time_server_down": true}
+	isDrawn := map[string]bool{
+		"suspend": true, "partition": true, "revert": true, "time_server_error": true, "time_server_down": true,
+	}
 	for seed := range uint64(20) {
 		for _, fault := range expandScenario(t, "chaos", seed).Faults {
 			isDrawn[string(fault.Kind)], isDrawn[string(fault.Mode)] = true, true

@@ -17,7 +17,8 @@ func TestMajorityReplacesAnUnconfirmedChainAndKeepsItsRecords(t *testing.T) {
 			runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
 				require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain}))
 				for _, node := range f.nodes[1:] {
-					require.NoError(t, node.AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff, End: f.getChain().GetSlotStart(returnSlot)}))
+					require.NoError(t,
+						node.AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff, End: f.getChain().GetSlotStart(returnSlot)}))
 				}
 				isOnMajorityChain := func() bool {
 					return f.scheduler.GetStatus().Chain.GenesisValidatorsRoot == f.getChain().GetSpec().GenesisValidatorsRoot

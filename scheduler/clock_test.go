@@ -30,7 +30,8 @@ func (f *fixture) assertClockSuspect(expectedPart string) {
 func TestClockStepAcrossRestartsFiresInsideTheTrueSlot(t *testing.T) {
 	// Only the duties that are inside their slot on both clocks fire while the step lasts.
 	for stepMilliseconds, firedTypes := range map[int][]duty.Type{
-		5_000: {duty.Proposer, duty.Attester, duty.SyncMessage}, 9_000: {duty.Proposer}, -5_000: {duty.Proposer, duty.Attester},
+		5_000: {duty.Proposer, duty.Attester, duty.SyncMessage}, 9_000: {duty.Proposer},
+		-5_000:     {duty.Proposer, duty.Attester},
 		14_400_000: nil,
 	} {
 		runWithFixture(t, 1, configureMainnetSlots, func(_ *testing.T, f *fixture) {
@@ -67,7 +68,9 @@ func TestClockThatIsSecondsFastAtARebootIsReported(t *testing.T) {
 func TestClockIsUsedWithinARoundTripOfARebootWithoutANewBlock(t *testing.T) {
 	configure := func(config *beacontest.Config) {
 		configureMainnetSlots(config)
-		config.ZeroSyncDistance, config.Chain.Periods = true, []beacontest.Period{{StartSlot: startSlot - 5, EndSlot: boundarySlot}}
+		config.ZeroSyncDistance, config.Chain.Periods = true, []beacontest.Period{
+			{StartSlot: startSlot - 5, EndSlot: boundarySlot},
+		}
 	}
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		f.lossBudget = 3 * attestersPerSlot // The reboot fences the attestations.
@@ -100,7 +103,9 @@ func TestClockIsAcceptedByLateBlocksWithASyncDistanceOfZero(t *testing.T) {
 func TestClockIgnoresAChangeOfTheSyncDistanceConvention(t *testing.T) {
 	configure := func(config *beacontest.Config) {
 		config.ImportDelay, config.Chain.EmptySlotProbability = 700*time.Millisecond, 0.2
-		config.Faults = []beacontest.Fault{{Kind: beacontest.FaultSyncDistanceChange, Start: time.Duration(boundarySlot) * slotDuration}}
+		config.Faults = []beacontest.Fault{
+			{Kind: beacontest.FaultSyncDistanceChange, Start: time.Duration(boundarySlot) * slotDuration},
+		}
 	}
 	runWithFixture(t, 1, configure, func(_ *testing.T, f *fixture) {
 		f.startScheduler()
@@ -138,7 +143,9 @@ func TestClockFromBeforeAStepIsNotSlewedWithTheWallClock(t *testing.T) {
 
 func TestClockThatIsHoursFastWithItsUpstreamAtARebootEmitsNothingUntilCorrected(t *testing.T) {
 	configure := func(config *beacontest.Config) {
-		config.Faults = []beacontest.Fault{{Kind: beacontest.FaultWrongClock, Step: 4 * time.Hour, End: time.Duration(startSlot+5) * slotDuration}}
+		config.Faults = []beacontest.Fault{
+			{Kind: beacontest.FaultWrongClock, Step: 4 * time.Hour, End: time.Duration(startSlot+5) * slotDuration},
+		}
 	}
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		f.rebootHost()

@@ -40,7 +40,8 @@ func (s *Scheduler) QueryFilteredDuty(
 	// Until its lookup, a validator of clusterIDs is known under only one of its names.
 	mayHideValidator := func(id string) bool {
 		hasUnconfirmed, isLookupPending := snapshot.Registry.GetClusterLookupState(record.NewClusterKey(id))
-		return isLookupPending || (hasUnconfirmed && snapshot.QueryDuties(elapsed, dutyType, slot, id).Status == duty.Unresolved)
+		return isLookupPending ||
+			(hasUnconfirmed && snapshot.QueryDuties(elapsed, dutyType, slot, id).Status == duty.Unresolved)
 	}
 	if snapshot.Registry.NeedsRefresh() && slices.ContainsFunc(clusterIDs, mayHideValidator) {
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonFetching}

@@ -49,8 +49,8 @@ type Config struct {
 	// Retention is how long records are kept.
 	Retention time.Duration
 	// CommitLead saves each batch this long before its due time, at most one slot ahead, which takes the disk's sync
-	// off the firing path. It is off because such a record spends its duties, so a stop, a crash or a reorg within the lead
-	// costs that batch. Set it to the sync's p99 if DataDir shares a busy disk. See journal/commit-lead.md.
+	// off the firing path. It is off because such a record spends its duties, so a stop, a crash or a reorg within the
+	// lead costs that batch. Set it to the sync's p99 if DataDir shares a busy disk. See journal/commit-lead.md.
 	CommitLead time.Duration
 
 	// MaxDrift bounds the error of the wall clock.
@@ -79,7 +79,13 @@ func (c Config) applyDefaults() Config {
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.MaxDrift = cmp.Or(c.MaxDrift, DefaultMaxDrift)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	c.DutyOffsets, c.BeaconNodes, c.BeaconHeaders = maps.Clone(c.DutyOffsets), slices.Clone(c.BeaconNodes), cloneHeaders(c.BeaconHeaders)
+	c.DutyOffsets, c.BeaconNodes, c.BeaconHeaders = maps.Clone(
+		c.DutyOffsets,
+	), slices.Clone(
+		c.BeaconNodes,
+	), cloneHeaders(
+		c.BeaconHeaders,
+	)
 	return c
 }
 
@@ -97,7 +103,8 @@ func (c Config) validate() error {
 	case len(c.BeaconNodes)+len(c.Upstreams) == 0:
 		return errors.New("beacon-nodes is required")
 	case len(c.BeaconNodes)+len(c.Upstreams) > maxBeaconNodeCount:
-		return fmt.Errorf("beacon-nodes has %d URLs, the limit is %d", len(c.BeaconNodes)+len(c.Upstreams), maxBeaconNodeCount)
+		return fmt.Errorf("beacon-nodes has %d URLs, the limit is %d",
+			len(c.BeaconNodes)+len(c.Upstreams), maxBeaconNodeCount)
 	case c.Retention < 0:
 		return fmt.Errorf("retention %s is negative", c.Retention)
 	case c.CommitLead < 0:

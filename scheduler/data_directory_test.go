@@ -97,7 +97,8 @@ func TestDeletedRuntimeDirectoryNamesTheSystemdSetting(t *testing.T) {
 		require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
-		if reasons := fmt.Sprint(f.scheduler.GetStatus().NotReadyReasons); !strings.Contains(reasons, "RuntimeDirectoryPreserve=yes") {
+		reasons := fmt.Sprint(f.scheduler.GetStatus().NotReadyReasons)
+		if !strings.Contains(reasons, "RuntimeDirectoryPreserve=yes") {
 			t.Errorf("not ready because of %s, expected a reason that names RuntimeDirectoryPreserve=yes", reasons)
 		}
 	})
@@ -111,7 +112,9 @@ func TestProcessThatRegainsItsDirectoryRepeatsNothingOfTheOtherHolder(t *testing
 		require.NoError(t, os.Rename(f.config.DataDir, filepath.Join(t.TempDir(), "moved")))
 		other, err := scheduler.New(f.config)
 		require.NoError(t, err)
-		subscription, err := other.Subscribe(scheduler.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot), Types: []duty.Type{duty.Attester}})
+		subscription, err := other.Subscribe(scheduler.SubscribeOptions{
+			FromSlot: new(slot), ToSlot: new(slot), Types: []duty.Type{duty.Attester},
+		})
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
@@ -139,8 +142,10 @@ func TestRebootIsNotSafeInTheEpochOfADeletedDirectory(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		assertRebootIsSafe := func(slot duty.Slot, expected bool) {
 			f.sleepUntil(slot, 0)
-			if status := f.scheduler.GetStatus().Store; (status.RebootCost == "") != expected || status.RebootSafeUntil.IsZero() == expected {
-				t.Errorf("slot %d: reboot cost %q, safe until %s; expected safe = %t", slot, status.RebootCost, status.RebootSafeUntil, expected)
+			status := f.scheduler.GetStatus().Store
+			if (status.RebootCost == "") != expected || status.RebootSafeUntil.IsZero() == expected {
+				t.Errorf("slot %d: reboot cost %q, safe until %s; expected safe = %t",
+					slot, status.RebootCost, status.RebootSafeUntil, expected)
 			}
 		}
 		f.startScheduler()

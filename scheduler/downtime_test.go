@@ -30,7 +30,8 @@ func (f *fixture) readDuties(dutyType duty.Type, slot duty.Slot) (recorded []dut
 	return recorded, isUnknown
 }
 
-// assertStoredDuties requires the canonical duties of a type and slot, or with isUnknown only an event without validators.
+// assertStoredDuties requires the canonical duties of a type and slot, or with isUnknown only an event without
+// validators.
 func (f *fixture) assertStoredDuties(dutyType duty.Type, slot duty.Slot, isUnknown bool) {
 	f.t.Helper()
 	var expected []duty.ValidatorIndex
@@ -69,12 +70,17 @@ func TestDowntimeOfAnEarlierEpochIsUnknownAfterAReorg(t *testing.T) {
 
 func TestForkedUpstreamDoesNotReplaceTheDowntimeOfAnEarlierEpoch(t *testing.T) {
 	runDowntime(t, 3, boundarySlot+2, func(f *fixture) {
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultMinorityFork, Start: f.getElapsed(), Depth: 64, Probability: 1}))
+		require.NoError(t,
+			f.nodes[0].AddFault(beacontest.Fault{
+				Kind: beacontest.FaultMinorityFork, Start: f.getElapsed(), Depth: 64, Probability: 1,
+			}))
 	}, false)
 }
 
 func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
-	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, func(c *beacontest.Config) {
+		c.Chain.FuluEpoch = duty.FarFutureEpoch
+	}, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot-2, 0)
 		f.stopScheduler()
@@ -95,8 +101,8 @@ func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
 	})
 }
 
-// runResumeBeforeFulu restarts the scheduler after an epoch's start, and checks the proposals that its subscriber receives.
-// Each request for proposers takes proposerLatency after the restart.
+// runResumeBeforeFulu restarts the scheduler after an epoch's start, and checks the proposals that its subscriber
+// receives. Each request for proposers takes proposerLatency after the restart.
 func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration, losesMarker bool) {
 	configure := func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
@@ -123,7 +129,8 @@ func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration, losesMarke
 			f.assertMissed(duty.Proposer, slot, duty.ReasonNoRecord, false)
 			f.assertStoredDuties(duty.Proposer, slot, losesMarker)
 		}
-		if events := f.listDutyEvents(duty.SyncContribution, boundarySlot+5); len(events) != 1 || events[0].Status != duty.Fired {
+		events := f.listDutyEvents(duty.SyncContribution, boundarySlot+5)
+		if len(events) != 1 || events[0].Status != duty.Fired {
 			t.Errorf("the events after the fence are %v, expected a firing", listOutcomes(events))
 		}
 	})
@@ -138,7 +145,9 @@ func TestResumedStreamReportsProposalsThatResolveLateAsUnknown(t *testing.T) {
 }
 
 func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyInAGap(t *testing.T) {
-	for lastStartSlot, expected := range map[duty.Slot]duty.Reason{boundarySlot + 6: duty.ReasonDeadline, boundarySlot + 3*32 + 6: duty.ReasonNoRecord} {
+	for lastStartSlot, expected := range map[duty.Slot]duty.Reason{
+		boundarySlot + 6: duty.ReasonDeadline, boundarySlot + 3*32 + 6: duty.ReasonNoRecord,
+	} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			isAssigned := func(v duty.Validator) bool {
 				return slices.ContainsFunc(defaultTypes, func(dutyType duty.Type) bool {
@@ -153,7 +162,9 @@ func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyInAGap(t *testing.T) {
 				f.stopScheduler()
 			}
 			f.startScheduler()
-			for slot, reason := range map[duty.Slot]duty.Reason{startSlot - 2: duty.ReasonNoRecord, startSlot + 1: duty.ReasonDeadline, lastStartSlot - 7: expected} {
+			for slot, reason := range map[duty.Slot]duty.Reason{
+				startSlot - 2: duty.ReasonNoRecord, startSlot + 1: duty.ReasonDeadline, lastStartSlot - 7: expected,
+			} {
 				subscription, err := f.scheduler.Subscribe(scheduler.SubscribeOptions{FromSlot: &slot, ToSlot: &slot})
 				require.NoError(t, err)
 				if event, err := subscription.Next(t.Context()); err != nil || event.Reason != reason {
@@ -240,7 +251,8 @@ func TestDowntimeOfAFinalizedEpochReportsUnresolvedValidators(t *testing.T) {
 
 func TestDowntimeBesideASlowUpstreamReportsUnresolvedValidators(t *testing.T) {
 	runStopWithUnresolvedAdditions(t, boundarySlot+2, func(f *fixture) {
-		require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultSlow, Start: f.getElapsed(), Delay: slotDuration / 2}))
+		require.NoError(f.t,
+			f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultSlow, Start: f.getElapsed(), Delay: slotDuration / 2}))
 	})
 }
 
@@ -250,7 +262,8 @@ func TestDowntimeReportsUnresolvedValidatorsButNotThoseThatTheStartAdds(t *testi
 	}
 }
 
-// runStopWithUnresolvedAdditions adds all validators but some attesters of the slot that it checks, and calls change in the downtime.
+// runStopWithUnresolvedAdditions adds all validators but some attesters of the slot that it checks, and calls change in
+// the downtime.
 func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot, change func(*fixture)) {
 	checkSlotAfterUnresolvedAdditions(t, startSlot+5, restartSlot, change)
 }
@@ -270,7 +283,9 @@ func TestDowntimeBesideARefusedEpochReportsUnresolvedValidators(t *testing.T) {
 func checkSlotAfterUnresolvedAdditions(t *testing.T, missedSlot, restartSlot duty.Slot, change func(*fixture)) {
 	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 		unlisted := f.listAssigned(duty.Attester, missedSlot, f.getElapsed())[1:4]
-		validators := slices.DeleteFunc(f.config.Validators, func(v duty.Validator) bool { return slices.Contains(unlisted, v.Index) })
+		validators := slices.DeleteFunc(f.config.Validators, func(v duty.Validator) bool {
+			return slices.Contains(unlisted, v.Index)
+		})
 		f.config.Validators = validators[:1]
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
@@ -287,8 +302,11 @@ func checkSlotAfterUnresolvedAdditions(t *testing.T, missedSlot, restartSlot dut
 		f.sleepUntil(restartSlot+2, 0)
 		for _, dutyType := range defaultTypes {
 			recorded, isUnknown := f.readDuties(dutyType, missedSlot)
-			expected := slices.DeleteFunc(slices.Clone(f.listAssigned(dutyType, missedSlot, f.getElapsed())), func(index duty.ValidatorIndex) bool { return slices.Contains(unlisted, index) })
-			isWrong := slices.ContainsFunc(recorded, func(index duty.ValidatorIndex) bool { return !slices.Contains(expected, index) })
+			expected := slices.DeleteFunc(slices.Clone(f.listAssigned(dutyType, missedSlot, f.getElapsed())),
+				func(index duty.ValidatorIndex) bool { return slices.Contains(unlisted, index) })
+			isWrong := slices.ContainsFunc(recorded, func(index duty.ValidatorIndex) bool {
+				return !slices.Contains(expected, index)
+			})
 			if len(expected) == 0 || isWrong || isUnknown == slices.Equal(recorded, expected) {
 				t.Errorf("after a start in slot %d, the downtime has the %s duties of %v and unknown %t, expected %v or unknown",
 					restartSlot, dutyType, recorded, isUnknown, expected)
@@ -323,7 +341,8 @@ func TestSubscriberReceivesEachTypeOfACorrectedDowntimeThatIsNotStoredYet(t *tes
 
 func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 	for name, slots := range map[string][2]duty.Slot{
-		"before the stop": {6, 14}, "in the downtime": {12, 14}, "after the start": {20, 14}, "before a long downtime": {6, 34}, "in a long downtime": {12, 34},
+		"before the stop": {6, 14}, "in the downtime": {12, 14}, "after the start": {20, 14},
+		"before a long downtime": {6, 34}, "in a long downtime": {12, 34},
 	} {
 		reorgSlot, restartSlot := boundarySlot+slots[0], boundarySlot+slots[1]
 		t.Run(name, func(t *testing.T) {
@@ -334,14 +353,17 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 					isPrefetched = f.queryAttesters(boundarySlot+32) == ""
 					f.stopScheduler()
 				}
-				actions := map[duty.Slot]func(){reorgSlot: f.injectReorg, boundarySlot + 10: stopScheduler, restartSlot: f.startScheduler}
+				actions := map[duty.Slot]func(){
+					reorgSlot: f.injectReorg, boundarySlot + 10: stopScheduler, restartSlot: f.startScheduler,
+				}
 				for _, slot := range slices.Sorted(maps.Keys(actions)) {
 					f.sleepUntil(slot, 0)
 					actions[slot]()
 				}
 				f.sleepUntil(max(boundarySlot+33, restartSlot+2), 0)
 				reasons := map[duty.ValidatorIndex][]duty.Reason{}
-				for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Epoch: new(f.getChain().GetEpoch(boundarySlot)), Type: new(duty.Attester)}) {
+				for event, err := range store.ReadRecords(f.config.DataDir,
+					store.Filter{Epoch: new(f.getChain().GetEpoch(boundarySlot)), Type: new(duty.Attester)}) {
 					require.NoError(t, err)
 					for _, index := range event.Validators {
 						reasons[index] = append(reasons[index], event.Reason)
@@ -356,7 +378,8 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 				}
 				for _, validator := range f.config.Validators {
 					if own := reasons[validator.Index]; len(own) == 0 || len(own) > 1 && slices.Contains(own, duty.ReasonReorg) {
-						t.Fatalf("validator %d has records with the reasons %q, expected at least one, and reorg only alone", validator.Index, own)
+						t.Fatalf("validator %d has records with the reasons %q, expected at least one, and reorg only alone",
+							validator.Index, own)
 					}
 				}
 			})
@@ -365,7 +388,9 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 }
 
 func TestEndedEpochDoesNotDelayTheVoteAfterAReboot(t *testing.T) {
-	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, func(c *beacontest.Config) {
+		c.Chain.FuluEpoch = duty.FarFutureEpoch
+	}, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		var durations []time.Duration
 		for _, slot := range []duty.Slot{boundarySlot - 2, boundarySlot + 6} {
@@ -435,7 +460,8 @@ func TestLongDowntimeReportsTheDutiesOfItsLastEpoch(t *testing.T) {
 			f.startScheduler()
 			f.sleepUntil(slot+6, 0)
 			var recorded, expected []duty.ValidatorIndex
-			for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(slot), Type: new(duty.Attester)}) {
+			for event, err := range store.ReadRecords(f.config.DataDir,
+				store.Filter{Slot: new(slot), Type: new(duty.Attester)}) {
 				require.NoError(t, err)
 				recorded = append(recorded, event.Validators...)
 			}
@@ -444,19 +470,25 @@ func TestLongDowntimeReportsTheDutiesOfItsLastEpoch(t *testing.T) {
 			}
 			isLogged := strings.Contains(recorder.readLogs(), fmt.Sprintf(`"proposal missed" slot=%d `, slot))
 			if !slices.Equal(recorded, expected) || isLogged == isReboot {
-				t.Errorf("reboot %t: the record has validators %v, expected %v; the proposal is logged: %t", isReboot, recorded, expected, isLogged)
+				t.Errorf("reboot %t: the record has validators %v, expected %v; the proposal is logged: %t",
+					isReboot, recorded, expected, isLogged)
 			}
 		})
 	}
 }
 
 func TestSecondRestartBeforeFuluLeavesTheUnresolvedProposalsUnknown(t *testing.T) {
-	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, func(c *beacontest.Config) {
+		c.Chain.FuluEpoch = duty.FarFutureEpoch
+	}, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot-2, 0)
 		f.stopScheduler()
 		f.sleepUntil(boundarySlot+3, 0)
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", Start: f.getElapsed(), End: f.getElapsed() + slotDuration/2}))
+		require.NoError(t,
+			f.nodes[0].AddFault(beacontest.Fault{
+				Kind: beacontest.FaultError, Endpoint: "proposer", Start: f.getElapsed(), End: f.getElapsed() + slotDuration/2,
+			}))
 		for _, offset := range []time.Duration{slotDuration / 2, 3 * slotDuration} {
 			f.startScheduler()
 			f.sleepUntil(boundarySlot+3, offset)
@@ -475,7 +507,9 @@ func TestSecondRestartBeforeFuluLeavesTheUnresolvedProposalsUnknown(t *testing.T
 func TestLongDowntimeIsUnknownForAValidatorThatIsDepositedInIt(t *testing.T) {
 	const epoch, index = duty.Epoch(boundarySlot/32 + 6), 7
 	configure := func(c *beacontest.Config) {
-		c.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{index: {DepositEpoch: epoch - 5, ActivationEpoch: epoch, ExitEpoch: duty.FarFutureEpoch}}
+		c.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{
+			index: {DepositEpoch: epoch - 5, ActivationEpoch: epoch, ExitEpoch: duty.FarFutureEpoch},
+		}
 	}
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		f.startScheduler()
@@ -486,7 +520,8 @@ func TestLongDowntimeIsUnknownForAValidatorThatIsDepositedInIt(t *testing.T) {
 		f.sleepUntil(duty.Slot(epoch)*32+34, 0)
 		for slot := duty.Slot(epoch) * 32; slot < duty.Slot(epoch)*32+31; slot++ {
 			recorded, isUnknown := f.readDuties(duty.Attester, slot)
-			expected := slices.DeleteFunc(slices.Clone(f.listAssigned(duty.Attester, slot, f.getElapsed())), func(other duty.ValidatorIndex) bool { return other == index })
+			expected := slices.DeleteFunc(slices.Clone(f.listAssigned(duty.Attester, slot, f.getElapsed())),
+				func(other duty.ValidatorIndex) bool { return other == index })
 			if !isUnknown || !slices.Equal(recorded, expected) {
 				t.Errorf("slot %d has validators %v and unknown %t, expected %v and true", slot, recorded, isUnknown, expected)
 			}
@@ -507,7 +542,8 @@ func TestRestartAcrossADeadlineReportsUnresolvedDuties(t *testing.T) {
 		replayed, err := f.openSubscription(duty.SubscribeOptions{FromSlot: new(slot)}).Next(t.Context())
 		require.NoError(t, err)
 		if events := f.listDutyEvents(duty.Attester, slot); len(events) != 1 {
-			t.Errorf("the slot has the attester events %v and the reason %q, expected one miss", listOutcomes(events), replayed.Reason)
+			t.Errorf("the slot has the attester events %v and the reason %q, expected one miss",
+				listOutcomes(events), replayed.Reason)
 		}
 	})
 }

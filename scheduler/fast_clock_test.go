@@ -9,11 +9,20 @@ import (
 
 func TestClockThatIsHoursFastMovesNeitherTheCursorNorTheStore(t *testing.T) {
 	const faultSlot, correctionSlot = startSlot + 3, startSlot + 10
-	for faultName, kind := range map[string]beacontest.FaultKind{"a right upstream": "", "an outage": beacontest.FaultCutOff, "a shared clock": beacontest.FaultWrongClock} {
+	for faultName, kind := range map[string]beacontest.FaultKind{
+		"a right upstream": "", "an outage": beacontest.FaultCutOff, "a shared clock": beacontest.FaultWrongClock,
+	} {
 		for _, cause := range []string{"a step", "a restart", "a reboot"} {
 			configure := func(config *beacontest.Config) {
 				if kind != "" {
-					config.Faults = []beacontest.Fault{{Kind: kind, Step: 4 * time.Hour, Start: time.Duration(faultSlot) * slotDuration, End: time.Duration(correctionSlot) * slotDuration}}
+					config.Faults = []beacontest.Fault{
+						{
+							Kind:  kind,
+							Step:  4 * time.Hour,
+							Start: time.Duration(faultSlot) * slotDuration,
+							End:   time.Duration(correctionSlot) * slotDuration,
+						},
+					}
 				}
 			}
 			t.Run(cause+" with "+faultName, func(t *testing.T) {

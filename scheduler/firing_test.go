@@ -22,7 +22,9 @@ func TestEveryDutyFiresOnEachFork(t *testing.T) {
 		"across the fulu fork":  func(c *beacontest.Config) { c.Chain.FuluEpoch = 11 },
 		"across the gloas fork": func(c *beacontest.Config) { c.Chain.GloasEpoch = 11 },
 		"across a sync period":  func(c *beacontest.Config) { c.Chain.EpochsPerSyncPeriod = 11 },
-		"rare and late blocks":  func(c *beacontest.Config) { c.Chain.EmptySlotProbability, c.Chain.LateBlockProbability = 0.7, 0.5 },
+		"rare and late blocks": func(c *beacontest.Config) {
+			c.Chain.EmptySlotProbability, c.Chain.LateBlockProbability = 0.7, 0.5
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 2, configure, func(_ *testing.T, f *fixture) {
@@ -43,8 +45,10 @@ func TestEarlyWakeupNeitherRepeatsNorSkipsASlot(t *testing.T) {
 			f.assertFired(startSlot+1, boundarySlot+4, defaultTypes...)
 			for dutyType, localOffset := range map[duty.Type]int{duty.Proposer: 500, duty.Attester: 667, duty.Aggregator: 1333} {
 				event := f.listDutyEvents(dutyType, boundarySlot)[0]
-				if delay, expected := event.receivedAt.Sub(event.SlotStart), time.Duration(localOffset-offset)*time.Millisecond; delay != expected || event.Late || !event.Verified {
-					t.Errorf("clock offset %d ms: %s fired after %s, expected %s; late %t, verified %t", offset, dutyType, delay, expected, event.Late, event.Verified)
+				delay, expected := event.receivedAt.Sub(event.SlotStart), time.Duration(localOffset-offset)*time.Millisecond
+				if delay != expected || event.Late || !event.Verified {
+					t.Errorf("clock offset %d ms: %s fired after %s, expected %s; late %t, verified %t",
+						offset, dutyType, delay, expected, event.Late, event.Verified)
 				}
 			}
 		})
@@ -105,7 +109,8 @@ func TestReorgDuringSyncVoidsTheRecord(t *testing.T) {
 		f.injectReorg()
 		f.sleepUntil(startSlot+3, 0)
 		events := f.listDutyEvents(duty.Attester, startSlot+2)
-		if first, second := events[0], events[1]; first.Reason != duty.ReasonReorg || !first.Voided || second.Status != duty.Fired || !second.Late {
+		first, second := events[0], events[1]
+		if first.Reason != duty.ReasonReorg || !first.Voided || second.Status != duty.Fired || !second.Late {
 			t.Fatalf("outcomes %v, expected a voided record and then a late firing", listOutcomes(events))
 		}
 		f.assertSafety()
@@ -115,14 +120,19 @@ func TestReorgDuringSyncVoidsTheRecord(t *testing.T) {
 func TestDutyOffsetsOverrideAndDisableTypes(t *testing.T) {
 	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GloasEpoch = 1 }, func(t *testing.T, f *fixture) {
 		f.lossBudget = 2 * 16 // The sync contributions are disabled.
-		f.config.DutyOffsets = map[duty.Type]time.Duration{duty.PayloadAttester: 1200 * time.Millisecond, duty.SyncContribution: 1500 * time.Millisecond}
+		f.config.DutyOffsets = map[duty.Type]time.Duration{
+			duty.PayloadAttester: 1200 * time.Millisecond, duty.SyncContribution: 1500 * time.Millisecond,
+		}
 		f.startScheduler()
 		f.sleepUntil(startSlot+3, 0)
 		f.assertFired(startSlot, startSlot+2, duty.PayloadAttester)
-		if event := f.listDutyEvents(duty.PayloadAttester, startSlot)[0]; event.receivedAt.Sub(event.SlotStart) != 1200*time.Millisecond {
+		event := f.listDutyEvents(duty.PayloadAttester, startSlot)[0]
+		if event.receivedAt.Sub(event.SlotStart) != 1200*time.Millisecond {
 			t.Errorf("payload attestation fired after %s, expected 1.2s", event.receivedAt.Sub(event.SlotStart))
 		}
-		if disabled := f.scheduler.GetStatus().DisabledTypes; !slices.Equal(disabled, []duty.Type{duty.SyncContribution}) || len(f.listDutyEvents(duty.SyncContribution, startSlot)) > 0 {
+		disabled := f.scheduler.GetStatus().DisabledTypes
+		if !slices.Equal(disabled, []duty.Type{duty.SyncContribution}) ||
+			len(f.listDutyEvents(duty.SyncContribution, startSlot)) > 0 {
 			t.Errorf("disabled types %v, expected sync_contribution without events", disabled)
 		}
 	})

@@ -29,7 +29,8 @@ const (
 	startSlot duty.Slot = 340
 	// boundarySlot is the first slot of epoch 11.
 	boundarySlot duty.Slot = 352
-	// The default fixture has one proposer, 20 attesters and 16 sync committee members in a slot. The last two have two duties each.
+	// The default fixture has one proposer, 20 attesters and 16 sync committee members in a slot. The last two have two
+	// duties each.
 	attestersPerSlot, dutiesPerSlot = 20, 73
 )
 
@@ -59,10 +60,14 @@ type delivery struct {
 }
 
 // runWithFixture runs test in virtual time. configure can be nil.
-func runWithFixture(t *testing.T, upstreamCount int, configure func(*beacontest.Config), test func(*testing.T, *fixture)) {
+func runWithFixture(
+	t *testing.T, upstreamCount int, configure func(*beacontest.Config), test func(*testing.T, *fixture),
+) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		nodeConfig := beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), 640)}
+		nodeConfig := beacontest.Config{
+			Chain: beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), 640),
+		}
 		nodeConfig.LatencyP50 = 20 * time.Millisecond
 		nodeConfig.Chain.SlotDuration, nodeConfig.Chain.SyncCommitteeSize, nodeConfig.Chain.PayloadCommitteeSize = slotDuration, 16, 4
 		if configure != nil {
@@ -78,7 +83,8 @@ func runWithFixture(t *testing.T, upstreamCount int, configure func(*beacontest.
 			node, err := beacontest.New(nodeConfig)
 			require.NoError(t, err)
 			host := fmt.Sprintf("beacon%d.test", index)
-			transport[host], f.nodes, f.config.BeaconNodes = node, append(f.nodes, node), append(f.config.BeaconNodes, "http://"+host)
+			transport[host], f.nodes, f.config.BeaconNodes = node, append(f.nodes, node), append(f.config.BeaconNodes,
+				"http://"+host)
 		}
 		f.setFaults(`{}`)
 		require.NoError(t, scheduler.InitStore(f.config))
@@ -177,13 +183,16 @@ func (f *fixture) listDeliveries() []delivery {
 }
 
 func (f *fixture) listDutyEvents(dutyType duty.Type, slot duty.Slot) []delivery {
-	return slices.DeleteFunc(f.listDeliveries(), func(d delivery) bool { return d.Kind != duty.DutyEvent || d.Type != dutyType || d.Slot != slot })
+	return slices.DeleteFunc(f.listDeliveries(), func(d delivery) bool {
+		return d.Kind != duty.DutyEvent || d.Type != dutyType || d.Slot != slot
+	})
 }
 
 func (f *fixture) listAssigned(dutyType duty.Type, slot duty.Slot, instant time.Duration) []duty.ValidatorIndex {
 	truth := f.getChain()
 	epoch := truth.GetEpoch(slot)
-	return slices.Sorted(truth.GetDuties(dutyType, epoch, truth.GetCanonicalRoot(dutyType, epoch, instant)).GetValidators(slot))
+	return slices.Sorted(truth.GetDuties(dutyType, epoch,
+		truth.GetCanonicalRoot(dutyType, epoch, instant)).GetValidators(slot))
 }
 
 // assertFired checks that exactly the canonical duties of the types fired in each slot of [firstSlot, lastSlot].
@@ -199,8 +208,10 @@ func (f *fixture) assertFired(firstSlot, lastSlot duty.Slot, types ...duty.Type)
 				}
 			}
 			slices.Sort(fired)
-			if expected := f.listAssigned(dutyType, slot, f.getChain().GetDueTime(dutyType, slot)); !slices.Equal(fired, expected) {
-				f.t.Fatalf("%s of slot %d: fired %v, expected %v; outcomes %v", dutyType, slot, fired, expected, listOutcomes(events))
+			expected := f.listAssigned(dutyType, slot, f.getChain().GetDueTime(dutyType, slot))
+			if !slices.Equal(fired, expected) {
+				f.t.Fatalf("%s of slot %d: fired %v, expected %v; outcomes %v",
+					dutyType, slot, fired, expected, listOutcomes(events))
 			}
 		}
 	}
@@ -217,8 +228,10 @@ func listOutcomes(events []delivery) []string {
 
 func (f *fixture) assertMissed(dutyType duty.Type, slot duty.Slot, reason duty.Reason, isVoided bool) {
 	f.t.Helper()
-	if events := f.listDutyEvents(dutyType, slot); len(events) != 1 || events[0].Status != duty.Missed || events[0].Reason != reason || events[0].Voided != isVoided {
-		f.t.Fatalf("%s of slot %d: outcomes %v, expected missed/%s/voided=%t", dutyType, slot, listOutcomes(events), reason, isVoided)
+	events := f.listDutyEvents(dutyType, slot)
+	if len(events) != 1 || events[0].Status != duty.Missed || events[0].Reason != reason || events[0].Voided != isVoided {
+		f.t.Fatalf("%s of slot %d: outcomes %v, expected missed/%s/voided=%t",
+			dutyType, slot, listOutcomes(events), reason, isVoided)
 	}
 }
 
@@ -242,7 +255,8 @@ func (f *fixture) queryAttesters(slot duty.Slot) duty.Reason {
 func (f *fixture) assertQueryReason(slot duty.Slot, expected duty.Reason) {
 	f.t.Helper()
 	if reason := f.queryAttesters(slot); reason != expected {
-		f.t.Fatalf("attesters of slot %d in slot %d: reason %q, expected %q", slot, f.getChain().GetSlot(f.getElapsed()), reason, expected)
+		f.t.Fatalf("attesters of slot %d in slot %d: reason %q, expected %q",
+			slot, f.getChain().GetSlot(f.getElapsed()), reason, expected)
 	}
 }
 

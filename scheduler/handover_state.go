@@ -131,8 +131,8 @@ func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
 	}
 }
 
-// waitForAcceptedLookup precedes a reload. Until their lookup, accepted validators are known only by one name, so a list
-// that has the other would add them again, with the fence of an addition.
+// waitForAcceptedLookup precedes a reload. Until their lookup, accepted validators are known only by one name, so a
+// list that has the other would add them again, with the fence of an addition.
 func (s *Scheduler) waitForAcceptedLookup() {
 	for time.Since(s.handovers.acceptedAt) < acceptedLookupTimeout && s.actor.GetSnapshot().Registry.IsLookupPending() {
 		select {

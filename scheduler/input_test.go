@@ -53,7 +53,8 @@ func TestQueryOfAnInvalidTypeIsNotAnswered(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+1, 0)
 		set, single := f.scheduler.QueryDuties(duty.TypeCount, startSlot), f.scheduler.QueryDuty(duty.TypeCount, startSlot, 1)
-		if set.Status != duty.Unresolved || single.Status != duty.Unresolved || set.Reason != "invalid_type" || single.Reason != "invalid_type" {
+		if set.Status != duty.Unresolved || single.Status != duty.Unresolved || set.Reason != "invalid_type" ||
+			single.Reason != "invalid_type" {
 			t.Errorf("results %+v and %+v, expected unresolved for an invalid type", set, single)
 		}
 	})
@@ -102,10 +103,16 @@ func sumCounter(t *testing.T, registry *prometheus.Registry, name string) (sum i
 }
 
 func TestCountersStayExactWhileTheLogHandlerBlocksAndHedgesCancelRequests(t *testing.T) {
-	runWithFixture(t, 2, func(config *beacontest.Config) { config.LatencyP99 = 3 * time.Second }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 2, func(config *beacontest.Config) {
+		config.LatencyP99 = 3 * time.Second
+	}, func(t *testing.T, f *fixture) {
 		handler := blockingHandler{slog.DiscardHandler, make(chan struct{})}
 		registry, transport := prometheus.NewRegistry(), &countingTransport{RoundTripper: f.config.HTTPClient.Transport}
-		f.config.Logger, f.config.Registerer, f.config.HTTPClient = slog.New(handler), registry, &http.Client{Transport: transport}
+		f.config.Logger, f.config.Registerer, f.config.HTTPClient = slog.New(
+			handler,
+		), registry, &http.Client{
+			Transport: transport,
+		}
 		f.startScheduler()
 		f.sleepUntil(startSlot+300, 0)
 		var firedCount int64
@@ -117,8 +124,10 @@ func TestCountersStayExactWhileTheLogHandlerBlocksAndHedgesCancelRequests(t *tes
 		if counted := sumCounter(t, registry, "dutyd_duties_fired_total"); counted != firedCount || firedCount == 0 {
 			t.Errorf("%d of %d fired duties are counted", counted, firedCount)
 		}
-		if counted := sumCounter(t, registry, "dutyd_upstream_requests_total"); counted != transport.endedCount.Load() || transport.cancelledCount.Load() == 0 {
-			t.Errorf("%d of %d requests are counted, and %d were cancelled", counted, transport.endedCount.Load(), transport.cancelledCount.Load())
+		counted := sumCounter(t, registry, "dutyd_upstream_requests_total")
+		if counted != transport.endedCount.Load() || transport.cancelledCount.Load() == 0 {
+			t.Errorf("%d of %d requests are counted, and %d were cancelled",
+				counted, transport.endedCount.Load(), transport.cancelledCount.Load())
 		}
 		close(handler.unblocked)
 	})

@@ -19,9 +19,13 @@ func TestNewNamesTheInvalidValue(t *testing.T) {
 		"URL 2 repeats URL 1":      {BeaconNodes: []string{urls[0], urls[0] + "/"}},
 		"max-drift -1s":            {BeaconNodes: urls, MaxDrift: -time.Second},
 		"retention -1h":            {BeaconNodes: urls, Retention: -time.Hour},
-		"offset -1s of attester":   {BeaconNodes: urls, DutyOffsets: map[duty.Type]time.Duration{duty.Attester: -time.Second}},
-		"time-sources":             {BeaconNodes: urls, TimeSources: []string{"gps"}},
-		"validator 7 is listed in": {BeaconNodes: urls, Validators: []duty.Validator{{Index: 7, Cluster: "a"}, {Index: 7, Cluster: "b"}}},
+		"offset -1s of attester": {
+			BeaconNodes: urls, DutyOffsets: map[duty.Type]time.Duration{duty.Attester: -time.Second},
+		},
+		"time-sources": {BeaconNodes: urls, TimeSources: []string{"gps"}},
+		"validator 7 is listed in": {
+			BeaconNodes: urls, Validators: []duty.Validator{{Index: 7, Cluster: "a"}, {Index: 7, Cluster: "b"}},
+		},
 	} {
 		if _, err := scheduler.New(config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected it to contain %q", err, expected)
@@ -70,7 +74,8 @@ func TestCancellationStopsEverythingWithin100Milliseconds(t *testing.T) {
 		cancelledAt := time.Now()
 		f.stopScheduler()
 		if duration := time.Since(cancelledAt); duration != 0 {
-			t.Errorf("Run returned after %s of virtual time, so it waited for a timeout instead of joining its goroutines", duration)
+			t.Errorf("Run returned after %s of virtual time, so it waited for a timeout instead of joining its goroutines",
+				duration)
 		}
 		if events := f.listDutyEvents(duty.Attester, startSlot+4); len(events) != 0 {
 			t.Errorf("outcomes %v were delivered after cancellation", listOutcomes(events))

@@ -28,8 +28,10 @@ func TestNetworkOverridesAMajorityOfAnotherChain(t *testing.T) {
 
 func TestNamedNetworkRefusesUpstreamsOfAnotherChain(t *testing.T) {
 	for name, expected := range map[string]string{
-		"Mainnet": "1bfe95 and genesis time 1606824023 (32 slots of 12s", "hoodi": "99cb5f and genesis time 1742213400 (32 slots of 12s",
-		"sepolia": "9b8078 and genesis time 1655733600 (32 slots of 12s", "gnosis": "bb9d47 and genesis time 1638993340 (16 slots of 5s",
+		"Mainnet": "1bfe95 and genesis time 1606824023 (32 slots of 12s",
+		"hoodi":   "99cb5f and genesis time 1742213400 (32 slots of 12s",
+		"sepolia": "9b8078 and genesis time 1655733600 (32 slots of 12s",
+		"gnosis":  "bb9d47 and genesis time 1638993340 (16 slots of 5s",
 	} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			f.config.Network = name

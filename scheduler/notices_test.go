@@ -17,7 +17,9 @@ func TestRemovalOfAValidatorCausesAnEpochNotice(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
-		subscription, err := f.scheduler.Subscribe(duty.SubscribeOptions{Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice}})
+		subscription, err := f.scheduler.Subscribe(duty.SubscribeOptions{
+			Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice},
+		})
 		require.NoError(t, err)
 		defer subscription.Close()
 		countNotices := func() (noticeCount int) {
@@ -34,7 +36,8 @@ func TestRemovalOfAValidatorCausesAnEpochNotice(t *testing.T) {
 		_, err = f.scheduler.SetValidators(f.config.Validators[1:])
 		require.NoError(t, err)
 		if removalCount := countNotices(); initialCount != 1 || idleCount != 0 || removalCount != 1 {
-			t.Errorf("%d notices at first, %d without a change and %d after a removal, expected 1, 0 and 1", initialCount, idleCount, removalCount)
+			t.Errorf("%d notices at first, %d without a change and %d after a removal, expected 1, 0 and 1",
+				initialCount, idleCount, removalCount)
 		}
 		moved := slices.Clone(f.config.Validators[1:])
 		moved[0].Cluster = "other"
@@ -55,7 +58,10 @@ func (f *fixture) addUnresolvedValidator() {
 	all[0].Cluster, f.config.Validators = "beta", all[1:]
 	f.startScheduler()
 	f.sleepUntil(startSlot+2, 0)
-	require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Start: f.getElapsed(), Endpoint: beacontest.EndpointValidators}))
+	require.NoError(f.t,
+		f.nodes[0].AddFault(beacontest.Fault{
+			Kind: beacontest.FaultError, Start: f.getElapsed(), Endpoint: beacontest.EndpointValidators,
+		}))
 	_, err := f.scheduler.SetValidators(all)
 	require.NoError(f.t, err)
 }
@@ -63,8 +69,12 @@ func (f *fixture) addUnresolvedValidator() {
 func TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.addUnresolvedValidator()
-		for cluster, expected := range map[string]duty.Status{"alpha": duty.Resolved, "beta": duty.Unresolved, "": duty.Unresolved} {
-			subscription := f.openSubscription(duty.SubscribeOptions{Cluster: cluster, Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice}})
+		for cluster, expected := range map[string]duty.Status{
+			"alpha": duty.Resolved, "beta": duty.Unresolved, "": duty.Unresolved,
+		} {
+			subscription := f.openSubscription(duty.SubscribeOptions{
+				Cluster: cluster, Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice},
+			})
 			var notice duty.Event
 			for notice.Kind != duty.EpochNotice || notice.Epoch != f.getChain().GetEpoch(startSlot) {
 				var err error
@@ -72,7 +82,8 @@ func TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved(t *testing.T) {
 				require.NoError(t, err)
 			}
 			if notice.Status != expected || notice.DependentRoot.IsZero() != (expected == duty.Unresolved) {
-				t.Errorf("cluster %q: the notice is %s with root %s, expected %s", cluster, notice.Status, notice.DependentRoot, expected)
+				t.Errorf("cluster %q: the notice is %s with root %s, expected %s",
+					cluster, notice.Status, notice.DependentRoot, expected)
 			}
 		}
 	})
@@ -81,7 +92,9 @@ func TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved(t *testing.T) {
 func TestMoveOfAnUnresolvedValidatorCausesAnEpochNotice(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.addUnresolvedValidator()
-		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice}})
+		subscription := f.openSubscription(duty.SubscribeOptions{
+			Cluster: "alpha", Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice},
+		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		waitForNotice := func(status duty.Status) {
@@ -99,11 +112,16 @@ func TestMoveOfAnUnresolvedValidatorCausesAnEpochNotice(t *testing.T) {
 }
 
 func TestClusterReceivesEpochNoticesBeforeGenesis(t *testing.T) {
-	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GenesisTime = time.Now().Add(time.Minute) }, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: beacontest.EndpointSync}))
+	runWithFixture(t, 1, func(c *beacontest.Config) {
+		c.Chain.GenesisTime = time.Now().Add(time.Minute)
+	}, func(t *testing.T, f *fixture) {
+		require.NoError(t,
+			f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: beacontest.EndpointSync}))
 		f.config.Validators[0].Cluster = "alpha"
 		f.startScheduler()
-		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", Types: []duty.Type{duty.SyncMessage}, Notices: []duty.EventKind{duty.EpochNotice}})
+		subscription := f.openSubscription(duty.SubscribeOptions{
+			Cluster: "alpha", Types: []duty.Type{duty.SyncMessage}, Notices: []duty.EventKind{duty.EpochNotice},
+		})
 		for event := (duty.Event{}); event.Reason != duty.ReasonFetching; {
 			var err error
 			if event, err = subscription.Next(t.Context()); err != nil || event.Kind != duty.EpochNotice {
@@ -132,7 +150,8 @@ func (f *fixture) addManyUnresolvedClusters() {
 	f.addUnresolvedValidator()
 	validators := slices.Clone(f.config.Validators)
 	for index := range 257 {
-		validators = append(validators, duty.Validator{Index: duty.ValidatorIndex(1000 + index), Cluster: strconv.Itoa(index)})
+		validators = append(validators,
+			duty.Validator{Index: duty.ValidatorIndex(1000 + index), Cluster: strconv.Itoa(index)})
 	}
 	_, err := f.scheduler.SetValidators(validators)
 	require.NoError(f.t, err)
@@ -145,7 +164,9 @@ func TestStoredMissOfAnUnresolvedAdditionConcernsOnlyItsCluster(t *testing.T) {
 		f.sleepUntil(slot+2, 0)
 		for _, source := range []string{"memory", "store"} {
 			for cluster, expected := range map[string]int{"alpha": 0, "beta": len(defaultTypes), "": len(defaultTypes)} {
-				subscription, missCount := f.openSubscription(duty.SubscribeOptions{Cluster: cluster, FromSlot: new(slot), ToSlot: new(slot)}), 0
+				subscription, missCount := f.openSubscription(duty.SubscribeOptions{
+					Cluster: cluster, FromSlot: new(slot), ToSlot: new(slot),
+				}), 0
 				for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
 					if event.Reason == duty.ReasonUnresolved {
 						missCount++
@@ -158,7 +179,8 @@ func TestStoredMissOfAnUnresolvedAdditionConcernsOnlyItsCluster(t *testing.T) {
 			f.stopScheduler()
 			f.startScheduler()
 		}
-		for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(slot), Cluster: "alpha", Status: new(duty.Missed)}) {
+		for event, err := range store.ReadRecords(f.config.DataDir,
+			store.Filter{Slot: new(slot), Cluster: "alpha", Status: new(duty.Missed)}) {
 			t.Errorf("ReadRecords yields %+v, %v for cluster alpha, expected nothing", event, err)
 		}
 	})
@@ -167,7 +189,9 @@ func TestStoredMissOfAnUnresolvedAdditionConcernsOnlyItsCluster(t *testing.T) {
 func runUnresolvedAddition(t *testing.T, addValidators func(*fixture)) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		addValidators(f)
-		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", FromSlot: new(startSlot + 2), ToSlot: new(startSlot + 6)})
+		subscription := f.openSubscription(duty.SubscribeOptions{
+			Cluster: "alpha", FromSlot: new(startSlot + 2), ToSlot: new(startSlot + 6),
+		})
 		for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
 			if event.Kind == duty.DutyEvent && event.Status == duty.Missed {
 				t.Fatalf("cluster alpha received a %s event that is missed as %s", event.Type, event.Reason)

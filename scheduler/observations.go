@@ -73,7 +73,16 @@ func (d *driver) reportObservations() {
 func (d *driver) logConflicts(conflicts []dutyset.Conflict) {
 	if len(conflicts) > 0 {
 		first := conflicts[0]
-		d.config.Logger.Warn("validator is listed by public key and by index in different clusters; the key's cluster is used",
-			"validator", first.Index, "key_cluster", first.KeyCluster, "index_cluster", first.IndexCluster, "conflict_count", len(conflicts))
+		d.config.Logger.Warn(
+			"validator is listed by public key and by index in different clusters; the key's cluster is used",
+			"validator",
+			first.Index,
+			"key_cluster",
+			first.KeyCluster,
+			"index_cluster",
+			first.IndexCluster,
+			"conflict_count",
+			len(conflicts),
+		)
 	}
 }

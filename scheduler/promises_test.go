@@ -51,13 +51,15 @@ func (f *fixture) recordFaults(content string) {
 		slot := f.getChain().GetSlot(f.getElapsed())
 		f.run.clockOffset += step
 		f.run.clockSteps = append(f.run.clockSteps, plan.FaultConfig{
-			Kind: plan.FaultClockStep, Targets: []int{0}, Slot: uint64(slot), Offset: max(f.getElapsed(), 0) - f.getChain().GetSlotStart(slot), Parameters: plan.Parameters{Step: step},
+			Kind: plan.FaultClockStep, Targets: []int{0}, Slot: uint64(slot),
+			Offset: max(f.getElapsed(), 0) - f.getChain().GetSlotStart(slot), Parameters: plan.Parameters{Step: step},
 		})
 	}
 }
 
 // assertSafety applies the checker's rules to the run so far, as that of operator 0 in a cluster whose other operators
-// never start. The plan lacks the test's faults of the disk and the list, so a test that loses firings by them sets lossBudget.
+// never start. The plan lacks the test's faults of the disk and the list, so a test that loses firings by them sets
+// lossBudget.
 func (f *fixture) assertSafety() {
 	f.t.Helper()
 	chain, deliveries := f.getChain().GetConfig(), f.listDeliveries()
@@ -65,9 +67,11 @@ func (f *fixture) assertSafety() {
 	stream.Append(&history.Subscription{FirstSlot: deliveries[0].Slot, LastSlot: f.getChain().GetSlot(f.getElapsed()) - 1})
 	for _, received := range deliveries {
 		// The checker does not judge times while a wall clock is wrong, but these tests expect the earlier clock to be kept.
-		if elapsed := f.getChain().GetElapsed(received.receivedAt); received.Kind == duty.SlotEvent && received.receivedAt.Before(received.SlotStart) ||
+		elapsed := f.getChain().GetElapsed(received.receivedAt)
+		if received.Kind == duty.SlotEvent && received.receivedAt.Before(received.SlotStart) ||
 			received.Status == duty.Fired && f.getChain().GetSlot(elapsed) != received.Slot {
-			f.t.Fatalf("%s event %q of slot %d arrived %s after the slot's start", received.Kind, received.Status, received.Slot, received.receivedAt.Sub(received.SlotStart))
+			f.t.Fatalf("%s event %q of slot %d arrived %s after the slot's start",
+				received.Kind, received.Status, received.Slot, received.receivedAt.Sub(received.SlotStart))
 		}
 		if len(f.config.DutyOffsets) > 0 && received.Status == duty.Fired {
 			dueTime := f.getChain().GetDueTime(received.Type, received.Slot)
@@ -81,7 +85,9 @@ func (f *fixture) assertSafety() {
 		stream.Append(history.NewEvent(0, received.receivedAt.Sub(chain.GenesisTime), &received.Event, chain.GenesisTime))
 	}
 	f.recordStore()
-	observed := &history.History{GenesisTime: chain.GenesisTime, IsVirtualTime: true, Sources: []history.Source{&f.run, &stream}}
+	observed := &history.History{
+		GenesisTime: chain.GenesisTime, IsVirtualTime: true, Sources: []history.Source{&f.run, &stream},
+	}
 	firstSlot, currentSlot := max(deliveries[0].Slot+1, 2), f.getChain().GetSlot(f.getElapsed())
 	// The duties of the last two slots are not due yet, so only the second check counts losses.
 	result := f.checkSlots(observed, firstSlot, currentSlot+2)
@@ -94,7 +100,8 @@ func (f *fixture) assertSafety() {
 	}
 	if currentSlot > firstSlot {
 		if result = f.checkSlots(observed, firstSlot, currentSlot); result.AvoidableLossCount > f.lossBudget {
-			f.t.Fatalf("%d firings are lost avoidably, expected at most %d; the first is %+v", result.AvoidableLossCount, f.lossBudget, result.AvoidableLosses[0])
+			f.t.Fatalf("%d firings are lost avoidably, expected at most %d; the first is %+v",
+				result.AvoidableLossCount, f.lossBudget, result.AvoidableLosses[0])
 		}
 	}
 }
@@ -107,10 +114,13 @@ func (f *fixture) checkSlots(observed *history.History, firstSlot, endSlot duty.
 		chain: {slot_duration: %s, slots_per_epoch: %d, epochs_per_sync_period: %d}, topology: {validator_count: %d, cluster_count: 1},
 		clocks: {max_error: 0s}, daemon: {max_drift: %s, commit_lead: %s}, upstreams: {count: %d, per_operator: %[11]d}}`,
 		firstSlot, endSlot-firstSlot, chain.SlotDuration, math.MaxInt, chain.SlotDuration, chain.SlotsPerEpoch,
-		chain.EpochsPerSyncPeriod, chain.ValidatorCount, cmp.Or(f.config.MaxDrift, scheduler.DefaultMaxDrift), f.config.CommitLead, len(f.nodes)))
+		chain.EpochsPerSyncPeriod, chain.ValidatorCount, cmp.Or(f.config.MaxDrift,
+			scheduler.DefaultMaxDrift), f.config.CommitLead, len(f.nodes)))
 	require.NoError(f.t, err)
 	scenario.Chain.ShortSlotEpoch, scenario.Chain.ShortSlotDuration = chain.ShortSlotEpoch, chain.ShortSlotDuration
-	scenario.Faults = slices.DeleteFunc(slices.Clone(f.run.clockSteps), func(fault plan.FaultConfig) bool { return fault.Slot >= uint64(endSlot) })
+	scenario.Faults = slices.DeleteFunc(slices.Clone(f.run.clockSteps), func(fault plan.FaultConfig) bool {
+		return fault.Slot >= uint64(endSlot)
+	})
 	runPlan, err := plan.Expand(scenario)
 	require.NoError(f.t, err)
 	result, err := checker.Check(runPlan, observed, checker.WithNodes(f.nodes...))

@@ -7,7 +7,8 @@ import (
 )
 
 // QueryDuty returns a validator's duty in slot: assigned, not assigned, or unresolved. The current and the next
-// epoch can be answered, and the previous one if this process resolved it. It never blocks, allocates or causes a fetch.
+// epoch can be answered, and the previous one if this process resolved it. It never blocks, allocates or causes a
+// fetch.
 func (s *Scheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
 	return s.queryDuty(dutyType, slot, duty.Validator{Index: index})
 }

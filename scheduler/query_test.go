@@ -26,24 +26,33 @@ func TestQueryResults(t *testing.T) {
 		root := f.getChain().GetCanonicalRoot(duty.Attester, 11, f.getElapsed())
 		committee, _ := f.getChain().GetDuties(duty.Attester, 11, root).GetCommittee(index)
 		result := s.QueryDutyByPublicKey(duty.Aggregator, boundarySlot, beacontest.GetPublicKey(index))
-		if d := result.Definition; result.Status != duty.Assigned || result.DependentRoot != root || d.ValidatorIndex != index || d.Slot != boundarySlot ||
+		d := result.Definition
+		if result.Status != duty.Assigned || result.DependentRoot != root || d.ValidatorIndex != index ||
+			d.Slot != boundarySlot ||
 			d.CommitteeLength != committee.CommitteeLength || d.ValidatorCommitteeIndex != committee.ValidatorCommitteeIndex {
 			t.Errorf("assigned validator: %+v, expected committee %+v", result, committee)
 		}
-		if result := s.QueryDuty(duty.Attester, boundarySlot+1, index); result.Status != duty.NotAssigned || result.DependentRoot != root {
+		if result := s.QueryDuty(duty.Attester, boundarySlot+1, index); result.Status != duty.NotAssigned ||
+			result.DependentRoot != root {
 			t.Errorf("other slot: %+v, expected not_assigned with root %s", result, root)
 		}
 		if result := s.QueryDuty(duty.Attester, boundarySlot, 9999); result.Reason != duty.ReasonUnknownValidator {
 			t.Errorf("unmanaged validator: %+v, expected unknown_validator", result)
 		}
-		if result := s.QueryClusterDuties(duty.Attester, boundarySlot, "misspelled"); result.Status != duty.NotAssigned || result.Reason != duty.ReasonUnknownValidator {
+		if result := s.QueryClusterDuties(duty.Attester, boundarySlot, "misspelled"); result.Status != duty.NotAssigned ||
+			result.Reason != duty.ReasonUnknownValidator {
 			t.Errorf("unmanaged cluster: %+v, expected not_assigned with unknown_validator", result)
 		}
 		cluster := s.QueryClusterDuties(duty.Attester, boundarySlot, f.config.Validators[index].Cluster).Definitions
-		if cluster.Len() == 0 || cluster.At(0).ValidatorIndex != index || cluster.At(cluster.Len()-1).ValidatorIndex/4 != index/4 {
+		if cluster.Len() == 0 || cluster.At(0).ValidatorIndex != index ||
+			cluster.At(cluster.Len()-1).ValidatorIndex/4 != index/4 {
 			t.Errorf("cluster query returned %d definitions, expected those of validator %d's cluster", cluster.Len(), index)
 		}
-		if count := testing.AllocsPerRun(100, func() { s.QueryDuty(duty.Attester, boundarySlot, index); s.QueryDuties(duty.Attester, boundarySlot) }); count != 0 {
+		count := testing.AllocsPerRun(100, func() {
+			s.QueryDuty(duty.Attester, boundarySlot, index)
+			s.QueryDuties(duty.Attester, boundarySlot)
+		})
+		if count != 0 {
 			t.Errorf("queries made %v allocations, expected 0", count)
 		}
 	})
@@ -73,10 +82,12 @@ func TestQueriesDoNotWaitForASlowFetch(t *testing.T) {
 
 func TestReorgNeverYieldsAStaleAnswer(t *testing.T) {
 	for name, faults := range map[string][]beacontest.Fault{
-		"healthy":                 nil,
-		"old branch answers":      {{Kind: beacontest.FaultOldBranch, Delay: 3 * time.Second}},
-		"chain_reorg only":        {{Kind: beacontest.FaultReorgWithoutHead}},
-		"chain_reorg, old branch": {{Kind: beacontest.FaultReorgWithoutHead}, {Kind: beacontest.FaultOldBranch, Delay: 3 * time.Second}},
+		"healthy":            nil,
+		"old branch answers": {{Kind: beacontest.FaultOldBranch, Delay: 3 * time.Second}},
+		"chain_reorg only":   {{Kind: beacontest.FaultReorgWithoutHead}},
+		"chain_reorg, old branch": {
+			{Kind: beacontest.FaultReorgWithoutHead}, {Kind: beacontest.FaultOldBranch, Delay: 3 * time.Second},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {

@@ -62,7 +62,9 @@ func TestReplayFlagsTheSlotsOfADeletedDirectory(t *testing.T) {
 		f.sleepUntil(startSlot+3, 0)
 		require.NoError(t, os.RemoveAll(f.config.DataDir))
 		f.sleepUntil(startSlot+80, 0)
-		for slot, expected := range map[duty.Slot]duty.Reason{startSlot + 1: duty.ReasonNoRecord, startSlot + 5: duty.ReasonDeadline} {
+		for slot, expected := range map[duty.Slot]duty.Reason{
+			startSlot + 1: duty.ReasonNoRecord, startSlot + 5: duty.ReasonDeadline,
+		} {
 			subscription, err := f.scheduler.Subscribe(duty.SubscribeOptions{FromSlot: &slot})
 			require.NoError(t, err)
 			event, err := subscription.Next(t.Context())

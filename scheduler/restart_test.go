@@ -26,7 +26,9 @@ func (f *fixture) runUntilStop(slot duty.Slot) {
 }
 
 func TestRestartFiresStoredDutiesWhileTheUpstreamIsUnusable(t *testing.T) {
-	for _, fault := range []beacontest.Fault{{Kind: beacontest.FaultCutOff}, {Kind: beacontest.FaultHang}, {Kind: beacontest.FaultSlow, Delay: 3 * time.Second}} {
+	for _, fault := range []beacontest.Fault{
+		{Kind: beacontest.FaultCutOff}, {Kind: beacontest.FaultHang}, {Kind: beacontest.FaultSlow, Delay: 3 * time.Second},
+	} {
 		t.Run(string(fault.Kind), func(t *testing.T) {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 				f.runUntilStop(startSlot + 3)
@@ -62,7 +64,8 @@ func TestLostMarkerCostsNoAttestationOfALockedEpoch(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.runUntilStop(startSlot + 2)
 		if status := f.scheduler.GetStatus().Store; status.RebootCost != "" || status.RebootSafeUntil.IsZero() {
-			t.Fatalf("RebootCost is %q and RebootSafeUntil is %s, expected a locked epoch", status.RebootCost, status.RebootSafeUntil)
+			t.Fatalf("RebootCost is %q and RebootSafeUntil is %s, expected a locked epoch",
+				status.RebootCost, status.RebootSafeUntil)
 		}
 		require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
 		f.sleepUntil(startSlot+5, 0)
@@ -100,12 +103,15 @@ func TestSubscriberThatResumesReceivesTheDutiesOfTheDowntime(t *testing.T) {
 		if count := strings.Count(recorder.readLogs(), "reason=downtime"); count != downtimeSlotCount {
 			t.Errorf("%d proposals of the downtime are logged, expected %d", count, downtimeSlotCount)
 		}
-		if expected := fmt.Sprintf(`{reason="downtime",type="proposer"} %d`, downtimeSlotCount); !strings.Contains(recorder.readMetrics(), expected) {
+		if expected := fmt.Sprintf(`{reason="downtime",type="proposer"} %d`,
+			downtimeSlotCount); !strings.Contains(recorder.readMetrics(), expected) {
 			t.Errorf("the metrics lack %s", expected)
 		}
 		for slot := startSlot + 3; slot < boundarySlot+3; slot++ {
 			f.assertMissed(duty.Attester, slot, duty.ReasonDowntime, false)
-			if actual, expected := f.listDutyEvents(duty.Attester, slot)[0].Validators, f.listAssigned(duty.Attester, slot, f.getElapsed()); !slices.Equal(actual, expected) {
+			actual, expected := f.listDutyEvents(duty.Attester, slot)[0].Validators, f.listAssigned(duty.Attester, slot,
+				f.getElapsed())
+			if !slices.Equal(actual, expected) {
 				t.Errorf("slot %d: validators %v are missed, expected %v", slot, actual, expected)
 			}
 		}

@@ -72,7 +72,8 @@ type Scheduler struct {
 // and RuntimeDir, and refuses a directory that has a store or a rollback marker. Without it, the first Run treats
 // the directory as a lost disk and fires no attestation until the next epoch.
 func InitStore(config Config) error {
-	return actor.InitStore(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir}, host.New(nil))
+	return actor.InitStore(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir},
+		host.New(nil))
 }
 
 // New validates config and returns a scheduler. It starts no goroutine, does not open the store and registers no
@@ -84,7 +85,10 @@ func New(config Config) (*Scheduler, error) {
 	}
 	logQueue, logger := telemetry.NewLogQueue(config.Logger)
 	config.Logger = logger
-	s := &Scheduler{config: config, logQueue: logQueue, observations: newObservationQueue(), inputs: make(chan core.Input), started: make(chan struct{}), stopped: make(chan struct{})}
+	s := &Scheduler{
+		config: config, logQueue: logQueue, observations: newObservationQueue(), inputs: make(chan core.Input),
+		started: make(chan struct{}), stopped: make(chan struct{}),
+	}
 	s.handovers.releaseSemaphore = make(chan struct{}, 1)
 	var err error
 	if s.upstreams, err = newUpstreamPool(config); err != nil {
@@ -155,7 +159,10 @@ func (s *Scheduler) ReloadFaults() error {
 
 func (s *Scheduler) newActorConfig(network identity.Chain) actor.Config {
 	c := &s.config
-	machine := core.Config{UpstreamNames: s.upstreams.names, Network: network, MaxDrift: c.MaxDrift, DutyOffsets: c.DutyOffsets, Retention: c.Retention, Seed: rand.Uint64()}
+	machine := core.Config{
+		UpstreamNames: s.upstreams.names, Network: network, MaxDrift: c.MaxDrift, DutyOffsets: c.DutyOffsets,
+		Retention: c.Retention, Seed: rand.Uint64(),
+	}
 	machine.Firing.CommitLead = c.CommitLead
 	for _, source := range s.timeSources {
 		machine.TimeSourceNames = append(machine.TimeSourceNames, source.GetName())

@@ -27,7 +27,9 @@ func (s *Scheduler) OpenSubscription(ctx context.Context, options SubscribeOptio
 }
 
 // ReadDuty is QueryDuty or QueryDutyByPublicKey for [duty.Source].
-func (s *Scheduler) ReadDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator) (duty.Result, error) {
+func (s *Scheduler) ReadDuty(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
+) (duty.Result, error) {
 	if err := cmp.Or(s.checkAvailable(ctx), dutyType.Check()); err != nil {
 		return duty.Result{}, err
 	}
@@ -35,7 +37,9 @@ func (s *Scheduler) ReadDuty(ctx context.Context, dutyType duty.Type, slot duty.
 }
 
 // ReadDuties is QueryClusterDuties for [duty.Source].
-func (s *Scheduler) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+func (s *Scheduler) ReadDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
+) (duty.SetResult, error) {
 	if err := cmp.Or(s.checkAvailable(ctx), dutyType.Check()); err != nil {
 		return duty.SetResult{}, err
 	}

@@ -5,7 +5,9 @@ import "bifrost.internal/dutyd/duty"
 // GetStatus describes the node. It does not wait for the actor. The result's slices must not be modified.
 func (s *Scheduler) GetStatus() duty.NodeStatus {
 	status := s.getMachineStatus()
-	status.Validators, status.Subscribers = s.actor.GetSnapshot().Registry.CountValidators(status.Epoch), s.log.GetSubscribers()
+	status.Validators, status.Subscribers = s.actor.GetSnapshot().Registry.CountValidators(
+		status.Epoch,
+	), s.log.GetSubscribers()
 	s.handovers.addWarning(&status)
 	if status.Chain != nil {
 		status.Chain = new(*status.Chain)

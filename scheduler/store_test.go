@@ -41,8 +41,10 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 				f.stopScheduler()
 				f.startScheduler()
 				f.sleepUntil(startSlot+6, 0)
-				if status := f.scheduler.GetStatus(); status.Ready || !status.Store.FencedUntil.Equal(f.getChain().GetSpec().SlotStart(boundarySlot)) {
-					t.Errorf("ready %t and fenced until %s, expected a fence until the next epoch", status.Ready, status.Store.FencedUntil)
+				if status := f.scheduler.GetStatus(); status.Ready ||
+					!status.Store.FencedUntil.Equal(f.getChain().GetSpec().SlotStart(boundarySlot)) {
+					t.Errorf("ready %t and fenced until %s, expected a fence until the next epoch",
+						status.Ready, status.Store.FencedUntil)
 				}
 				if types := f.scheduler.GetStatus().ReadyTypes; slices.Contains(types, duty.Attester) || len(types) != 5 {
 					t.Errorf("ready types %v, expected all but attester", types)
@@ -61,7 +63,9 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 }
 
 func TestFiringResumesAfterADiskFault(t *testing.T) {
-	for faults, firstReason := range map[string]duty.Reason{`{"disk_full": true}`: duty.ReasonStoreError, `{"sync_stalled": true}`: duty.ReasonDeadline} {
+	for faults, firstReason := range map[string]duty.Reason{
+		`{"disk_full": true}`: duty.ReasonStoreError, `{"sync_stalled": true}`: duty.ReasonDeadline,
+	} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			f.lossBudget = 3 * dutiesPerSlot // The disk fails.
 			f.startScheduler()

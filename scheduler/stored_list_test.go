@@ -59,7 +59,8 @@ func TestRestartFindsChangesSinceTheListWasStored(t *testing.T) {
 		// The added validators are fenced for their first duties, and for the attestations of that epoch.
 		f.assertFired(18*32+5, 20*32-1, duty.Proposer, duty.Aggregator)
 		f.assertFired(19*32, 20*32-1, duty.Attester)
-		if counts, expected := f.scheduler.GetStatus().Validators, (duty.ValidatorCounts{Total: 640, Active: 639, Exited: 1}); counts != expected {
+		counts, expected := f.scheduler.GetStatus().Validators, (duty.ValidatorCounts{Total: 640, Active: 639, Exited: 1})
+		if counts != expected {
 			t.Errorf("counts %+v, expected %+v", counts, expected)
 		}
 	})

@@ -70,7 +70,9 @@ func TestReadErrorInsideAReplayedSlotIsReturnedBeforeItsRecords(t *testing.T) {
 		const slot = startSlot + 3
 		f.startScheduler()
 		f.sleepUntil(slot+6, slotDuration/10)
-		subscription := f.openSubscription(duty.SubscribeOptions{Cursor: f.listDutyEvents(duty.Attester, slot)[0].ID, Types: []duty.Type{duty.Aggregator}})
+		subscription := f.openSubscription(duty.SubscribeOptions{
+			Cursor: f.listDutyEvents(duty.Attester, slot)[0].ID, Types: []duty.Type{duty.Aggregator},
+		})
 
 		restoreFiles := f.replaceLogFiles(func(path string) error { return os.Mkdir(path, 0o700) })
 		event, err := subscription.Next(t.Context())
@@ -79,7 +81,8 @@ func TestReadErrorInsideAReplayedSlotIsReturnedBeforeItsRecords(t *testing.T) {
 		if !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.EINVAL) {
 			t.Fatalf("Next() = %s, %v; expected the error of the read", event.ID, err)
 		}
-		if event, err = subscription.Next(t.Context()); err != nil || event.ID != f.listDutyEvents(duty.Aggregator, slot)[0].ID {
+		event, err = subscription.Next(t.Context())
+		if err != nil || event.ID != f.listDutyEvents(duty.Aggregator, slot)[0].ID {
 			t.Fatalf("Next() = %s, %v; expected the aggregator event of slot %d", event.ID, err, slot)
 		}
 	})
@@ -107,7 +110,8 @@ func TestCloseEndsNextWhileAnotherSubscriptionReadsTheStore(t *testing.T) {
 		for index, subscription := range slices.Backward(subscriptions) {
 			subscription.Close() // This makes the goroutine runnable before it returns, or never.
 			buffer := make([]byte, 1<<20)
-			if blocked := findStacks(buffer[:runtime.Stack(buffer, true)], t.Name(), "(*Subscription).Next", "[select"); len(blocked) > index {
+			blocked := findStacks(buffer[:runtime.Stack(buffer, true)], t.Name(), "(*Subscription).Next", "[select")
+			if len(blocked) > index {
 				t.Fatalf("Next is still blocked after Close:\n%s", strings.Join(blocked, "\n\n"))
 			}
 			if err := <-results; !errors.Is(err, scheduler.ErrSubscriptionClosed) {

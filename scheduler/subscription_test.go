@@ -13,8 +13,9 @@ import (
 func TestSubscribeWarnsOfAnUnknownCluster(t *testing.T) {
 	var logs strings.Builder
 	node, err := scheduler.New(scheduler.Config{
-		BeaconNodes: []string{"http://127.0.0.1:1"}, DataDir: t.TempDir(), Validators: []duty.Validator{{Index: 1, Cluster: "alpha"}},
-		Logger: slog.New(slog.NewTextHandler(&logs, nil)),
+		BeaconNodes: []string{"http://127.0.0.1:1"}, DataDir: t.TempDir(),
+		Validators: []duty.Validator{{Index: 1, Cluster: "alpha"}},
+		Logger:     slog.New(slog.NewTextHandler(&logs, nil)),
 	})
 	require.NoError(t, err)
 	for cluster, isExpected := range map[string]bool{"": false, "alpha": false, "Alpha": true} {

@@ -49,7 +49,8 @@ func (r *telemetryRecorder) readLogs() string {
 
 func (r *telemetryRecorder) readMetrics() string {
 	response := httptest.NewRecorder()
-	promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{}).ServeHTTP(response,
+		httptest.NewRequest(http.MethodGet, "/", nil))
 	return response.Body.String()
 }
 
@@ -71,7 +72,8 @@ func TestEachWarningHasOneLogLineAndAMetric(t *testing.T) {
 				f.sleepUntil(startSlot+11, 0)
 				status := f.scheduler.GetStatus()
 				if !status.Ready || len(status.Warnings) != 1 || status.Warnings[0].Kind != kind {
-					t.Fatalf("not ready for %q with warnings %v, expected a ready node with one warning", status.NotReadyReasons, status.Warnings)
+					t.Fatalf("not ready for %q with warnings %v, expected a ready node with one warning",
+						status.NotReadyReasons, status.Warnings)
 				}
 				if kind == duty.WarningSplit {
 					for _, upstream := range status.Upstreams {
@@ -98,7 +100,10 @@ func TestProposalThatWasLostAsUnresolvedIsNamed(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.config.Validators = f.config.Validators[:320]
 		recorder := f.recordTelemetry()
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 6)}))
+		require.NoError(t,
+			f.nodes[0].AddFault(beacontest.Fault{
+				Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 6),
+			}))
 		f.startScheduler()
 		f.sleepUntil(startSlot+11, 0)
 		lostCount, unresolvedCount := 0, 0
@@ -107,14 +112,16 @@ func TestProposalThatWasLostAsUnresolvedIsNamed(t *testing.T) {
 				unresolvedCount++
 				if proposer := f.listAssigned(duty.Proposer, slot, f.getElapsed())[0]; proposer < 320 {
 					lostCount++
-					harness.AssertContains(t, recorder.readLogs(), fmt.Sprintf(`ERROR msg="proposal missed" slot=%d validator=%d reason=unresolved`, slot, proposer))
+					harness.AssertContains(t, recorder.readLogs(),
+						fmt.Sprintf(`ERROR msg="proposal missed" slot=%d validator=%d reason=unresolved`, slot, proposer))
 				}
 			}
 		}
 		if lostCount == 0 || lostCount == unresolvedCount {
 			t.Fatalf("%d of %d unresolved slots have a managed proposer, expected some", lostCount, unresolvedCount)
 		}
-		harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposals_lost_unresolved_total %d\n", lostCount))
+		harness.AssertContains(t, recorder.readMetrics(),
+			fmt.Sprintf("dutyd_proposals_lost_unresolved_total %d\n", lostCount))
 	})
 }
 
@@ -125,7 +132,8 @@ func TestListThatResolvesToNoValidatorIsReadyAndReported(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+20, 0)
 		harness.AssertContains(t, recorder.readMetrics(), "\ndutyd_ready 1\n", `dutyd_validators{state="unknown"} 2`)
-		if count := strings.Count(recorder.readLogs(), `such as key shares" count=2`); count != 1 || strings.Contains(recorder.readLogs(), "not ready") {
+		count := strings.Count(recorder.readLogs(), `such as key shares" count=2`)
+		if count != 1 || strings.Contains(recorder.readLogs(), "not ready") {
 			t.Errorf("expected one line that names key shares, and a ready node:\n%s", recorder.readLogs())
 		}
 	})
@@ -136,7 +144,9 @@ func TestSlowUpstreamIsNotShownAsUnreachable(t *testing.T) {
 		recorder := f.recordTelemetry()
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
-		for _, fault := range []beacontest.Fault{{Kind: beacontest.FaultSlow, Delay: 7 * time.Second}, {Kind: beacontest.FaultStreamStalled}} {
+		for _, fault := range []beacontest.Fault{
+			{Kind: beacontest.FaultSlow, Delay: 7 * time.Second}, {Kind: beacontest.FaultStreamStalled},
+		} {
 			fault.Start = f.getElapsed()
 			require.NoError(t, f.nodes[0].AddFault(fault))
 		}
@@ -151,8 +161,11 @@ func TestAdditionJustBeforeADeadlineCountsOnlyARealProposal(t *testing.T) {
 	const slot = startSlot + 3
 	for lostCount, proposalSlot := range []duty.Slot{slot + 5, slot} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-			proposer, added := f.listAssigned(duty.Proposer, slot, f.getElapsed())[0], f.listAssigned(duty.Proposer, proposalSlot, f.getElapsed())[0]
-			f.config.Validators = slices.DeleteFunc(f.config.Validators, func(v duty.Validator) bool { return v.Index == proposer || v.Index == added })
+			proposer, added := f.listAssigned(duty.Proposer, slot, f.getElapsed())[0], f.listAssigned(duty.Proposer,
+				proposalSlot, f.getElapsed())[0]
+			f.config.Validators = slices.DeleteFunc(f.config.Validators, func(v duty.Validator) bool {
+				return v.Index == proposer || v.Index == added
+			})
 			recorder := f.recordTelemetry()
 			f.startScheduler()
 			f.sleepUntil(slot, slotDuration-510*time.Millisecond)
@@ -160,8 +173,10 @@ func TestAdditionJustBeforeADeadlineCountsOnlyARealProposal(t *testing.T) {
 			require.NoError(t, err)
 			f.sleepUntil(slot+2, 0)
 			f.assertMissed(duty.Proposer, slot, duty.ReasonHistoryUnknown, false)
-			harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposals_lost_unresolved_total %d\n", lostCount))
-			harness.AssertContains(t, recorder.readMetrics(), `dutyd_duties_missed_total{reason="history_unknown",type="proposer"} 0`)
+			harness.AssertContains(t, recorder.readMetrics(),
+				fmt.Sprintf("dutyd_proposals_lost_unresolved_total %d\n", lostCount))
+			harness.AssertContains(t, recorder.readMetrics(),
+				`dutyd_duties_missed_total{reason="history_unknown",type="proposer"} 0`)
 		})
 	}
 }
@@ -174,10 +189,12 @@ func TestProposalThatWasLostInAnEarlierEpochIsCountedAsUnknown(t *testing.T) {
 	for _, endSlot := range []duty.Slot{boundarySlot + 4, boundarySlot + 32 + 4} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			recorder, end := f.recordTelemetry(), f.getChain().GetSlotStart(endSlot)
-			require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: end}))
+			require.NoError(t,
+				f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: end}))
 			f.startScheduler()
 			f.sleepUntil(endSlot-1, 0)
-			harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-1-startSlot))
+			harness.AssertContains(t, recorder.readMetrics(),
+				fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-1-startSlot))
 			for _, slot := range []duty.Slot{endSlot + 4, endSlot + 6} {
 				f.stopScheduler()
 				f.startScheduler()
@@ -218,7 +235,8 @@ func TestEachSlotOfAGapCountsAsAMissedOrAnUnknownProposal(t *testing.T) {
 			f.sleepUntil(test.restartSlot+2, 0)
 			metrics := recorder.readMetrics()
 			harness.AssertContains(t, metrics, fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", test.unknownCount))
-			harness.AssertContains(t, metrics, fmt.Sprintf(`dutyd_duties_missed_total{reason="downtime",type="proposer"} %d`+"\n", test.missedCount))
+			harness.AssertContains(t, metrics,
+				fmt.Sprintf(`dutyd_duties_missed_total{reason="downtime",type="proposer"} %d`+"\n", test.missedCount))
 		})
 	}
 }
@@ -240,13 +258,18 @@ func TestProposalsOfAnOutageAcrossAnEpochStartAreCountedAndThoseOfItsLastEpochNa
 		runWithFixture(t, 3, func(c *beacontest.Config) { c.Chain.FuluEpoch = fuluEpoch }, func(t *testing.T, f *fixture) {
 			recorder := f.recordTelemetry()
 			for _, node := range f.nodes {
-				require.NoError(t, node.AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot)}))
+				require.NoError(t,
+					node.AddFault(beacontest.Fault{
+						Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot),
+					}))
 			}
 			f.startScheduler()
 			f.sleepUntil(endSlot+40, 0)
-			harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-startSlot))
+			harness.AssertContains(t, recorder.readMetrics(),
+				fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-startSlot))
 			for slot := boundarySlot; slot < endSlot; slot++ {
-				line := fmt.Sprintf(`"proposal missed" slot=%d validator=%d `, slot, f.listAssigned(duty.Proposer, slot, f.getElapsed())[0])
+				line := fmt.Sprintf(`"proposal missed" slot=%d validator=%d `,
+					slot, f.listAssigned(duty.Proposer, slot, f.getElapsed())[0])
 				if count := strings.Count(recorder.readLogs(), line); count != 1 {
 					t.Errorf("Fulu epoch %d: %d lines have %s, expected 1", fuluEpoch, count, line)
 				}
@@ -258,12 +281,16 @@ func TestProposalsOfAnOutageAcrossAnEpochStartAreCountedAndThoseOfItsLastEpochNa
 func TestLostProposalWhoseSetIsStoredIsCountedAfterARestart(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		recorder := f.recordTelemetry()
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 3)}))
+		require.NoError(t,
+			f.nodes[0].AddFault(beacontest.Fault{
+				Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 3),
+			}))
 		var counts []string
 		for _, slot := range []duty.Slot{startSlot + 8, startSlot + 10} {
 			f.startScheduler()
 			f.sleepUntil(slot, 0)
-			counts = append(counts, regexp.MustCompile(`dutyd_proposals_lost_unresolved_total \d+`).FindString(recorder.readMetrics()))
+			counts = append(counts,
+				regexp.MustCompile(`dutyd_proposals_lost_unresolved_total \d+`).FindString(recorder.readMetrics()))
 			f.stopScheduler()
 		}
 		if counts[0] != counts[1] || strings.HasSuffix(counts[0], " 0") {
@@ -307,7 +334,10 @@ func TestProposalThatWasMissedBeforeARestartIsCountedAfterIt(t *testing.T) {
 func runRestartsAfterALostProposal(t *testing.T, endSlot duty.Slot) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		recorder := f.recordTelemetry()
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot)}))
+		require.NoError(t,
+			f.nodes[0].AddFault(beacontest.Fault{
+				Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot),
+			}))
 		for _, slot := range []duty.Slot{endSlot - 1, endSlot + 4, endSlot + 6} {
 			f.startScheduler()
 			f.sleepUntil(slot, 0)
@@ -321,9 +351,15 @@ func runRestartsAfterALostProposal(t *testing.T, endSlot duty.Slot) {
 
 func TestProposerThatIsAddedAfterAnUnresolvedSlotHasLostNothing(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-		recorder, validators, proposer := f.recordTelemetry(), f.config.Validators, f.listAssigned(duty.Proposer, startSlot+1, f.getElapsed())[0]
-		f.config.Validators = slices.DeleteFunc(slices.Clone(validators), func(v duty.Validator) bool { return v.Index == proposer })
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 3)}))
+		recorder, validators, proposer := f.recordTelemetry(), f.config.Validators, f.listAssigned(duty.Proposer, startSlot+1,
+			f.getElapsed())[0]
+		f.config.Validators = slices.DeleteFunc(slices.Clone(validators), func(v duty.Validator) bool {
+			return v.Index == proposer
+		})
+		require.NoError(t,
+			f.nodes[0].AddFault(beacontest.Fault{
+				Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 3),
+			}))
 		for _, slot := range []duty.Slot{startSlot + 8, startSlot + 10} {
 			f.startScheduler()
 			f.sleepUntil(slot, 0)

@@ -46,7 +46,8 @@ func newUpstreamPool(config Config) (*upstreamPool, error) {
 	for index, rawURL := range config.BeaconNodes {
 		isSameURL := func(other string) bool { return strings.TrimRight(other, "/") == strings.TrimRight(rawURL, "/") }
 		if firstIndex := slices.IndexFunc(config.BeaconNodes, isSameURL); firstIndex < index {
-			return nil, fmt.Errorf("beacon-nodes: URL %d repeats URL %d, which would give one node two votes", index+1, firstIndex+1)
+			return nil, fmt.Errorf("beacon-nodes: URL %d repeats URL %d, which would give one node two votes",
+				index+1, firstIndex+1)
 		}
 		client, err := beaconhttp.NewClient(rawURL, config.BeaconHeaders[rawURL], pool.httpClient)
 		if err != nil {

@@ -37,7 +37,9 @@ func (minimalClient) GetProposerDutiesV2(context.Context, duty.Epoch, upstream.A
 // wrongSlotClient returns each attestation in the next epoch, and ignores the callback's error.
 type wrongSlotClient struct{ upstream.Client }
 
-func (c wrongSlotClient) GetAttesterDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c wrongSlotClient) GetAttesterDuties(
+	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	return c.Client.GetAttesterDuties(ctx, epoch, indices, func(row *duty.Definition) error {
 		row.Slot += 32
 		_ = addRow(row)
@@ -49,7 +51,9 @@ func (c wrongSlotClient) GetAttesterDuties(ctx context.Context, epoch duty.Epoch
 func (f *fixture) replaceFirstURL(wrap func(upstream.Client) upstream.Client) {
 	client, err := beaconhttp.NewClient(f.config.BeaconNodes[0], nil, f.config.HTTPClient)
 	require.NoError(f.t, err)
-	f.config.BeaconNodes, f.config.Upstreams = f.config.BeaconNodes[1:], []scheduler.Upstream{{Name: "host", Client: wrap(client)}}
+	f.config.BeaconNodes, f.config.Upstreams = f.config.BeaconNodes[1:], []scheduler.Upstream{
+		{Name: "host", Client: wrap(client)},
+	}
 }
 
 func TestHostClientWithoutOptionalEndpointsServesAllDuties(t *testing.T) {
@@ -74,7 +78,8 @@ func TestHostClientPrecedesURLsAndIsValidatedLikeThem(t *testing.T) {
 func TestHostUpstreamNeedsAClientAndAUniqueName(t *testing.T) {
 	valid := scheduler.Upstream{Name: "host", Client: minimalClient{}}
 	for _, invalid := range []scheduler.Upstream{valid, {Name: "other"}, {Client: minimalClient{}}} {
-		if _, err := scheduler.New(scheduler.Config{Upstreams: []scheduler.Upstream{valid, invalid}}); err == nil || !strings.Contains(err.Error(), "element 1 of Upstreams") {
+		_, err := scheduler.New(scheduler.Config{Upstreams: []scheduler.Upstream{valid, invalid}})
+		if err == nil || !strings.Contains(err.Error(), "element 1 of Upstreams") {
 			t.Errorf("%+v: error = %v, expected one that names the element", invalid, err)
 		}
 	}
@@ -115,7 +120,8 @@ func TestTimeoutAppliesToEachBatchAndNotToAnOpenStream(t *testing.T) {
 		f.startScheduler()
 		time.Sleep(155 * time.Second)
 		if status := f.scheduler.GetStatus(); !status.Ready || subscriptionCount.Load() != 1 {
-			t.Errorf("not ready because of %q, with %d subscriptions, expected ready and 1", status.NotReadyReasons, subscriptionCount.Load())
+			t.Errorf("not ready because of %q, with %d subscriptions, expected ready and 1",
+				status.NotReadyReasons, subscriptionCount.Load())
 		}
 	})
 }

@@ -29,7 +29,9 @@ func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 
 func (f *fixture) wrapTransport(roundTrip func(next http.RoundTripper, request *http.Request) (*http.Response, error)) {
 	next := f.config.HTTPClient.Transport
-	f.config.HTTPClient.Transport = roundTripFunc(func(request *http.Request) (*http.Response, error) { return roundTrip(next, request) })
+	f.config.HTTPClient.Transport = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		return roundTrip(next, request)
+	})
 }
 
 // addProxy puts proxy before the upstreams and the proxies that were added earlier.
@@ -66,7 +68,10 @@ func (f *fixture) editResponses(edit func(path, body string) string) {
 }
 
 func newRejection(statusCode int, message string) *http.Response {
-	return &http.Response{StatusCode: statusCode, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(`{"code":%d,"message":%q}`, statusCode, message)))}
+	return &http.Response{
+		StatusCode: statusCode,
+		Body:       io.NopCloser(strings.NewReader(fmt.Sprintf(`{"code":%d,"message":%q}`, statusCode, message))),
+	}
 }
 
 // rejectRequests rejects the requests whose method and path contain part.
@@ -194,7 +199,8 @@ func TestProposerOfTheGenesisSlotDoesNotFire(t *testing.T) {
 			if !strings.HasSuffix(path, "/proposer/0") {
 				return body
 			}
-			return firstRow.ReplaceAllString(body, fmt.Sprintf(`"data":[{"pubkey":"%s","validator_index":"7","slot":"0"},`, beacontest.GetPublicKey(7)))
+			return firstRow.ReplaceAllString(body,
+				fmt.Sprintf(`"data":[{"pubkey":"%s","validator_index":"7","slot":"0"},`, beacontest.GetPublicKey(7)))
 		})
 		f.startScheduler()
 		f.sleepUntil(0, 1800*time.Millisecond)
@@ -202,7 +208,8 @@ func TestProposerOfTheGenesisSlotDoesNotFire(t *testing.T) {
 			t.Errorf("the proposal of slot 0 is %s, expected not_assigned", result.Status)
 		}
 		f.sleepUntil(4, 0)
-		if events := f.listDutyEvents(duty.Proposer, 0); slices.ContainsFunc(events, func(d delivery) bool { return d.Status == duty.Fired }) {
+		events := f.listDutyEvents(duty.Proposer, 0)
+		if slices.ContainsFunc(events, func(d delivery) bool { return d.Status == duty.Fired }) {
 			t.Errorf("the proposal of slot 0 has the outcomes %v, expected no firing", listOutcomes(events))
 		}
 		f.assertFired(1, 3, duty.Proposer)
@@ -223,7 +230,8 @@ func TestUpstreamThatFailsRequestsForAnExitedValidatorServesTheOthers(t *testing
 						if f.getChain().GetEpoch(f.getChain().GetSlot(f.getElapsed()))+5 >= exitEpoch {
 							return body
 						}
-						return strings.ReplaceAll(body, fmt.Sprintf(`"exit_epoch":"%d"`, exitEpoch), fmt.Sprintf(`"exit_epoch":"%d"`, duty.FarFutureEpoch))
+						return strings.ReplaceAll(body, fmt.Sprintf(`"exit_epoch":"%d"`, exitEpoch),
+							fmt.Sprintf(`"exit_epoch":"%d"`, duty.FarFutureEpoch))
 					})
 					f.addProxy(func(request *http.Request, body []byte) *http.Response {
 						var epoch duty.Epoch

@@ -25,10 +25,14 @@ func (s *Scheduler) SetBeaconNodes(urls []string, headers map[string]http.Header
 	if !s.hasStarted {
 		return errors.New("SetBeaconNodes needs a running scheduler; before Run, set Config.BeaconNodes")
 	}
-	if slices.Equal(urls, s.config.BeaconNodes) && maps.EqualFunc(headers, s.config.BeaconHeaders, func(a, b http.Header) bool { return reflect.DeepEqual(a, b) }) {
+	if slices.Equal(urls, s.config.BeaconNodes) &&
+		maps.EqualFunc(headers, s.config.BeaconHeaders, func(a, b http.Header) bool { return reflect.DeepEqual(a, b) }) {
 		return nil
 	}
-	config := Config{Upstreams: s.config.Upstreams, BeaconNodes: slices.Clone(urls), BeaconHeaders: cloneHeaders(headers), HTTPClient: s.upstreams.httpClient}
+	config := Config{
+		Upstreams: s.config.Upstreams, BeaconNodes: slices.Clone(urls), BeaconHeaders: cloneHeaders(headers),
+		HTTPClient: s.upstreams.httpClient,
+	}
 	if err := config.validate(); err != nil {
 		return err
 	}

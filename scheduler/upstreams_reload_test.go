@@ -30,7 +30,9 @@ func (f *fixture) assertVotingUpstreams(expected ...string) {
 func TestChangingTheBeaconNodesLosesNoDuty(t *testing.T) {
 	for _, latency := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 150 * time.Millisecond} {
 		t.Run(fmt.Sprint(latency), func(t *testing.T) {
-			runWithFixture(t, 4, func(config *beacontest.Config) { config.LatencyP50 = latency }, func(t *testing.T, f *fixture) {
+			runWithFixture(t, 4, func(config *beacontest.Config) {
+				config.LatencyP50 = latency
+			}, func(t *testing.T, f *fixture) {
 				urls := f.config.BeaconNodes
 				f.config.BeaconNodes = urls[:1]
 				f.startScheduler()

@@ -14,8 +14,8 @@ import (
 
 var errRequestTimeout = fmt.Errorf("timeout of %s: %w", exchange.RequestTimeout, context.DeadlineExceeded)
 
-// startRequestTimer returns a context that ends when the timer expires, after exchange.RequestTimeout unless it is reset
-// or stopped. release frees both.
+// startRequestTimer returns a context that ends when the timer expires, after exchange.RequestTimeout unless it is
+// reset or stopped. release frees both.
 func startRequestTimer(parent context.Context) (ctx context.Context, timer *time.Timer, release func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	timer = time.AfterFunc(exchange.RequestTimeout, func() { cancel(errRequestTimeout) })

@@ -14,7 +14,10 @@ import (
 func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 	const latestBlockDelay = slotDuration*3/10 + time.Millisecond
 	// These faults begin with another root, which can be a reorg that the other upstreams have yet to see.
-	disputingKinds := []beacontest.FaultKind{beacontest.FaultOptimisticFork, beacontest.FaultRestarted, beacontest.FaultFutureHead, beacontest.FaultWrongDependentRoot}
+	disputingKinds := []beacontest.FaultKind{
+		beacontest.FaultOptimisticFork, beacontest.FaultRestarted, beacontest.FaultFutureHead,
+		beacontest.FaultWrongDependentRoot,
+	}
 	for _, kind := range beacontest.ListFaultKinds() {
 		for _, faultSlot := range []duty.Slot{startSlot, startSlot + 3} {
 			t.Run(fmt.Sprintf("%s from slot %d", kind, faultSlot), func(t *testing.T) {
@@ -44,7 +47,10 @@ func TestKnownDutiesFireThroughAnEpochWithoutUpstreams(t *testing.T) {
 	for _, kind := range []beacontest.FaultKind{beacontest.FaultCutOff, beacontest.FaultHang} {
 		runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
 			for _, node := range f.nodes {
-				require.NoError(t, node.AddFault(beacontest.Fault{Kind: kind, Start: f.getChain().GetSlotStart(boundarySlot - 3), End: f.getChain().GetSlotStart(boundarySlot + 33)}))
+				require.NoError(t,
+					node.AddFault(beacontest.Fault{
+						Kind: kind, Start: f.getChain().GetSlotStart(boundarySlot - 3), End: f.getChain().GetSlotStart(boundarySlot + 33),
+					}))
 			}
 			f.startScheduler()
 			f.sleepUntil(boundarySlot, 0)
@@ -68,21 +74,23 @@ func TestFailingEndpointDoesNotHoldUpOtherTypes(t *testing.T) {
 	} {
 		for _, statusCode := range []int{400, 429, 500, 503} {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-				require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: endpoint, StatusCode: statusCode}))
+				require.NoError(t,
+					f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: endpoint, StatusCode: statusCode}))
 				f.startScheduler()
 				f.sleepUntil(startSlot+30, 0)
 				f.assertMissed(types[0], boundarySlot, duty.ReasonUnresolved, false)
 				f.assertFired(startSlot+1, startSlot+29, types[1], duty.SyncMessage)
 				if requestCount := f.countRequests(endpoint); requestCount > 120 {
-					t.Errorf("%s with status %d received %d requests in 60 s, expected at most 120", endpoint, statusCode, requestCount)
+					t.Errorf("%s with status %d received %d requests in 60 s, expected at most 120",
+						endpoint, statusCode, requestCount)
 				}
 			})
 		}
 	}
 }
 
-// An upstream that freezes in the slot of the reorg has missed no block of its own branch, so it looks like a chain with
-// empty slots until it is 8 slots behind. One that has missed a block looks like one that lags beside a fork.
+// An upstream that freezes in the slot of the reorg has missed no block of its own branch, so it looks like a chain
+// with empty slots until it is 8 slots behind. One that has missed a block looks like one that lags beside a fork.
 func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 	for _, test := range []struct {
 		reorgSlot, firstSlot duty.Slot
@@ -96,7 +104,8 @@ func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 			f.injectReorg()
 			f.sleepUntil(test.reorgSlot, 2*time.Millisecond)
 			f.assertQueryReason(startSlot, duty.ReasonUnverified)
-			f.sleepUntil(test.reorgSlot, 72*time.Millisecond) // The probe of the frozen upstream waits for 50 ms, and takes 20 ms.
+			f.sleepUntil(test.reorgSlot,
+				72*time.Millisecond) // The probe of the frozen upstream waits for 50 ms, and takes 20 ms.
 			f.assertQueryReason(startSlot, test.reason)
 			f.sleepUntil(startSlot+11, 0)
 			f.assertQueryReason(startSlot, "")

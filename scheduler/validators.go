@@ -28,7 +28,9 @@ func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorCh
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.replaceValidators(actor.Reload{Validators: slices.Clone(validators)}) // A task can still read the list after ErrStopped.
+	return s.replaceValidators(
+		actor.Reload{Validators: slices.Clone(validators)},
+	) // A task can still read the list after ErrStopped.
 }
 
 // ReloadValidators is SetValidators with the result of Config.LoadValidators.
@@ -75,14 +77,17 @@ func (s *Scheduler) replaceValidators(reload actor.Reload) (duty.ValidatorChange
 	}
 }
 
-// checkUnsetKeys refuses a Validator with neither field set, which names index 0, where a public key that failed to load
-// is the likelier cause: in a list that has other elements, none of them named by an index. In {Index: 0}, {Index: 1}
-// the first element is the same value, and is accepted.
+// checkUnsetKeys refuses a Validator with neither field set, which names index 0, where a public key that failed to
+// load is the likelier cause: in a list that has other elements, none of them named by an index. In {Index: 0}, {Index:
+// 1} the first element is the same value, and is accepted.
 func checkUnsetKeys(validators []duty.Validator) error {
 	isNamedByIndex := func(validator duty.Validator) bool { return validator.PublicKey.IsZero() && validator.Index != 0 }
 	unsetIndex := slices.IndexFunc(validators, func(validator duty.Validator) bool { return validator.PublicKey.IsZero() })
 	if unsetIndex >= 0 && len(validators) > 1 && !slices.ContainsFunc(validators, isNamedByIndex) {
-		return fmt.Errorf("validators: element %d has no PublicKey, and no other element has an Index; in such a list, name validator 0 by its key", unsetIndex)
+		return fmt.Errorf(
+			"validators: element %d has no PublicKey, and no other element has an Index; in such a list, name validator 0 by its key",
+			unsetIndex,
+		)
 	}
 	return nil
 }

@@ -32,7 +32,8 @@ func TestValidatorsActivateAndExitWithoutARestart(t *testing.T) {
 		f.sleepUntil(18*32, 0)
 		f.assertFired(startSlot, 18*32-1, duty.Proposer, duty.Attester)
 		status := f.scheduler.GetStatus()
-		if expected := (duty.ValidatorCounts{Total: 640, Active: 638, Exited: 1, Unknown: 1}); status.Validators != expected || !status.Ready {
+		expected := (duty.ValidatorCounts{Total: 640, Active: 638, Exited: 1, Unknown: 1})
+		if status.Validators != expected || !status.Ready {
 			t.Errorf("counts %+v and reasons %v, expected %+v and none", status.Validators, status.NotReadyReasons, expected)
 		}
 	})
@@ -47,17 +48,23 @@ func TestAddedValidatorsAreFencedAndRemovedOnesStop(t *testing.T) {
 		f.config.Validators = all[100:]
 		changes, err := f.scheduler.SetValidators(f.config.Validators)
 		if err != nil || len(changes.Added) != 240 || len(changes.Removed) != 100 {
-			t.Fatalf("added %d and removed %d with error %v, expected 240 and 100", len(changes.Added), len(changes.Removed), err)
+			t.Fatalf("added %d and removed %d with error %v, expected 240 and 100",
+				len(changes.Added), len(changes.Removed), err)
 		}
-		if added, removed := f.scheduler.QueryDuty(duty.Attester, startSlot, 500), f.scheduler.QueryDuty(duty.Attester, startSlot, 5); added.Status != duty.Unresolved || removed.Reason != duty.ReasonUnknownValidator {
+		added, removed := f.scheduler.QueryDuty(duty.Attester, startSlot, 500), f.scheduler.QueryDuty(duty.Attester,
+			startSlot, 5)
+		if added.Status != duty.Unresolved || removed.Reason != duty.ReasonUnknownValidator {
 			t.Errorf("added validator: %+v, removed validator: %+v", added, removed)
 		}
 		f.sleepUntil(startSlot+5, 0)
 		f.stopScheduler()
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+1, 0)
-		for slot, endIndex := range map[duty.Slot]duty.ValidatorIndex{startSlot + 2: 400, boundarySlot - 1: 400, boundarySlot: 640} {
-			expected := slices.DeleteFunc(f.listAssigned(duty.Attester, slot, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index < 100 || index >= endIndex })
+		for slot, endIndex := range map[duty.Slot]duty.ValidatorIndex{
+			startSlot + 2: 400, boundarySlot - 1: 400, boundarySlot: 640,
+		} {
+			expected := slices.DeleteFunc(f.listAssigned(duty.Attester, slot, f.getElapsed()),
+				func(index duty.ValidatorIndex) bool { return index < 100 || index >= endIndex })
 			events := f.listDutyEvents(duty.Attester, slot)
 			if fired := events[0]; fired.Status != duty.Fired || !slices.Equal(fired.Validators, expected) {
 				t.Errorf("slot %d: %s %v, expected fired %v", slot, fired.Status, fired.Validators, expected)
@@ -123,9 +130,11 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 				f.nodes[0].ClearFaults()
 				f.startScheduler()
 				f.sleepUntil(boundarySlot+1, 0)
-				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index >= 400 })
+				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, f.getElapsed()),
+					func(index duty.ValidatorIndex) bool { return index >= 400 })
 				events := f.listDutyEvents(duty.Attester, boundarySlot-1)
-				if len(events) != 2 || events[1].Reason != duty.ReasonHistoryUnknown || !slices.Equal(events[0].Validators, expected) {
+				if len(events) != 2 || events[1].Reason != duty.ReasonHistoryUnknown ||
+					!slices.Equal(events[0].Validators, expected) {
 					t.Fatalf("outcomes %v, expected history_unknown and the firing of %v", listOutcomes(events), expected)
 				}
 				f.stopScheduler()
@@ -183,7 +192,8 @@ func TestRemovedValidatorsAreFencedWhenTheyReturnAcrossARestart(t *testing.T) {
 						fired = append(fired, event.Validators...)
 					}
 				}
-				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index < test.firstExempt || index >= 600 })
+				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, f.getElapsed()),
+					func(index duty.ValidatorIndex) bool { return index < test.firstExempt || index >= 600 })
 				if !slices.Equal(fired, expected) {
 					t.Errorf("fired %v, expected %v", fired, expected)
 				}
@@ -217,7 +227,8 @@ func TestRemovalThatCannotBeRecordedIsRefused(t *testing.T) {
 		paths, err := filepath.Glob(filepath.Join(f.config.RuntimeDir, "*.marker"))
 		removalsPath := strings.TrimSuffix(paths[0], ".marker") + ".removed"
 		require.NoError(t, errors.Join(err, os.Remove(paths[0]), os.Mkdir(paths[0], 0o700), os.Mkdir(removalsPath, 0o700)))
-		if _, err := f.scheduler.SetValidators(f.config.Validators[300:]); err == nil || !strings.Contains(err.Error(), "marker") {
+		if _, err := f.scheduler.SetValidators(f.config.Validators[300:]); err == nil ||
+			!strings.Contains(err.Error(), "marker") {
 			t.Errorf("SetValidators returned %v, expected an error that names the marker", err)
 		}
 		// The scheduler deletes removalsPath itself once it can write the marker.
@@ -231,7 +242,9 @@ func TestClusterConflictIsLoggedOnce(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		var logs strings.Builder
 		f.config.Logger = slog.New(slog.NewTextHandler(&logs, nil))
-		f.config.Validators = append(f.config.Validators, duty.Validator{PublicKey: beacontest.GetPublicKey(1), Cluster: "other"}, duty.Validator{PublicKey: beacontest.GetPublicKey(2)})
+		f.config.Validators = append(f.config.Validators, duty.Validator{
+			PublicKey: beacontest.GetPublicKey(1), Cluster: "other",
+		}, duty.Validator{PublicKey: beacontest.GetPublicKey(2)})
 		f.startScheduler()
 		time.Sleep(slotDuration)
 		_, err := f.scheduler.SetValidators(f.config.Validators)

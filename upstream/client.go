@@ -47,9 +47,19 @@ type Client interface {
 	// GetProposerDutiesV1 is GET /validator/duties/proposer/{epoch}.
 	GetProposerDutiesV1(ctx context.Context, epoch duty.Epoch, addRow AddDutyFunc) (dependentRoot duty.Root, err error)
 	// GetAttesterDuties is POST /validator/duties/attester/{epoch}.
-	GetAttesterDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow AddDutyFunc) (dependentRoot duty.Root, err error)
+	GetAttesterDuties(
+		ctx context.Context,
+		epoch duty.Epoch,
+		indices []duty.ValidatorIndex,
+		addRow AddDutyFunc,
+	) (dependentRoot duty.Root, err error)
 	// GetPTCDuties is POST /validator/duties/ptc/{epoch}.
-	GetPTCDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow AddDutyFunc) (dependentRoot duty.Root, err error)
+	GetPTCDuties(
+		ctx context.Context,
+		epoch duty.Epoch,
+		indices []duty.ValidatorIndex,
+		addRow AddDutyFunc,
+	) (dependentRoot duty.Root, err error)
 	// GetSyncDuties is POST /validator/duties/sync/{epoch}.
 	GetSyncDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow AddDutyFunc) error
 
@@ -76,8 +86,8 @@ type StateLookupProvider interface {
 	PostStateValidators(ctx context.Context, stateRoot duty.Root, ids []ValidatorID, addRow func(*Validator) error) error
 }
 
-// CommitteeProvider is an optional extension of Client, under the same rules. With it, the attester duties of a long list
-// take a fraction of the bytes.
+// CommitteeProvider is an optional extension of Client, under the same rules. With it, the attester duties of a long
+// list take a fraction of the bytes.
 type CommitteeProvider interface {
 	// GetCommittees is GET /beacon/states/head/committees?epoch={epoch}.
 	GetCommittees(ctx context.Context, epoch duty.Epoch, addRow func(*Committee) error) error

@@ -34,5 +34,6 @@ func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %q", e.Statu
 
 // Is reports whether target is ErrUnsupported and the status is Not Found, Method Not Allowed or Not Implemented.
 func (e *StatusError) Is(target error) bool {
-	return target == ErrUnsupported && slices.Contains([]int{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, e.StatusCode)
+	return target == ErrUnsupported &&
+		slices.Contains([]int{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, e.StatusCode)
 }

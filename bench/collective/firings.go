@@ -33,7 +33,9 @@ func indexReceipts(events [][]history.Event) (receipts []map[duty.Slot]receipt) 
 
 // findTrigger returns the node whose due time starts an operator's attestations, and that time. Among replicas, it is
 // the second one that has fired. It reports false if there is none.
-func (r *recordedRun) findTrigger(operator int, slot duty.Slot, nodeReceipts []map[duty.Slot]receipt) (completion, bool) {
+func (r *recordedRun) findTrigger(
+	operator int, slot duty.Slot, nodeReceipts []map[duty.Slot]receipt,
+) (completion, bool) {
 	nodes, rank := r.servers.Operators[operator].Replicas, 1
 	if nodes == nil {
 		nodes, rank = []int{operator}, 0
@@ -79,7 +81,8 @@ func (r *recordedRun) printFirings(output io.Writer) {
 		name     string
 		fraction float64
 	}{{"median slot", 0.5}, {"worst slot ", 1}} {
-		fmt.Fprintf(output, "  %s: half %s, 90%% %s, last %s ms\n", row.name, formatMilliseconds(getQuantile(halves, row.fraction)),
+		fmt.Fprintf(output, "  %s: half %s, 90%% %s, last %s ms\n",
+			row.name, formatMilliseconds(getQuantile(halves, row.fraction)),
 			formatMilliseconds(getQuantile(nineties, row.fraction)), formatMilliseconds(getQuantile(lasts, row.fraction)))
 	}
 	fmt.Fprintf(output, "  all: %s\n  due to fired_at: %s\n  fired_at to the node's subscriber: %s\n",
@@ -91,7 +94,8 @@ func (r *recordedRun) printFirings(output io.Writer) {
 	r.printUsage(output, r.nodes.Scenario.GetStartTime(), r.nodes.Scenario.GetEndTime())
 	for range lastCount {
 		if operator := slices.Index(lastCounts, slices.Max(lastCounts)); lastCounts[operator] > 0 {
-			fmt.Fprintf(output, "  last in %d slots: %s\n", lastCounts[operator], describeOperator(&r.servers.Operators[operator]))
+			fmt.Fprintf(output, "  last in %d slots: %s\n",
+				lastCounts[operator], describeOperator(&r.servers.Operators[operator]))
 			lastCounts[operator] = 0
 		}
 	}

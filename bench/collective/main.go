@@ -50,7 +50,8 @@ func runShard(arguments []string) (err error) {
 	flags.Func("observer-shards", "shards that run gateways and clients", newAddressParser(&shards.Observers))
 	flags.Func("upstream-shards", "shards that run beacon nodes", newAddressParser(&shards.Upstreams))
 	flags.StringVar(&options.OutputDirectory, "output-dir", "bin/collective", "directory for the history and the samples")
-	flags.StringVar(&options.StateDirectory, "state-dir", "bin/collective-state", "directory for data directories and logs")
+	flags.StringVar(&options.StateDirectory, "state-dir", "bin/collective-state",
+		"directory for data directories and logs")
 	flags.StringVar(&options.SimulatorPath, "dutysim", "bin/dutysim", "dutysim executable")
 	flags.StringVar(&options.DaemonPath, "dutyd", "", "dutyd executable (default: beside dutysim)")
 	flags.StringVar(&options.AuthTokenPath, "auth-token-file", "", "file with the daemons' bearer token")

@@ -28,7 +28,8 @@ type outcomes struct {
 	performed []map[dutyIdentity]duty.Root
 
 	dutyCount, repeatCount, otherRootCount, wrongDefinitionCount, outsideSlotCount int
-	// lostCounts has the canonical duties that an operator did not perform, and noQuorumCounts those that a cluster did not.
+	// lostCounts has the canonical duties that an operator did not perform, and noQuorumCounts those that a cluster did
+	// not.
 	lostCounts, noQuorumCounts map[duty.Slot]int
 }
 
@@ -97,7 +98,8 @@ func (o *outcomes) countLosses(dutyType duty.Type, slot duty.Slot) {
 	for validator := range o.chain.GetDuties(dutyType, epoch, root).GetValidators(slot) {
 		performedCount := 0
 		for _, operator := range o.servers.Clusters[o.servers.GetClusterIndex(validator)].Operators {
-			if performedRoot, ok := o.performed[operator][o.getIdentity(dutyType, slot, validator)]; ok && (performedRoot == root || dutyType == duty.Attester) {
+			performedRoot, ok := o.performed[operator][o.getIdentity(dutyType, slot, validator)]
+			if ok && (performedRoot == root || dutyType == duty.Attester) {
 				performedCount++
 			} else {
 				o.lostCounts[slot]++
@@ -110,11 +112,19 @@ func (o *outcomes) countLosses(dutyType duty.Type, slot duty.Slot) {
 }
 
 func (o *outcomes) print(output io.Writer) {
-	fmt.Fprintf(output, "Of %d duties at four signers each: %d repeated, %d with a wrong definition, %d under another root, %d outside their slot.\n",
-		o.dutyCount, o.repeatCount, o.wrongDefinitionCount, o.otherRootCount, o.outsideSlotCount)
+	fmt.Fprintf(
+		output,
+		"Of %d duties at four signers each: %d repeated, %d with a wrong definition, %d under another root, %d outside their slot.\n",
+		o.dutyCount,
+		o.repeatCount,
+		o.wrongDefinitionCount,
+		o.otherRootCount,
+		o.outsideSlotCount,
+	)
 	fmt.Fprintf(output, "%d slots have a lost duty.\n", len(o.lostCounts))
 	for _, slot := range slices.Sorted(maps.Keys(o.lostCounts)) {
-		fmt.Fprintf(output, "  slot %d: %d lost at a signer, %d without a quorum\n", slot, o.lostCounts[slot], o.noQuorumCounts[slot])
+		fmt.Fprintf(output, "  slot %d: %d lost at a signer, %d without a quorum\n",
+			slot, o.lostCounts[slot], o.noQuorumCounts[slot])
 	}
 }
 

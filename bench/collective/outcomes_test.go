@@ -33,7 +33,8 @@ func newFaultlessRun(t *testing.T) *recordedRun {
 		root := chain.GetCanonicalRoot(dutyType, epoch, dueTime)
 		duties := chain.GetDuties(dutyType, epoch, root)
 		for validator := range duties.GetValidators(slot) {
-			events = append(events, history.Event{ReceivedAt: dueTime, ID: duty.EventID{Slot: slot, Incarnation: uint64(len(events))},
+			events = append(events, history.Event{ReceivedAt: dueTime,
+				ID: duty.EventID{Slot: slot, Incarnation: uint64(len(events))},
 				Outcome: history.Outcome{
 					Slot: slot, Type: dutyType, Status: duty.Fired, DependentRoot: root, Validators: []duty.ValidatorIndex{validator},
 					Digest: history.ComputeDigest(duties.GetDefinition(slot, validator)),
@@ -53,19 +54,30 @@ func TestOutcomesCountEachFault(t *testing.T) {
 		alterEvents func(signers [][]history.Event)
 		expected    counts
 	}{
-		"no fault":          {func([][]history.Event) {}, counts{}},
-		"a repeated ID":     {func(s [][]history.Event) { s[0] = append(s[0], s[0][0]) }, counts{}},
-		"a second ID":       {func(s [][]history.Event) { s[0] = append(s[0], s[0][0]); s[0][0].ID.Sequence++ }, counts{repeated: 1}},
-		"a wrong digest":    {func(s [][]history.Event) { s[1][0].Digest++ }, counts{wrong: 1}},
-		"a late receipt":    {func(s [][]history.Event) { s[2][0].ReceivedAt += time.Minute }, counts{outsideSlot: 1, lost: 1}},
-		"an early receipt":  {func(s [][]history.Event) { s[2][0].ReceivedAt -= time.Minute }, counts{outsideSlot: 1, lost: 1}},
-		"two signers' miss": {func(s [][]history.Event) { s[0], s[3][0].Status = s[0][1:], duty.Missed }, counts{lost: 2, noQuorum: 1}},
+		"no fault":      {func([][]history.Event) {}, counts{}},
+		"a repeated ID": {func(s [][]history.Event) { s[0] = append(s[0], s[0][0]) }, counts{}},
+		"a second ID": {
+			func(s [][]history.Event) { s[0] = append(s[0], s[0][0]); s[0][0].ID.Sequence++ }, counts{repeated: 1},
+		},
+		"a wrong digest": {func(s [][]history.Event) { s[1][0].Digest++ }, counts{wrong: 1}},
+		"a late receipt": {
+			func(s [][]history.Event) { s[2][0].ReceivedAt += time.Minute }, counts{outsideSlot: 1, lost: 1},
+		},
+		"an early receipt": {
+			func(s [][]history.Event) { s[2][0].ReceivedAt -= time.Minute }, counts{outsideSlot: 1, lost: 1},
+		},
+		"two signers' miss": {
+			func(s [][]history.Event) { s[0], s[3][0].Status = s[0][1:], duty.Missed }, counts{lost: 2, noQuorum: 1},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newFaultlessRun(t)
 			test.alterEvents(run.signerEvents)
 			result, slot := computeOutcomes(run), duty.Slot(run.nodes.Scenario.FirstSlot)
-			actual := counts{result.repeatCount, result.wrongDefinitionCount, result.outsideSlotCount, result.lostCounts[slot], result.noQuorumCounts[slot]}
+			actual := counts{
+				result.repeatCount, result.wrongDefinitionCount, result.outsideSlotCount, result.lostCounts[slot],
+				result.noQuorumCounts[slot],
+			}
 			if actual != test.expected || result.dutyCount == 0 {
 				t.Errorf("counts are %+v of %d duties, expected %+v", actual, result.dutyCount, test.expected)
 			}

@@ -33,7 +33,13 @@ func sortCompletions(completions []completion) (durations []time.Duration) {
 
 // printFetchPhase prints a phase in which every node waits for its upstreams. roundSizes has the least number of
 // concurrent requests in each of its serial round trips. getTimes selects the log lines that end it.
-func (r *recordedRun) printFetchPhase(output io.Writer, name string, start time.Duration, roundSizes []int, getTimes func(*recordedShard) map[int][]time.Time) {
+func (r *recordedRun) printFetchPhase(
+	output io.Writer,
+	name string,
+	start time.Duration,
+	roundSizes []int,
+	getTimes func(*recordedShard) map[int][]time.Time,
+) {
 	var completions []completion
 	for _, shard := range r.shards {
 		for node, times := range getTimes(shard) {
@@ -45,7 +51,8 @@ func (r *recordedRun) printFetchPhase(output io.Writer, name string, start time.
 		}
 	}
 	durations := sortCompletions(completions)
-	fmt.Fprintf(output, "\n%s (%d of %d nodes)\n  measured: %s\n  limit:    %s\n", name, len(durations), len(r.nodes.Operators),
+	fmt.Fprintf(output, "\n%s (%d of %d nodes)\n  measured: %s\n  limit:    %s\n",
+		name, len(durations), len(r.nodes.Operators),
 		formatPhase(durations), formatPhase(r.drawLimit(roundSizes)))
 	end := start + getQuantile(durations, 0.9)
 	r.printUsage(output, start, end)
@@ -58,7 +65,8 @@ func (r *recordedRun) printFetchPhase(output io.Writer, name string, start time.
 	fmt.Fprintf(output, "  upstream requests until the last: %.1f per node, of which %d in all were rejected\n",
 		float64(requestCount)/float64(len(r.nodes.Operators)), rejectedCount)
 	for _, last := range completions[max(0, len(completions)-lastCount):] {
-		fmt.Fprintf(output, "  last: %s ms, %s\n", formatMilliseconds(last.duration), describeOperator(&r.nodes.Operators[last.operator]))
+		fmt.Fprintf(output, "  last: %s ms, %s\n",
+			formatMilliseconds(last.duration), describeOperator(&r.nodes.Operators[last.operator]))
 	}
 }
 
@@ -67,7 +75,8 @@ func (r *recordedRun) printFetchPhase(output io.Writer, name string, start time.
 func (r *recordedRun) drawLimit(roundSizes []int) (limits []time.Duration) {
 	const drawCount, normalP99 = 101, 2.326
 	upstreams, random := r.nodes.Scenario.Upstreams, rand.New(rand.NewPCG(1, 1))
-	sigma := math.Log(float64(max(upstreams.LatencyP99, upstreams.LatencyP50, 1))/float64(max(upstreams.LatencyP50, 1))) / normalP99
+	sigma := math.Log(float64(max(upstreams.LatencyP99, upstreams.LatencyP50, 1))/float64(max(upstreams.LatencyP50,
+		1))) / normalP99
 	byRank := make([][]time.Duration, len(r.nodes.Operators))
 	for range drawCount {
 		durations := make([]time.Duration, len(byRank))
@@ -113,8 +122,9 @@ func (r *recordedRun) printUsage(output io.Writer, start, end time.Duration) {
 			seconds, busiest = seconds+last.At.Sub(first.At).Seconds(), max(busiest, (user+kernel)/(user+kernel+idle))
 		}
 		if percent := 100 / (sum.User + sum.Kernel + sum.Idle + sum.IOWait + sum.Steal); seconds > 0 {
-			fmt.Fprintf(output, "  machines of %s: user %.1f%%, kernel %.1f%%, disk %.1f%%, stolen %.1f%%, idle %.1f%%; busiest %.0f%%; "+
-				"a task waited for a processor %.0f%% of the time, and for the disk %.0f%%; %.1f MB/s each\n",
+			fmt.Fprintf(output,
+				"  machines of %s: user %.1f%%, kernel %.1f%%, disk %.1f%%, stolen %.1f%%, idle %.1f%%; busiest %.0f%%; "+
+					"a task waited for a processor %.0f%% of the time, and for the disk %.0f%%; %.1f MB/s each\n",
 				role, sum.User*percent, sum.Kernel*percent, sum.IOWait*percent, sum.Steal*percent, sum.Idle*percent, busiest*100,
 				100*sum.CPUStall/seconds, 100*sum.IOStall/seconds, sum.NetworkByteCount/seconds/1e6)
 		}
@@ -123,9 +133,10 @@ func (r *recordedRun) printUsage(output io.Writer, start, end time.Duration) {
 
 // findSample returns the sample that is nearest to instant.
 func (s *recordedShard) findSample(instant time.Duration) machineSample {
-	index, _ := slices.BinarySearchFunc(s.Machine, s.genesisTime.Add(instant-sampleInterval/2), func(sample machineSample, target time.Time) int {
-		return sample.At.Compare(target)
-	})
+	index, _ := slices.BinarySearchFunc(s.Machine, s.genesisTime.Add(instant-sampleInterval/2),
+		func(sample machineSample, target time.Time) int {
+			return sample.At.Compare(target)
+		})
 	return s.Machine[min(index, len(s.Machine)-1)]
 }
 

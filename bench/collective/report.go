@@ -20,7 +20,8 @@ func printReport(directory string) error {
 		return err
 	}
 	output, scenario := os.Stdout, r.nodes.Scenario
-	fmt.Fprintf(output, "%d validators, %d operators, %d nodes, %d shards, %d slots of %v\n", scenario.Topology.ValidatorCount,
+	fmt.Fprintf(output, "%d validators, %d operators, %d nodes, %d shards, %d slots of %v\n",
+		scenario.Topology.ValidatorCount,
 		len(r.servers.Operators), len(r.nodes.Operators), len(r.shards), scenario.SlotCount, scenario.Chain.SlotDuration)
 	result := computeOutcomes(r)
 	result.print(output)
@@ -28,13 +29,16 @@ func printReport(directory string) error {
 		func(shard *recordedShard) map[int][]time.Time { return shard.ReadyTimes })
 	for _, fault := range r.nodes.Faults {
 		if fault.Kind == plan.FaultReorg {
-			r.printFetchPhase(output, fmt.Sprintf("Reorg in slot %d, until the new attesters", scenario.GetSlotAt(fault.Start)), fault.Start,
+			r.printFetchPhase(output, fmt.Sprintf("Reorg in slot %d, until the new attesters", scenario.GetSlotAt(fault.Start)),
+				fault.Start,
 				reorgRoundSizes, func(shard *recordedShard) map[int][]time.Time { return shard.RefetchTimes })
 		}
 	}
 	r.printFirings(output)
-	fmt.Fprintf(output, "\nQueries: %s; %d failed\nExits: %s\n", formatRequests(r.queryTimes), r.failedQueryCount, formatRequests(r.exitTimes))
-	fmt.Fprintf(output, "Mean of a node's upstream requests: %s\n", formatRequests(r.listMeans("dutyd_upstream_request_duration_seconds")))
+	fmt.Fprintf(output, "\nQueries: %s; %d failed\nExits: %s\n",
+		formatRequests(r.queryTimes), r.failedQueryCount, formatRequests(r.exitTimes))
+	fmt.Fprintf(output, "Mean of a node's upstream requests: %s\n",
+		formatRequests(r.listMeans("dutyd_upstream_request_duration_seconds")))
 	fmt.Fprintf(output, "Lateness of the clients' own timers, worst per second: %s\nUncertainty of true time: %s\n",
 		formatRequests(r.lateness), formatRequests(r.clockUncertainties))
 	return result.getError()

@@ -90,7 +90,8 @@ func (r *recordedRun) readFile(file history.File) error {
 		case *history.UpstreamRequests:
 			r.requests = append(r.requests, *record)
 		case *history.ClockOffset:
-			hostOffsets, r.clockUncertainties = append(hostOffsets, record.Offset), append(r.clockUncertainties, record.Uncertainty)
+			hostOffsets, r.clockUncertainties = append(hostOffsets, record.Offset), append(r.clockUncertainties,
+				record.Uncertainty)
 		}
 		return nil
 	})

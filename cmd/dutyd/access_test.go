@@ -61,8 +61,10 @@ func newTLSClient(t *testing.T, certificate harness.Certificate, url, token stri
 }
 
 // foreignPattern matches cluster beta and its validators, in every form of the API.
-var foreignPattern = regexp.MustCompile(fmt.Sprintf(`beta|(index|validator)":"[23]"|"(validators|proposers)":\[[^\]]*"[23]"|%s|%s`,
-	beacontest.GetPublicKey(2), beacontest.GetPublicKey(3)))
+var foreignPattern = regexp.MustCompile(
+	fmt.Sprintf(`beta|(index|validator)":"[23]"|"(validators|proposers)":\[[^\]]*"[23]"|%s|%s`,
+		beacontest.GetPublicKey(2), beacontest.GetPublicKey(3)),
+)
 
 // checkTenantIsolation requests an epoch live, and then every route for its slots, with and without the scope.
 func checkTenantIsolation(t *testing.T, certificate harness.Certificate, url string) {
@@ -70,7 +72,8 @@ func checkTenantIsolation(t *testing.T, certificate harness.Certificate, url str
 	foreign, err := api.Subscribe(t.Context(), duty.SubscribeOptions{Name: "signer of beta", Cluster: "beta"})
 	require.NoError(t, err)
 	defer foreign.Close()
-	shared, err := api.Subscribe(t.Context(), duty.SubscribeOptions{Name: "alpha and beta", Clusters: []string{"alpha", "beta"}})
+	shared, err := api.Subscribe(t.Context(),
+		duty.SubscribeOptions{Name: "alpha and beta", Clusters: []string{"alpha", "beta"}})
 	require.NoError(t, err)
 	defer shared.Close()
 	readAttestation(t, shared, duty.Fired)
@@ -98,7 +101,8 @@ func checkTenantIsolation(t *testing.T, certificate harness.Certificate, url str
 	if leak := foreignPattern.FindString(bodies["tenant"]); leak != "" || !foreignPattern.MatchString(bodies["reader"]) {
 		t.Errorf("the tenant has received %q, expected only the reader to see cluster beta", leak)
 	}
-	harness.AssertContains(t, bodies["tenant"], `"validators":["0"]`, `"validators":["1"]`, `"cluster":"gamma"`, "event: upcoming")
+	harness.AssertContains(t, bodies["tenant"], `"validators":["0"]`, `"validators":["1"]`, `"cluster":"gamma"`,
+		"event: upcoming")
 
 	query := fmt.Sprintf("%s/v1/duties/attester/%d/", url, slot)
 	for _, validator := range []string{"2", beacontest.GetPublicKey(3).String(), "99"} {
@@ -134,7 +138,8 @@ func TestTenantSeesNoOtherClusterOnAnyListener(t *testing.T) {
 		return harness.StartProcess(t, host.newCommand(arguments+" "+accessFlags)).WaitForURL()
 	}
 	gatewayURL := startCommand("gateway --replica-token-files reader --replicas " + strings.Join(urls, ","))
-	exporterURL := startCommand("quorum --exporter-listen 127.0.0.1:0 --threshold 2 --auth-token-file reader " + strings.Join(urls, " "))
+	exporterURL := startCommand("quorum --exporter-listen 127.0.0.1:0 --threshold 2 --auth-token-file reader " +
+		strings.Join(urls, " "))
 	for name, url := range map[string]string{"node": urls[0], "gateway": gatewayURL} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -154,7 +159,8 @@ func TestTenantSeesNoOtherClusterOnAnyListener(t *testing.T) {
 		return strings.Contains(metrics, `cluster_id="beta"`)
 	})
 	_, metrics := fetchWithToken(t, certificate, exporterURL+"/metrics", "tenant")
-	if strings.Contains(metrics, "beta") || strings.Contains(metrics, "url=") || !strings.Contains(metrics, `cluster_id="alpha"`) {
+	if strings.Contains(metrics, "beta") || strings.Contains(metrics, "url=") ||
+		!strings.Contains(metrics, `cluster_id="alpha"`) {
 		t.Errorf("the exporter gives the tenant:\n%s", metrics)
 	}
 }
@@ -230,6 +236,7 @@ func TestGatewayTrustsANewCAAfterAReload(t *testing.T) {
 	host.writeFile("tls.crt", harness.ReadFile(t, filepath.Join(host.directory, "tls.crt"))+certificate.CertificatePEM)
 	host.runCommand("reload --url " + gateway.WaitForURL())
 	harness.WaitUntil(t, "the replica's ID", func() bool {
-		return decodeJSON[duty.NodeStatus](t, host.runCommand("status --json --url "+gateway.WaitForURL())).Replicas[0].ID != ""
+		return decodeJSON[duty.NodeStatus](t,
+			host.runCommand("status --json --url "+gateway.WaitForURL())).Replicas[0].ID != ""
 	})
 }

@@ -15,7 +15,8 @@ func TestBeaconAPIHasTheAccessRulesOfTheHTTPAPI(t *testing.T) {
 	t.Parallel()
 	n := newNodeWithUpstream(t)
 	harness.AssertContains(t, n.runFailingCommand("run --beacon-api-gate"), "needs --beacon-api-listen")
-	harness.AssertContains(t, n.runFailingCommand("run --beacon-api-listen :0"), "--beacon-api-listen", "--auth-token-file")
+	harness.AssertContains(t, n.runFailingCommand("run --beacon-api-listen :0"), "--beacon-api-listen",
+		"--auth-token-file")
 	n.runCommand("init")
 	daemon, url := n.startDaemon("--beacon-api-listen 127.0.0.1:0")
 	apiURL := daemon.WaitForOutput(`beacon API started.*(http://[0-9.:]+)`)

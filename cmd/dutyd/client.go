@@ -31,7 +31,8 @@ type clientSession struct {
 // bindCommand adds the client flags to command, and makes it call run once the session is set up.
 func (s *clientSession) bindCommand(command *cobra.Command, run func(*cobra.Command, []string) error) *cobra.Command {
 	var url, tokenFile, caFile string
-	command.Flags().StringVar(&url, urlFlag, deriveURL(defaultListenAddress, false), "`URL` of the daemon; the default follows the listen setting")
+	command.Flags().StringVar(&url, urlFlag, deriveURL(defaultListenAddress, false),
+		"`URL` of the daemon; the default follows the listen setting")
 	addAuthTokenFlag(command.Flags(), &tokenFile)
 	addCAFlag(command.Flags(), &caFile)
 	addJSONFlag(command.Flags(), &s.isJSON)
@@ -54,7 +55,8 @@ func (s *clientSession) bindCommand(command *cobra.Command, run func(*cobra.Comm
 }
 
 func addCAFlag(flags *pflag.FlagSet, path *string) {
-	flags.StringVar(path, "tls-ca-file", "", "PEM `FILE` of the CA certificates to trust for https URLs of dutyd; if unset, the system's")
+	flags.StringVar(path, "tls-ca-file", "",
+		"PEM `FILE` of the CA certificates to trust for https URLs of dutyd; if unset, the system's")
 }
 
 // newHTTPClient returns a client without a timeout, for the value of addCAFlag.

@@ -15,7 +15,9 @@ import (
 func newDutiesCommand() *cobra.Command {
 	var session clientSession
 	var clusterIDs []string
-	command := &cobra.Command{Use: "duties", Short: "Print the duties up to the end of the next epoch", Args: rejectArguments}
+	command := &cobra.Command{
+		Use: "duties", Short: "Print the duties up to the end of the next epoch", Args: rejectArguments,
+	}
 	addClustersFlag(command.Flags(), &clusterIDs)
 	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
 		if len(clusterIDs) > 0 { // A cluster that the node does not list would look like one without duties.

@@ -36,7 +36,8 @@ func newNode(t *testing.T, beaconURL string) *node {
 }
 
 func (n *node) writeConfig(beaconURL string) {
-	n.writeFile("dutyd.yaml", "validators: validators.txt\nruntime-dir: runtime\nlisten: 127.0.0.1:0\nbeacon-nodes: "+beaconURL+"\n")
+	n.writeFile("dutyd.yaml",
+		"validators: validators.txt\nruntime-dir: runtime\nlisten: 127.0.0.1:0\nbeacon-nodes: "+beaconURL+"\n")
 }
 
 func newNodeWithUpstream(t *testing.T) *node {

@@ -25,7 +25,8 @@ func addAuthTokenFlag(flags *pflag.FlagSet, path *string) {
 }
 
 func addMaxDriftFlag(flags *pflag.FlagSet, maxDrift *time.Duration) {
-	flags.Var(settings.NewDurationValue(maxDrift, scheduler.DefaultMaxDrift), "max-drift", "`DURATION` that bounds the error of this host's wall clock")
+	flags.Var(settings.NewDurationValue(maxDrift, scheduler.DefaultMaxDrift), "max-drift",
+		"`DURATION` that bounds the error of this host's wall clock")
 }
 
 func addFaultFileFlag(flags *pflag.FlagSet, path *string) {
@@ -51,5 +52,6 @@ func parseText[T any, Pointer interface {
 
 // addClustersFlag takes one ID from each occurrence, because an ID can contain a comma.
 func addClustersFlag(flags *pflag.FlagSet, clusterIDs *[]string) {
-	flags.Var(settings.NewRepeatedValue(clusterIDs), "cluster", "only the cluster with this `ID`; repeat the flag for several")
+	flags.Var(settings.NewRepeatedValue(clusterIDs), "cluster",
+		"only the cluster with this `ID`; repeat the flag for several")
 }

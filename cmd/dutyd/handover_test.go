@@ -46,7 +46,8 @@ func TestHandoverMovesAClusterAndAFileBetweenProcesses(t *testing.T) {
 	harness.AssertContains(t, from.runFailingCommand(swapped), "--from and --to are swapped")
 	harness.AssertContains(t, from.runCommand(command+" --cluster alpha"), "Moved 2 validators", "The list lacks 2")
 	harness.AssertContains(t, from.runFailingCommand(command+" --cluster alpha"), "the --to node fires all 2 validators")
-	harness.AssertContains(t, to.runCommand("status --auth-token-file read.token"), "unlisted_validators: the validator list lacks validators")
+	harness.AssertContains(t, to.runCommand("status --auth-token-file read.token"),
+		"unlisted_validators: the validator list lacks validators")
 	harness.WaitForOK(t, urls[1]+"/readyz")
 
 	from.writeFile("moved.txt", "2\n3\n")

@@ -31,9 +31,12 @@ func TestReloadReadsListsAsToolsExportThem(t *testing.T) {
 		"row numbers under Validator":         {"Validator,Index\n1,500\n2,501\n", "500= 501="},
 		"a line break in an ignored column":   {"index,note,cluster\n1,\"first\n2,second\",a\n", "1=a"},
 		"a quote in an ignored column":        {"index,note,cluster\n1,19\" rack,a\n2,,b\n", "1=a 2=b"},
-		"one SSV share":                       {`{"data":{"ownerAddress":"` + owner + `"},"payload":{"publicKey":"` + key + `","operatorIds":[2,1]}}`, key + "=" + owner + "-1-2"},
-		"Web3Signer's keys":                   {`["` + key + `"]`, key + "="},
-		"the Keymanager API's keys":           {`{"data":[{"validating_pubkey":"` + key + `","readonly":false}]}`, key + "="},
+		"one SSV share": {
+			`{"data":{"ownerAddress":"` + owner + `"},"payload":{"publicKey":"` + key + `","operatorIds":[2,1]}}`,
+			key + "=" + owner + "-1-2",
+		},
+		"Web3Signer's keys":         {`["` + key + `"]`, key + "="},
+		"the Keymanager API's keys": {`{"data":[{"validating_pubkey":"` + key + `","readonly":false}]}`, key + "="},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, _ := startWithListDirectory(t, "# none\n")
@@ -52,9 +55,14 @@ func TestReloadReadsListsAsToolsExportThem(t *testing.T) {
 func TestSecretFileAmongTheListsIsNeverQuoted(t *testing.T) {
 	t.Parallel()
 	n, daemon := startWithListDirectory(t, "1\n")
-	for _, content := range []string{"my-secret", "abandon secret ability about\n", "12\nsecret\n", "12,secret\x1b", `["secret"]`, `{"shares":[{"payload":{"publicKey":"secret"}}]}`} {
+	for _, content := range []string{
+		"my-secret", "abandon secret ability about\n", "12\nsecret\n", "12,secret\x1b", `["secret"]`,
+		`{"shares":[{"payload":{"publicKey":"secret"}}]}`,
+	} {
 		n.writeFile("lists/password.txt", content)
-		for _, output := range []string{n.runFailingCommand("reload"), n.runFailingCommand("run --data-dir other --validators lists")} {
+		for _, output := range []string{
+			n.runFailingCommand("reload"), n.runFailingCommand("run --data-dir other --validators lists"),
+		} {
 			harness.AssertContains(t, output, "password.txt:")
 			assertNoCredential(t, output)
 		}
@@ -77,11 +85,16 @@ func TestUsageErrorsPrintNoCredential(t *testing.T) {
 	t.Parallel()
 	address := harness.FindFreeAddress(t)
 	n := newNode(t, "http://"+address)
-	for _, url := range []string{"http://user:secret@" + address, "http://" + address + "/v3/secret", "http://" + address + "?key=secret", "http://user:secret" + strings.Repeat("x", 80) + "@" + address} {
+	for _, url := range []string{
+		"http://user:secret@" + address, "http://" + address + "/v3/secret", "http://" + address + "?key=secret",
+		"http://user:secret" + strings.Repeat("x", 80) + "@" + address,
+	} {
 		for prefix, expected := range map[string]string{
-			"run --retention --beacon-nodes=": "--retention needs a value", "init --data-dir --beacon-nodes=": "--data-dir needs a value",
-			"run --retention ": "--retention", "status --json=": "--json", "run --time-sources ": "time-sources",
-			"run --validators ": "--validators", "run --listen ": "--listen", "run --config ": "no such file", "": "unknown command", "query ": "TYPE",
+			"run --retention --beacon-nodes=": "--retention needs a value",
+			"init --data-dir --beacon-nodes=": "--data-dir needs a value",
+			"run --retention ":                "--retention", "status --json=": "--json", "run --time-sources ": "time-sources",
+			"run --validators ": "--validators", "run --listen ": "--listen", "run --config ": "no such file",
+			"": "unknown command", "query ": "TYPE",
 		} {
 			output := n.runFailingCommand(prefix + url)
 			harness.AssertContains(t, output, expected)
@@ -105,7 +118,10 @@ func TestEscapeCharacterInAFileNameDoesNotReachTheTerminal(t *testing.T) {
 	t.Parallel()
 	n, _ := startWithListDirectory(t, "1\n")
 	n.writeFile("lists/\x1b[2J", "1\nx\n")
-	for _, output := range []string{n.runFailingCommand("reload"), n.runFailingCommand("run --data-dir other --validators lists"), n.runCommand("init --data-dir \x1b[2J")} {
+	for _, output := range []string{
+		n.runFailingCommand("reload"), n.runFailingCommand("run --data-dir other --validators lists"),
+		n.runCommand("init --data-dir \x1b[2J"),
+	} {
 		if strings.Contains(output, "\x1b") || !strings.Contains(output, "[2J") {
 			t.Errorf("output %q, expected the name with an escaped ESC", output)
 		}

@@ -34,7 +34,8 @@ func TestValidatorsAndUpcomingDuties(t *testing.T) {
 	for _, validator := range decodeJSON[[]duty.ValidatorStatus](t, n.runCommand("validators --json")) {
 		states = append(states, validator.State)
 	}
-	if expected := append(slices.Repeat([]duty.ValidatorState{duty.ValidatorActive}, 4), duty.ValidatorUnknown); !slices.Equal(states, expected) {
+	expected := append(slices.Repeat([]duty.ValidatorState{duty.ValidatorActive}, 4), duty.ValidatorUnknown)
+	if !slices.Equal(states, expected) {
 		t.Errorf("states are %v, expected %v", states, expected)
 	}
 	harness.AssertContains(t, n.runCommand("validators --cluster gamma"), "-      unknown  gamma", depositKey, "deposit")
@@ -49,7 +50,8 @@ func TestValidatorsAndUpcomingDuties(t *testing.T) {
 		t.Errorf("cluster gamma has the duties\n%s\nexpected no proposal", output)
 	}
 	for _, command := range []string{"duties", "validators", "quorum " + url} {
-		harness.AssertContains(t, n.runFailingCommand(command+" --cluster alpha --cluster delta"), `no listed validator has cluster ID "delta"`)
+		harness.AssertContains(t, n.runFailingCommand(command+" --cluster alpha --cluster delta"),
+			`no listed validator has cluster ID "delta"`)
 	}
 }
 
@@ -119,7 +121,8 @@ func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
 	harness.AssertContains(t, output, "alpha    healthy  1       #1 #2", "beta     healthy", "0x")
 	assertNoCredential(t, output)
 	daemons[1].Stop(syscall.SIGTERM)
-	harness.AssertContains(t, observer.runFailingCommand(quorum), "alpha    no_margin  0       #1 ", "connection refused", "2 have no margin")
+	harness.AssertContains(t, observer.runFailingCommand(quorum), "alpha    no_margin  0       #1 ", "connection refused",
+		"2 have no margin")
 	daemons[0].Stop(syscall.SIGTERM)
 	harness.AssertContains(t, observer.runFailingCommand(quorum+" --json"), `"up":false`, "none of the 2 operators")
 }
@@ -155,7 +158,8 @@ func TestClusterThatATokenHidesIsUnknown(t *testing.T) {
 		quorum += " " + url
 	}
 	for _, flags := range []string{"", " --cluster alpha --cluster beta"} {
-		harness.AssertContains(t, observer.runFailingCommand(quorum+flags), "2: 1 unknown, 1 healthy", "its token shows only 1 clusters")
+		harness.AssertContains(t, observer.runFailingCommand(quorum+flags), "2: 1 unknown, 1 healthy",
+			"its token shows only 1 clusters")
 	}
 	harness.AssertContains(t, observer.runFailingCommand(quorum+" --cluster beta"), "1: 1 unknown")
 	harness.AssertContains(t, observer.runCommand(quorum+" --cluster alpha"), "1: 1 healthy")
@@ -194,7 +198,8 @@ func TestQuorumRefusesTwoURLsOfOneNode(t *testing.T) {
 	n.runCommand("init")
 	_, url := n.startDaemon("")
 	harness.WaitForOK(t, url+"/readyz")
-	output := n.runFailingCommand("quorum --threshold 1 --slot-count 0 " + url + " " + strings.Replace(url, "127.0.0.1", "localhost", 1))
+	output := n.runFailingCommand("quorum --threshold 1 --slot-count 0 " + url + " " + strings.Replace(url, "127.0.0.1",
+		"localhost", 1))
 	harness.AssertContains(t, output, "URLs 1 and 2 both serve event")
 }
 
@@ -222,6 +227,7 @@ func TestQuorumExpandsTheHomeDirectoryInTokenPaths(t *testing.T) {
 	n.environment = append(n.environment, "HOME="+home)
 	harness.WriteFile(t, home, "a", "first")
 	harness.WriteFile(t, home, "b", "second")
-	harness.AssertContains(t, n.runFailingCommand("quorum --auth-token-files ~/a,~/b "+firstURL+" "+secondURL), "[Bearer first]", "[Bearer second]")
+	harness.AssertContains(t, n.runFailingCommand("quorum --auth-token-files ~/a,~/b "+firstURL+" "+secondURL),
+		"[Bearer first]", "[Bearer second]")
 	harness.AssertContains(t, n.runFailingCommand("quorum --auth-token-file=~/b "+firstURL), "[Bearer second]")
 }

@@ -18,7 +18,8 @@ import (
 func main() {
 	root := newRootCommand()
 	command, _, _ := root.Find(os.Args[1:]) // Execute reports an unknown command.
-	err := cmp.Or(settings.CheckFlagValues(command.Flags(), os.Args), settings.CheckFlagValues(root.PersistentFlags(), os.Args))
+	err := cmp.Or(settings.CheckFlagValues(command.Flags(), os.Args),
+		settings.CheckFlagValues(root.PersistentFlags(), os.Args))
 	if err == nil {
 		err = root.Execute()
 	}
@@ -55,7 +56,8 @@ of the YAML file in --config, in that order of precedence.`,
 // wrapFlagError adds a pointer to --help. It also replaces pflag's error for "-name=value", which quotes the value and
 // so can quote credentials.
 func wrapFlagError(command *cobra.Command, err error) error {
-	if unknown, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown && unknown.GetSpecifiedShortnames() != "" {
+	unknown, isUnknown := errors.AsType[*pflag.NotExistError](err)
+	if isUnknown && unknown.GetSpecifiedShortnames() != "" {
 		err = fmt.Errorf("unknown flag -%s: a flag name follows two dashes", unknown.GetSpecifiedName())
 	} else if _, isInvalid := errors.AsType[*pflag.InvalidSyntaxError](err); isInvalid {
 		err = errors.New("invalid flag syntax: a flag name follows two dashes")
@@ -66,7 +68,8 @@ func wrapFlagError(command *cobra.Command, err error) error {
 // rejectArguments is cobra.NoArgs without quoting the argument, which can be a URL with credentials.
 func rejectArguments(command *cobra.Command, arguments []string) error {
 	if len(arguments) > 0 {
-		return fmt.Errorf("%s takes only flags, but has %d other arguments; separate a list's elements with commas", command.Name(), len(arguments))
+		return fmt.Errorf("%s takes only flags, but has %d other arguments; separate a list's elements with commas",
+			command.Name(), len(arguments))
 	}
 	return nil
 }

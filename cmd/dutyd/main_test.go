@@ -40,7 +40,8 @@ func TestCommandsAgreeOnAProposal(t *testing.T) {
 	slot := daemon.WaitForOutput(`"proposal fired" slot=(\d+)`)
 
 	stored := decodeJSON[duty.Event](t, n.runCommand("records --type proposer --slot "+slot))
-	if stored.Status != duty.Fired || stored.DueAt.IsZero() || stored.FiredAt.IsZero() || stored.ClockLatest.IsZero() || stored.DependentRoot.IsZero() {
+	if stored.Status != duty.Fired || stored.DueAt.IsZero() || stored.FiredAt.IsZero() || stored.ClockLatest.IsZero() ||
+		stored.DependentRoot.IsZero() {
 		t.Fatalf("record %+v does not explain the proposal", stored)
 	}
 	index, key := stored.Validators[0], stored.Definitions[0].PublicKey
@@ -54,7 +55,8 @@ func TestCommandsAgreeOnAProposal(t *testing.T) {
 	harness.AssertContains(t, n.runCommand("query attester 999999"), "unresolved (beyond_lookahead)")
 	harness.AssertContains(t, n.runCommand("status"), "4: 4 active", "UPSTREAM")
 	watch := fmt.Sprintf("watch --types proposer --from-slot %s --to-slot %s", slot, slot)
-	harness.AssertContains(t, n.runCommand(watch), slot+"  slot", slot+"  proposer", fmt.Sprintf("validators=%d due=+0.5000s", index))
+	harness.AssertContains(t, n.runCommand(watch), slot+"  slot", slot+"  proposer",
+		fmt.Sprintf("validators=%d due=+0.5000s", index))
 	harness.AssertContains(t, n.runCommand(watch+" --json"), fmt.Sprintf(`"validators":["%d"]`, index))
 
 	harness.AssertContains(t, n.runCommand("backup --output-dir backup"), "copied the store to backup")

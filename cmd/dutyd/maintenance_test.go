@@ -29,7 +29,8 @@ func TestMaintenanceCountsTheOtherOperators(t *testing.T) {
 	waiting.WaitForOutput("so it needs --max-proposals")
 
 	command += " --max-proposals 100"
-	harness.AssertContains(t, nodes[0].runFailingCommand(command), "2 clusters would have no known quorum", "("+urls[1]+" is about to stop)")
+	harness.AssertContains(t, nodes[0].runFailingCommand(command), "2 clusters would have no known quorum",
+		"("+urls[1]+" is about to stop)")
 	waiting.Kill()
 	harness.WaitUntil(t, "a safe plan", func() bool { return nodes[0].newCommand(command).Run() == nil })
 	plan := decodeJSON[maintenance.Plan](t, nodes[0].runCommand(command+" --wait --json"))
@@ -38,7 +39,8 @@ func TestMaintenanceCountsTheOtherOperators(t *testing.T) {
 	}
 
 	signer.Stop(syscall.SIGTERM)
-	harness.AssertContains(t, nodes[0].runFailingCommand(command+" --wait --max-wait 3s"), urls[1]+" has no signer", "--max-wait 3s")
+	harness.AssertContains(t, nodes[0].runFailingCommand(command+" --wait --max-wait 3s"), urls[1]+" has no signer",
+		"--max-wait 3s")
 }
 
 func TestMaintenanceNamesAnInvalidFlag(t *testing.T) {

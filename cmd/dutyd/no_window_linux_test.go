@@ -12,7 +12,8 @@ func TestServiceIsNotRestartedWithSettingsThatLeaveNoWindow(t *testing.T) {
 		n.runCommand("init")
 		n.listenAsServiceManager()
 		command := n.newCommand("run " + flag)
-		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 78 || !strings.Contains(string(output), "have no window") {
+		output, err := command.CombinedOutput()
+		if command.ProcessState.ExitCode() != 78 || !strings.Contains(string(output), "have no window") {
 			t.Errorf("%s: %v, expected exit status 78 for duties without a window\n%s", flag, err, output)
 		}
 	}

@@ -25,7 +25,8 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 			_, metrics := harness.FetchURL(url + "/metrics")
 			_, list := harness.FetchURL(url + "/v1/validators")
 			// A HELP line can start with the same words.
-			isExpected := strings.Contains(metrics, "\n"+metric+"\n") && strings.Count(list, `"cluster"`) == len(expectedClusters)
+			isExpected := strings.Contains(metrics, "\n"+metric+"\n") &&
+				strings.Count(list, `"cluster"`) == len(expectedClusters)
 			for _, cluster := range expectedClusters {
 				isExpected = isExpected && strings.Contains(list, cluster)
 			}

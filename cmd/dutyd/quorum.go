@@ -69,7 +69,8 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 	}
 	flags := command.Flags()
 	addOperatorFlags(flags, &options, &tokenFiles)
-	flags.Uint64Var(&options.SlotCount, "slot-count", 32, "`COUNT` of past slots that are checked for duties without a quorum")
+	flags.Uint64Var(&options.SlotCount, "slot-count", 32,
+		"`COUNT` of past slots that are checked for duties without a quorum")
 	flags.StringVar(&exporter.ListenAddress, "exporter-listen", "", "`HOST:PORT` at which to serve the margins as metrics")
 	flags.StringVar(&exporter.AuthTokenFile, "exporter-token-file", "",
 		"`FILE` that holds the bearer token of --exporter-listen; a non-loopback address needs it or --access-file")

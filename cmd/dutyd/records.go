@@ -33,12 +33,17 @@ func newRecordsCommand() *cobra.Command {
 	flags := command.Flags()
 	addDataDirFlag(flags, &dataDir)
 	flags.Var(settings.NewOptionalValue(&filter.Slot, parseText[duty.Slot]), "slot", "only the events of this `SLOT`")
-	flags.Var(settings.NewOptionalValue(&filter.FromSlot, parseText[duty.Slot]), "from-slot", "only the events from this `SLOT` on")
-	flags.Var(settings.NewOptionalValue(&filter.ToSlot, parseText[duty.Slot]), "to-slot", "only the events up to and including this `SLOT`")
+	flags.Var(settings.NewOptionalValue(&filter.FromSlot, parseText[duty.Slot]), "from-slot",
+		"only the events from this `SLOT` on")
+	flags.Var(settings.NewOptionalValue(&filter.ToSlot, parseText[duty.Slot]), "to-slot",
+		"only the events up to and including this `SLOT`")
 	flags.Var(settings.NewOptionalValue(&filter.Epoch, parseText[duty.Epoch]), "epoch", "only the events of this `EPOCH`")
-	flags.Var(settings.NewOptionalValue(&filter.Status, store.ParseStatus), "status", "only the events with this stored `STATUS`: fired, missed or unconfirmed")
-	flags.Var(settings.NewOptionalValue(&filter.Type, duty.ParseType), "type", "only duties of this `TYPE`, such as proposer")
-	flags.Var(settings.NewOptionalValue(&filter.Validator, validatorfile.ParseValidator), "validator", "only the duties of this `VALIDATOR`, an index or a public key")
+	flags.Var(settings.NewOptionalValue(&filter.Status, store.ParseStatus), "status",
+		"only the events with this stored `STATUS`: fired, missed or unconfirmed")
+	flags.Var(settings.NewOptionalValue(&filter.Type, duty.ParseType), "type",
+		"only duties of this `TYPE`, such as proposer")
+	flags.Var(settings.NewOptionalValue(&filter.Validator, validatorfile.ParseValidator), "validator",
+		"only the duties of this `VALIDATOR`, an index or a public key")
 	addClusterFlag(flags, &filter.Cluster)
 	flags.BoolVar(&isText, "text", false, "print text, with times relative to the slot's start")
 	return command

@@ -26,7 +26,8 @@ func TestReloadRefusesWhatAStartWouldRefuse(t *testing.T) {
 	daemon, url := n.startDaemon("--log-format text --retention= --time-sources=")
 	harness.WaitForOK(t, url+"/readyz")
 	for line, expected := range map[string]string{
-		"retention: 7d": "retention", "log-level: warning": "log-level", "network: mainet": "mainet", "network: hoodi": "the data directory is of",
+		"retention: 7d": "retention", "log-level: warning": "log-level", "network: mainet": "mainet",
+		"network: hoodi":          "the data directory is of",
 		"auth-token-file: absent": "auth-token-file", "beacon-headers-file: absent": "beacon-headers-file",
 	} {
 		n.writeFile("dutyd.yaml", config+line+"\n")
@@ -51,7 +52,8 @@ func TestReloadReadsTheListAtAChangedPath(t *testing.T) {
 	daemon, url := n.startDaemon("")
 	harness.WaitForOK(t, url+"/readyz")
 	n.writeFile("remaining.txt", "0,alpha\n")
-	n.writeFile("dutyd.yaml", strings.ReplaceAll(harness.ReadFile(t, filepath.Join(n.directory, "dutyd.yaml")), "validators.txt", "remaining.txt"))
+	n.writeFile("dutyd.yaml",
+		strings.ReplaceAll(harness.ReadFile(t, filepath.Join(n.directory, "dutyd.yaml")), "validators.txt", "remaining.txt"))
 	harness.AssertContains(t, n.runCommand("reload"), "0 added, 3 removed")
 	daemon.Stop(syscall.SIGTERM)
 }

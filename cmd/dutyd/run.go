@@ -41,7 +41,8 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 
 func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 	flags.SortFlags = false
-	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), beaconNodesFlag, "comma-separated `URLS` of the upstreams, in order of preference (required)")
+	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), beaconNodesFlag,
+		"comma-separated `URLS` of the upstreams, in order of preference (required)")
 	addValidatorFlags(flags, &options.ValidatorSource)
 	flags.StringVar(&options.BeaconHeadersFile, "beacon-headers-file", "", "YAML `FILE` of request headers per upstream")
 	addAPIFlags(flags, options)
@@ -54,15 +55,19 @@ func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 }
 
 func addValidatorFlags(flags *pflag.FlagSet, source *daemon.ValidatorSource) {
-	flags.StringVar(&source.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit "+
-		"data file, or of a directory of them; or the URL of a signer's keys (required)")
+	flags.StringVar(&source.ValidatorsPath, "validators", "",
+		"`PATH` of a validator list, cluster lock, keyshares or deposit "+
+			"data file, or of a directory of them; or the URL of a signer's keys (required)")
 	flags.Var(settings.NewIntervalValue(&source.ValidatorsPollInterval), "validators-poll-interval",
 		"`DURATION` after which --validators is reread; if unset, 1m for a URL, and files only by a reload")
-	flags.StringVar(&source.ValidatorsTokenFile, "validators-token-file", "", "`FILE` that holds the bearer token for that URL")
+	flags.StringVar(&source.ValidatorsTokenFile, "validators-token-file", "",
+		"`FILE` that holds the bearer token for that URL")
 	flags.StringVar(&source.ValidatorsCAFile, "validators-ca-file", "",
 		"PEM `FILE` of the CA certificates to trust for that URL; if unset, the system's")
-	flags.StringVar(&source.ValidatorsCertFile, "validators-cert-file", "", "PEM `FILE` of a client certificate for that URL")
-	flags.StringVar(&source.ValidatorsKeyFile, "validators-key-file", "", "PEM `FILE` of the client certificate's private key")
+	flags.StringVar(&source.ValidatorsCertFile, "validators-cert-file", "",
+		"PEM `FILE` of a client certificate for that URL")
+	flags.StringVar(&source.ValidatorsKeyFile, "validators-key-file", "",
+		"PEM `FILE` of the client certificate's private key")
 }
 
 func addAPIFlags(flags *pflag.FlagSet, options *daemon.Options) {
@@ -74,26 +79,34 @@ func addAPIFlags(flags *pflag.FlagSet, options *daemon.Options) {
 
 func addAccessFlags(flags *pflag.FlagSet, options *daemon.AccessOptions) {
 	flags.StringVar(&options.AccessFile, "access-file", "", "YAML `FILE` that lists tokens with their roles and clusters")
-	flags.StringVar(&options.TLSCertFile, tlsCertFlag, "", "PEM `FILE` of the certificate chain; turns on TLS on every listener")
+	flags.StringVar(&options.TLSCertFile, tlsCertFlag, "",
+		"PEM `FILE` of the certificate chain; turns on TLS on every listener")
 	flags.StringVar(&options.TLSKeyFile, "tls-key-file", "", "PEM `FILE` of that certificate's private key")
 	flags.Var(settings.NewIntervalValue(&options.AccessPollInterval), "access-poll-interval",
 		"`DURATION` after which the tokens and certificates are reread; if unset, only a reload does that")
 }
 
 func addLogFlags(flags *pflag.FlagSet, options *daemon.Options) {
-	flags.Var(settings.NewValue(&options.LogJSON, "text", parseLogFormat), "log-format", "`FORMAT` of the logs on stderr: text or json")
-	flags.Var(settings.NewValue(&options.LogLevel, "info", parseLogLevel), "log-level", "lowest `LEVEL` that is logged: debug, info, warn or error")
+	flags.Var(settings.NewValue(&options.LogJSON, "text", parseLogFormat), "log-format",
+		"`FORMAT` of the logs on stderr: text or json")
+	flags.Var(settings.NewValue(&options.LogLevel, "info", parseLogLevel), "log-level",
+		"lowest `LEVEL` that is logged: debug, info, warn or error")
 }
 
 func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {
 	config.DutyOffsets = map[duty.Type]time.Duration{}
-	flags.StringVar(&config.Network, "network", "", "`NAME` of the only chain to use: mainnet, hoodi, sepolia, gnosis or a genesis validators root")
+	flags.StringVar(&config.Network, "network", "",
+		"`NAME` of the only chain to use: mainnet, hoodi, sepolia, gnosis or a genesis validators root")
 	addStoreFlags(flags, config)
-	flags.Var(settings.NewDurationValue(&config.Retention, scheduler.DefaultRetention), "retention", "`DURATION` for which records are kept")
-	flags.Var(settings.NewValue(&config.CommitLead, "0s", time.ParseDuration), "commit-lead", "`DURATION` before its due time at which each batch is saved; for a busy disk")
+	flags.Var(settings.NewDurationValue(&config.Retention, scheduler.DefaultRetention), "retention",
+		"`DURATION` for which records are kept")
+	flags.Var(settings.NewValue(&config.CommitLead, "0s", time.ParseDuration), "commit-lead",
+		"`DURATION` before its due time at which each batch is saved; for a busy disk")
 	addMaxDriftFlag(flags, &config.MaxDrift)
-	flags.Var(settings.NewStringsValue(&config.TimeSources), "time-sources", "comma-separated `SOURCES` that narrow the clock interval: ntp://HOST[:PORT] or kernel")
-	flags.Var(settings.NewOffsetsValue(config.DutyOffsets), "duty-offsets", "comma-separated `TYPE=DURATION` pairs that override the chain's offsets into the slot")
+	flags.Var(settings.NewStringsValue(&config.TimeSources), "time-sources",
+		"comma-separated `SOURCES` that narrow the clock interval: ntp://HOST[:PORT] or kernel")
+	flags.Var(settings.NewOffsetsValue(config.DutyOffsets), "duty-offsets",
+		"comma-separated `TYPE=DURATION` pairs that override the chain's offsets into the slot")
 	addFaultFileFlag(flags, &config.FaultFile)
 }
 

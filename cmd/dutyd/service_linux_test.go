@@ -53,8 +53,10 @@ func TestServiceStartsOnlyWithValidSettings(t *testing.T) {
 	} {
 		command := n.newCommand(arguments)
 		output, _ := command.CombinedOutput()
-		if status, notification := command.ProcessState.ExitCode(), readNotification(10*time.Millisecond); status != expectedStatus || notification != "" {
-			t.Errorf("dutyd %s: exit status %d and notification %q, expected %d and none\n%s", arguments, status, notification, expectedStatus, output)
+		status, notification := command.ProcessState.ExitCode(), readNotification(10*time.Millisecond)
+		if status != expectedStatus || notification != "" {
+			t.Errorf("dutyd %s: exit status %d and notification %q, expected %d and none\n%s",
+				arguments, status, notification, expectedStatus, output)
 		}
 	}
 	daemon.Stop(syscall.SIGTERM)
@@ -62,12 +64,15 @@ func TestServiceStartsOnlyWithValidSettings(t *testing.T) {
 
 func TestServiceIsRestartedAfterAReadErrorOfASettingsFile(t *testing.T) {
 	t.Parallel()
-	for _, flag := range []string{"--config", "--auth-token-file", "--beacon-headers-file", "--fault-file", "--validators"} {
+	for _, flag := range []string{
+		"--config", "--auth-token-file", "--beacon-headers-file", "--fault-file", "--validators",
+	} {
 		n := newNodeWithUpstream(t)
 		n.listenAsServiceManager()
 		// Address 0 is not mapped, so the first read fails with EIO.
 		command := n.newCommand("run " + flag + " /proc/self/mem")
-		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), syscall.EIO.Error()) {
+		output, err := command.CombinedOutput()
+		if command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), syscall.EIO.Error()) {
 			t.Errorf("%s: %v, expected exit status 1 for EIO\n%s", flag, err, output)
 		}
 	}
@@ -94,7 +99,8 @@ func TestMemoryIsLockedOnlyWithoutALimit(t *testing.T) {
 	var capabilities [2]unix.CapUserData
 	require.NoError(t, unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
 	// In a user namespace, which maps fewer user IDs, the capability does not lift the limit.
-	isExempt := capabilities[0].Effective&(1<<unix.CAP_IPC_LOCK) != 0 && strings.Contains(harness.ReadFile(t, "/proc/self/uid_map"), "4294967295")
+	isExempt := capabilities[0].Effective&(1<<unix.CAP_IPC_LOCK) != 0 &&
+		strings.Contains(harness.ReadFile(t, "/proc/self/uid_map"), "4294967295")
 	for _, test := range []struct {
 		name, limit, wrapper    string
 		isPossible, expectsLock bool

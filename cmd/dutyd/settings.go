@@ -29,12 +29,14 @@ func loadSources(command *cobra.Command) (*settings.Sources, error) {
 	return settings.LoadSources(listSettingKeys(command.Root()), configPath, os.Getenv)
 }
 
-// newSettingsReader returns a function that reads the environment and the configuration file again. commandLine must hold
-// only the values of the flags and the defaults.
+// newSettingsReader returns a function that reads the environment and the configuration file again. commandLine must
+// hold only the values of the flags and the defaults.
 func newSettingsReader(command *cobra.Command, commandLine daemon.Options) func() (*daemon.Options, error) {
 	isSet, offsets := map[string]bool{}, maps.Clone(commandLine.Scheduler.DutyOffsets)
 	// An empty string is copied with commandLine, so SetFlags resets it again.
-	command.Flags().Visit(func(flag *pflag.Flag) { isSet[flag.Name] = flag.Value.Type() == "string" || !settings.IsEmpty(flag) })
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		isSet[flag.Name] = flag.Value.Type() == "string" || !settings.IsEmpty(flag)
+	})
 	return func() (*daemon.Options, error) {
 		sources, err := loadSources(command)
 		if err != nil {
@@ -84,7 +86,8 @@ func deriveURL(listenAddress string, hasTLS bool) string {
 	if hasTLS {
 		scheme = "https://"
 	}
-	if host, port, err := net.SplitHostPort(listenAddress); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+	host, port, err := net.SplitHostPort(listenAddress)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		return scheme + "127.0.0.1:" + port
 	}
 	return scheme + listenAddress

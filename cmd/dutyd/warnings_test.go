@@ -19,7 +19,9 @@ func TestEveryInterfaceShowsAWarning(t *testing.T) {
 		fault        beacontest.Fault
 		expectedCode int
 	}{
-		duty.WarningSplit:        {beacontest.Fault{Kind: beacontest.FaultMinorityFork, Depth: 16, Probability: 1}, http.StatusOK},
+		duty.WarningSplit: {
+			beacontest.Fault{Kind: beacontest.FaultMinorityFork, Depth: 16, Probability: 1}, http.StatusOK,
+		},
 		duty.WarningStreamClosed: {beacontest.Fault{Kind: beacontest.FaultStreamDropped}, http.StatusOK},
 		duty.WarningClockSuspect: {beacontest.Fault{Kind: beacontest.FaultWrongClock, Step: 3 * time.Second}, http.StatusOK},
 		// An epoch of this chain has four slots, and a head that is older than one epoch ends readiness.

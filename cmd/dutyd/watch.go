@@ -23,7 +23,8 @@ func newWatchCommand() *cobra.Command {
 		Args:    rejectArguments,
 	}
 	flags := command.Flags()
-	flags.Var(settings.NewOptionalValue(&options.FromSlot, parseText[duty.Slot]), "from-slot", "first `SLOT`; if unset, the slot in progress")
+	flags.Var(settings.NewOptionalValue(&options.FromSlot, parseText[duty.Slot]), "from-slot",
+		"first `SLOT`; if unset, the slot in progress")
 	flags.Var(settings.NewOptionalValue(&options.ToSlot, parseText[duty.Slot]), "to-slot", "exit after this `SLOT`")
 	flags.Var(settings.NewListValue(func(name string) error {
 		dutyType, err := duty.ParseType(name)

@@ -38,8 +38,10 @@ func newBeaconCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:5052", "address to listen on; port 0 selects a free port")
-	flags.StringVar(&options.configPath, "config", "", "JSON file with the node's configuration, reorgs and faults; its keys override flags")
-	flags.Int64Var(&options.genesisUnixTime, "genesis-time", 0, "genesis in Unix seconds (default: derived from --start-slot)")
+	flags.StringVar(&options.configPath, "config", "",
+		"JSON file with the node's configuration, reorgs and faults; its keys override flags")
+	flags.Int64Var(&options.genesisUnixTime, "genesis-time", 0,
+		"genesis in Unix seconds (default: derived from --start-slot)")
 	flags.Uint32Var(&options.startSlot, "start-slot", 96, "slot in progress at start")
 	command.MarkFlagsMutuallyExclusive("genesis-time", "start-slot")
 	addChainFlags(flags, &options.config.Chain)
@@ -56,7 +58,8 @@ func addChainFlags(flags *pflag.FlagSet, config *beacontest.ChainConfig) {
 	flags.Uint64Var((*uint64)(&config.FuluEpoch), "fulu-epoch", uint64(config.FuluEpoch), "epoch of the Fulu fork")
 	flags.Uint64Var((*uint64)(&config.GloasEpoch), "gloas-epoch", uint64(config.GloasEpoch), "epoch of the Gloas fork")
 	flags.Float64Var(&config.EmptySlotProbability, "empty-slot-probability", 0, "probability that a slot has no block")
-	flags.Float64Var(&config.LateBlockProbability, "late-block-probability", 0, "probability that a block arrives 0.4 to 1.1 slots into its slot")
+	flags.Float64Var(&config.LateBlockProbability, "late-block-probability", 0,
+		"probability that a block arrives 0.4 to 1.1 slots into its slot")
 }
 
 func addBeaconNodeFlags(flags *pflag.FlagSet, config *beacontest.Config) {
@@ -64,12 +67,17 @@ func addBeaconNodeFlags(flags *pflag.FlagSet, config *beacontest.Config) {
 	flags.DurationVar(&config.ClockOffset, "clock-offset", 0, "error of this node's clock")
 	flags.Float64Var(&config.ClockRatePPM, "clock-rate-ppm", 0, "rate error of this node's clock")
 	flags.DurationVar(&config.LatencyP50, "latency-p50", 0, "median response time")
-	flags.DurationVar(&config.LatencyP99, "latency-p99", 0, "99th percentile of the log-normal response time (default: constant)")
-	flags.Float64Var(&config.Capacity.RequestsPerSecond, "requests-per-second", 0, "capacity in requests (default: unlimited)")
-	flags.Float64Var(&config.Capacity.RowsPerSecond, "rows-per-second", 0, "capacity in requested rows (default: unlimited)")
-	flags.IntVar(&config.Capacity.QueueLength, "queue-length", beacontest.DefaultQueueLength, "number of requests that can wait for capacity")
+	flags.DurationVar(&config.LatencyP99, "latency-p99", 0,
+		"99th percentile of the log-normal response time (default: constant)")
+	flags.Float64Var(&config.Capacity.RequestsPerSecond, "requests-per-second", 0,
+		"capacity in requests (default: unlimited)")
+	flags.Float64Var(&config.Capacity.RowsPerSecond, "rows-per-second", 0,
+		"capacity in requested rows (default: unlimited)")
+	flags.IntVar(&config.Capacity.QueueLength, "queue-length", beacontest.DefaultQueueLength,
+		"number of requests that can wait for capacity")
 	flags.DurationVar(&config.ImportDelay, "import-delay", 0, "time from a block's arrival until it is this node's head")
-	flags.BoolVar(&config.ZeroSyncDistance, "zero-sync-distance", false, "report a sync distance of 0 while synced, as Teku and Lodestar do")
+	flags.BoolVar(&config.ZeroSyncDistance, "zero-sync-distance", false,
+		"report a sync distance of 0 while synced, as Teku and Lodestar do")
 	flags.BoolVar(&config.V1Only, "v1-only", false, "serve neither the v2 proposer endpoint nor the head_v2 topic")
 }
 
@@ -77,7 +85,9 @@ func (o *beaconOptions) createNode() (*beacontest.Node, error) {
 	config := o.config
 	config.Chain.GenesisTime = time.Unix(o.genesisUnixTime, 0)
 	if o.genesisUnixTime == 0 {
-		config.Chain.GenesisTime = time.Now().Add(-time.Duration(o.startSlot) * config.Chain.SlotDuration).Truncate(time.Second)
+		config.Chain.GenesisTime = time.Now().
+			Add(-time.Duration(o.startSlot) * config.Chain.SlotDuration).
+			Truncate(time.Second)
 	}
 	config.ClockOrigin = time.Since(config.Chain.GenesisTime)
 	if o.configPath != "" {

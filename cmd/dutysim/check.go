@@ -24,7 +24,8 @@ func newCheckCommand() *cobra.Command {
 			return checkHistories(command.OutOrStdout(), directories, cmp.Or(outputDirectory, directories[0]))
 		},
 	}
-	command.Flags().StringVar(&outputDirectory, "output-dir", "", "directory for report.json and report.html (default: the first DIR)")
+	command.Flags().StringVar(&outputDirectory, "output-dir", "",
+		"directory for report.json and report.html (default: the first DIR)")
 	return command
 }
 

@@ -42,18 +42,27 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.Uint64Var(&values.seed, "seed", 0, "seed of the topology, clocks, chain and random faults (default: the scenario's, else 1)")
-	flags.StringArrayVar(&values.overrides, "set", nil, "override a scenario key, as `KEY=VALUE` with a YAML value; repeatable")
-	flags.StringVar(&values.options.OutputDirectory, "output-dir", "dutysim-output", "directory for the history and the reports")
-	flags.StringVar(&values.options.StateDirectory, "state-dir", "", "directory for data directories and logs (default: state in --output-dir)")
+	flags.Uint64Var(&values.seed, "seed", 0,
+		"seed of the topology, clocks, chain and random faults (default: the scenario's, else 1)")
+	flags.StringArrayVar(&values.overrides, "set", nil,
+		"override a scenario key, as `KEY=VALUE` with a YAML value; repeatable")
+	flags.StringVar(&values.options.OutputDirectory, "output-dir", "dutysim-output",
+		"directory for the history and the reports")
+	flags.StringVar(&values.options.StateDirectory, "state-dir", "",
+		"directory for data directories and logs (default: state in --output-dir)")
 	flags.StringVar(&values.options.DaemonPath, "dutyd", "", "dutyd executable (default: beside dutysim, or else on PATH)")
-	flags.StringVar(&values.options.PreviousDaemonPath, "upgrade-from", "", "dutyd executable that each operator runs until its first terminate fault")
+	flags.StringVar(&values.options.PreviousDaemonPath, "upgrade-from", "",
+		"dutyd executable that each operator runs until its first terminate fault")
 	flags.StringVar(&values.shard, "shard", "", "run only the shard with this `HOST:BASE_PORT`, without checking")
-	flags.StringSliceVar(&values.operatorShards, "operator-shards", nil, "shards that run operators, one per machine of the topology")
-	flags.StringSliceVar(&values.observerShards, "observer-shards", nil, "shards that run subscribers and queries (default: the operator shards)")
-	flags.StringSliceVar(&values.upstreamShards, "upstream-shards", nil, "shards that run beacon nodes and time servers (default: the observer shards)")
+	flags.StringSliceVar(&values.operatorShards, "operator-shards", nil,
+		"shards that run operators, one per machine of the topology")
+	flags.StringSliceVar(&values.observerShards, "observer-shards", nil,
+		"shards that run subscribers and queries (default: the operator shards)")
+	flags.StringSliceVar(&values.upstreamShards, "upstream-shards", nil,
+		"shards that run beacon nodes and time servers (default: the observer shards)")
 	flags.Int64Var(&values.startUnixTime, "start-time", 0, "Unix second at which all shards launch their operators")
-	flags.StringVar(&values.options.AuthTokenPath, "auth-token-file", "", "file with the daemons' bearer token; required for non-loopback shards")
+	flags.StringVar(&values.options.AuthTokenPath, "auth-token-file", "",
+		"file with the daemons' bearer token; required for non-loopback shards")
 	command.MarkFlagsRequiredTogether("shard", "operator-shards", "start-time")
 	return command
 }
@@ -77,7 +86,8 @@ func (f *runFlags) runScenario(command *cobra.Command, source string) (err error
 		return err
 	}
 	if options.Sharding != nil {
-		fmt.Fprintf(options.Progress, "Wrote %s. Pass the directories of all shards to `dutysim check`.\n", options.GetHistoryDirectory())
+		fmt.Fprintf(options.Progress, "Wrote %s. Pass the directories of all shards to `dutysim check`.\n",
+			options.GetHistoryDirectory())
 		return nil
 	}
 	return checkHistories(options.Progress, []string{options.GetHistoryDirectory()}, options.OutputDirectory)

@@ -45,7 +45,9 @@ func TestRunReportsUpgradesAndLeavesNoProcess(t *testing.T) {
 		verifyUpgrade(t, newCommand(t), filepath.Join(directory, "dutyd"))
 	})
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
-		t.Run("leaves no daemon after "+signal.String(), func(t *testing.T) { verifySignalStopsDaemons(t, newCommand(t), signal) })
+		t.Run("leaves no daemon after "+signal.String(), func(t *testing.T) {
+			verifySignalStopsDaemons(t, newCommand(t), signal)
+		})
 	}
 	t.Run("rejects invalid arguments", func(t *testing.T) {
 		startTime := fmt.Sprint(" --start-time ", time.Now().Unix()+600)
@@ -81,7 +83,8 @@ func verifyCleanRun(t *testing.T, command *exec.Cmd) {
 		Violations          []any `json:"violations"`
 	}
 	require.NoError(t, json.Unmarshal(content, &report))
-	if report.OperatorCount != 4 || report.DutyCount < 100 || report.DutiesWithoutQuorum != 0 || len(report.Violations) != 0 {
+	if report.OperatorCount != 4 || report.DutyCount < 100 || report.DutiesWithoutQuorum != 0 ||
+		len(report.Violations) != 0 {
 		t.Errorf("unexpected report %+v", report)
 	}
 }
@@ -92,8 +95,17 @@ func verifyUpgrade(t *testing.T, command *exec.Cmd, daemonPath string) {
 		script := fmt.Sprintf("#!/bin/sh\necho %s \"$@\" >> starts.log\nexec '%s' \"$@\"\n", name, daemonPath)
 		require.NoError(t, os.WriteFile(filepath.Join(command.Dir, name), []byte(script), 0o755))
 	}
-	command.Args = append(command.Args, "--upgrade-from", "./previous", "--dutyd", "./current", "--set", "slot_count=3", "--set",
-		"faults=[{kind: kill, targets: [2], slot: 126, duration: 100ms}, {kind: terminate, targets: [2], slot: 128, duration: 200ms}]")
+	command.Args = append(
+		command.Args,
+		"--upgrade-from",
+		"./previous",
+		"--dutyd",
+		"./current",
+		"--set",
+		"slot_count=3",
+		"--set",
+		"faults=[{kind: kill, targets: [2], slot: 126, duration: 100ms}, {kind: terminate, targets: [2], slot: 128, duration: 200ms}]",
+	)
 	verifyCleanRun(t, command)
 	log, err := os.ReadFile(filepath.Join(command.Dir, "starts.log"))
 	require.NoError(t, err)
@@ -101,7 +113,9 @@ func verifyUpgrade(t *testing.T, command *exec.Cmd, daemonPath string) {
 	for _, match := range regexp.MustCompile(`(?m)^(\w+ \w+) .*/operator-2/`).FindAllSubmatch(log, -1) {
 		starts = append(starts, string(match[1]))
 	}
-	if actual, expected := strings.Join(starts, ", "), "previous init, previous run, previous run, current run, current records"; actual != expected {
+	actual, expected := strings.Join(starts,
+		", "), "previous init, previous run, previous run, current run, current records"
+	if actual != expected {
 		t.Errorf("operator 2 started %q, expected %q", actual, expected)
 	}
 }

@@ -36,8 +36,8 @@ func NewDutyStore(source duty.Source) *DutyStore {
 	return &DutyStore{source: source, started: map[dutyKey]duty.Event{}, changed: make(chan struct{})}
 }
 
-// Run calls startDuty for each fired event of a type and slot that has the first one's dependent root. A later event has
-// further validators, whose duties resolved late. One of another root, such as another validator's proposal after a
+// Run calls startDuty for each fired event of a type and slot that has the first one's dependent root. A later event
+// has further validators, whose duties resolved late. One of another root, such as another validator's proposal after a
 // reorg, would need a second instance, which such a host cannot run. startDuty must pass the event to
 // [StartLog.RecordStart], or a restart repeats it.
 func (s *DutyStore) Run(ctx context.Context, startDuty func(duty.Event)) error {
@@ -86,7 +86,9 @@ func (s *DutyStore) addEvent(event duty.Event) (mayStart bool) {
 // WaitForDefinitions returns the duties of a type and slot once they are known. The fired event takes precedence: a
 // duty fires during an outage of the upstreams, while its query is unresolved. It waits through a restart of the
 // daemon, and fails once Run has returned.
-func (s *DutyStore) WaitForDefinitions(ctx context.Context, dutyType duty.Type, slot duty.Slot) ([]duty.Definition, error) {
+func (s *DutyStore) WaitForDefinitions(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot,
+) ([]duty.Definition, error) {
 	for {
 		s.mutex.Lock()
 		event, isStarted := s.started[dutyKey{dutyType, slot}]

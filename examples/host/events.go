@@ -8,7 +8,9 @@ import (
 )
 
 // consumeEvents calls handleEvent until it or the subscription fails.
-func consumeEvents(ctx context.Context, source duty.Source, options duty.SubscribeOptions, handleEvent func(duty.Event) error) error {
+func consumeEvents(
+	ctx context.Context, source duty.Source, options duty.SubscribeOptions, handleEvent func(duty.Event) error,
+) error {
 	subscription, err := source.OpenSubscription(ctx, options)
 	if err != nil {
 		return err

@@ -23,7 +23,9 @@ type faultySource struct {
 	pauseDuration time.Duration
 }
 
-func (s *faultySource) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+func (s *faultySource) ReadDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
+) (duty.SetResult, error) {
 	if s.isUnavailable.Load() {
 		return duty.SetResult{}, duty.ErrUnavailable
 	}
@@ -55,7 +57,8 @@ func TestPausedHostStartsNoAttestationAfterItsDeadline(t *testing.T) {
 		})
 		f.sleepUntil(startSlot+4, 0)
 		if batches := takeBatches(); len(batches) > 0 {
-			f.t.Errorf("attest was called for slot %d at %s, after a pause of a slot", batches[0].argument[0].Slot, batches[0].at)
+			f.t.Errorf("attest was called for slot %d at %s, after a pause of a slot",
+				batches[0].argument[0].Slot, batches[0].at)
 		}
 	})
 }
@@ -86,7 +89,9 @@ type hangingSource struct {
 	hasHung atomic.Bool
 }
 
-func (s *hangingSource) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+func (s *hangingSource) ReadDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
+) (duty.SetResult, error) {
 	if !s.hasHung.Swap(true) {
 		<-ctx.Done()
 		return duty.SetResult{}, ctx.Err()
@@ -121,7 +126,9 @@ func TestWaitOutlastsAQueryThatHangs(t *testing.T) {
 // slowSource needs 5 s for each query, as on a slow link.
 type slowSource struct{ duty.Source }
 
-func (s slowSource) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+func (s slowSource) ReadDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
+) (duty.SetResult, error) {
 	select {
 	case <-time.After(5 * time.Second):
 		return s.Source.ReadDuties(ctx, dutyType, slot, clusterID)
@@ -144,7 +151,8 @@ func TestFollowCommitteesAdvancesOnASlowLink(t *testing.T) {
 
 func TestWaitEndsWithRun(t *testing.T) {
 	runWithFixture(t, nil, func(f *fixture) {
-		require.NoError(f.t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+		require.NoError(f.t,
+			f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
 		store := host.NewDutyStore(f.source)
 		runCtx, cancelRun := context.WithCancel(f.t.Context())
 		time.AfterFunc(time.Second, cancelRun)
@@ -167,7 +175,10 @@ func TestStartLogAdmitsEachEventOnceBeforeItsDeadline(t *testing.T) {
 		}{{1, time.Second, true}, {1, time.Second, false}, {2, 0, false}, {3, time.Second, true}} {
 			startLog, err := host.OpenStartLog(directory)
 			require.NoError(t, err)
-			event := duty.Event{ID: duty.EventID{Slot: step.slot, Incarnation: 1, Sequence: 1}, Slot: step.slot, Deadline: time.Now().Add(step.untilDeadline)}
+			event := duty.Event{
+				ID: duty.EventID{Slot: step.slot, Incarnation: 1, Sequence: 1}, Slot: step.slot,
+				Deadline: time.Now().Add(step.untilDeadline),
+			}
 			if mayStart, err := startLog.RecordStart(event); err != nil || mayStart != step.expected {
 				t.Errorf("step %+v: RecordStart() = %t, %v", step, mayStart, err)
 			}
@@ -201,13 +212,19 @@ func (*eventList) Close() {}
 func TestDutiesThatResolveLateAreStartedToo(t *testing.T) {
 	source, startCount := &eventList{}, 0
 	for index := range duty.ValidatorIndex(2) {
-		source.events = append(source.events, duty.Event{Kind: duty.DutyEvent, Type: duty.Aggregator, Status: duty.Fired, Definitions: []duty.Definition{{ValidatorIndex: index}}})
+		source.events = append(source.events, duty.Event{
+			Kind: duty.DutyEvent, Type: duty.Aggregator, Status: duty.Fired,
+			Definitions: []duty.Definition{{ValidatorIndex: index}},
+		})
 	}
 	store := host.NewDutyStore(source)
-	if err := store.Run(t.Context(), func(event duty.Event) { startCount += len(event.Definitions) }); !errors.Is(err, io.EOF) {
+	if err := store.Run(t.Context(), func(event duty.Event) {
+		startCount += len(event.Definitions)
+	}); !errors.Is(err, io.EOF) {
 		t.Fatal(err)
 	}
-	if definitions, err := store.WaitForDefinitions(t.Context(), duty.Aggregator, 0); err != nil || len(definitions) != 2 || startCount != 2 {
+	definitions, err := store.WaitForDefinitions(t.Context(), duty.Aggregator, 0)
+	if err != nil || len(definitions) != 2 || startCount != 2 {
 		t.Errorf("%d duties started, definitions %v, error %v; expected 2 of each", startCount, definitions, err)
 	}
 }

@@ -70,13 +70,17 @@ func (f *fixture) sleepUntil(slot duty.Slot, offset time.Duration) {
 // injectReorg changes the current epoch's duties of dutyType.
 func (f *fixture) injectReorg(dutyType duty.Type) {
 	chain, now := f.node.GetChain(), f.node.Now()
-	require.NoError(f.t, f.node.InjectReorg(beacontest.Reorg{At: now, Depth: chain.GetReorgDepth(dutyType, chain.GetEpoch(chain.GetSlot(now)), now)}))
+	require.NoError(f.t,
+		f.node.InjectReorg(beacontest.Reorg{
+			At: now, Depth: chain.GetReorgDepth(dutyType, chain.GetEpoch(chain.GetSlot(now)), now),
+		}))
 }
 
 func (f *fixture) listAssigned(dutyType duty.Type, slot duty.Slot) []duty.ValidatorIndex {
 	chain := f.node.GetChain()
 	epoch := chain.GetEpoch(slot)
-	return slices.Sorted(chain.GetDuties(dutyType, epoch, chain.GetCanonicalRoot(dutyType, epoch, f.node.Now())).GetValidators(slot))
+	return slices.Sorted(chain.GetDuties(dutyType, epoch,
+		chain.GetCanonicalRoot(dutyType, epoch, f.node.Now())).GetValidators(slot))
 }
 
 func (f *fixture) assertAssigned(dutyType duty.Type, slot duty.Slot, definitions []duty.Definition) {
@@ -129,7 +133,8 @@ func TestFiredDutyIsFoundWhileItsQueryIsUnresolved(t *testing.T) {
 		store := host.NewDutyStore(f.source)
 		recordCalls(f, store.Run)
 		f.sleepUntil(startSlot+1, 0)
-		require.NoError(f.t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+		require.NoError(f.t,
+			f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
 		const slot = startSlot + 5
 		f.sleepUntil(slot, 0)
 		definitions, err := store.WaitForDefinitions(f.t.Context(), duty.Attester, slot)
@@ -187,7 +192,8 @@ func TestCommitteeAttestsOncePerSlotAtItsBlockOrAtAThird(t *testing.T) {
 			f.t.Fatalf("the block arrives %s into its slot, expected well before a third of it", offset)
 		}
 		assertBatch(startSlot+1, max(blockTime, f.node.Now()+scheduler.DefaultMaxDrift))
-		require.NoError(f.t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+		require.NoError(f.t,
+			f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
 		assertBatch(startSlot+2, f.node.Now()+slotDuration/3)
 	})
 }
@@ -228,8 +234,10 @@ func TestProofsBeginASecondBeforeTheirSlot(t *testing.T) {
 				f.t.Fatalf("slot %d: notices %+v, expected those of the proposer and the aggregators", slot, notices)
 			}
 			for _, notice := range notices {
-				if event := notice.argument; event.Slot != slot || event.Status != duty.Assigned || !event.ID.IsZero() || notice.at != expectedTime {
-					f.t.Errorf("notice %+v at %s, expected slot %d as assigned, without an ID, at %s", event, notice.at, slot, expectedTime)
+				event := notice.argument
+				if event.Slot != slot || event.Status != duty.Assigned || !event.ID.IsZero() || notice.at != expectedTime {
+					f.t.Errorf("notice %+v at %s, expected slot %d as assigned, without an ID, at %s",
+						event, notice.at, slot, expectedTime)
 				}
 				f.assertAssigned(notice.argument.Type, slot, notice.argument.Definitions)
 			}

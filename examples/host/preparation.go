@@ -12,7 +12,9 @@ import (
 // FollowCommittees calls subscribeToSubnets with each slot's attester duties when their epoch resolves, and again
 // after a reorg.
 func FollowCommittees(ctx context.Context, source duty.Source, subscribeToSubnets func([]duty.Definition)) error {
-	options := duty.SubscribeOptions{Types: []duty.Type{duty.Attester}, OmitDefinitions: true, Notices: []duty.EventKind{duty.EpochNotice}}
+	options := duty.SubscribeOptions{
+		Types: []duty.Type{duty.Attester}, OmitDefinitions: true, Notices: []duty.EventKind{duty.EpochNotice},
+	}
 	// pendingEpochs holds the epochs that have resolved and are not read yet. Each event retries them.
 	pendingEpochs := map[duty.Epoch]bool{}
 	return consumeEvents(ctx, source, options, func(event duty.Event) error {
@@ -31,7 +33,9 @@ func FollowCommittees(ctx context.Context, source duty.Source, subscribeToSubnet
 	})
 }
 
-func readCommittees(ctx context.Context, source duty.Source, epoch duty.Epoch, subscribeToSubnets func([]duty.Definition)) error {
+func readCommittees(
+	ctx context.Context, source duty.Source, epoch duty.Epoch, subscribeToSubnets func([]duty.Definition),
+) error {
 	status, err := runQuery(ctx, source.ReadStatus)
 	if err != nil || status.Chain == nil {
 		return err
@@ -51,7 +55,9 @@ func readCommittees(ctx context.Context, source duty.Source, epoch duty.Epoch, s
 // PrepareProofs calls beginProof before each slot with a proposal or an aggregation, for the RANDAO reveal or the
 // selection proof. Neither is slashable, so neither waits for the firing.
 func PrepareProofs(ctx context.Context, source duty.Source, beginProof func(upcoming duty.Event)) error {
-	options := duty.SubscribeOptions{Types: []duty.Type{duty.Proposer, duty.Aggregator}, Notices: []duty.EventKind{duty.UpcomingNotice}}
+	options := duty.SubscribeOptions{
+		Types: []duty.Type{duty.Proposer, duty.Aggregator}, Notices: []duty.EventKind{duty.UpcomingNotice},
+	}
 	return consumeEvents(ctx, source, options, func(event duty.Event) error {
 		if event.Kind == duty.UpcomingNotice {
 			beginProof(event)

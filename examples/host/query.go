@@ -7,7 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// initialQueryTimeout ends a query whose connection has died silently. The daemon answers within 50 ms; the rest is for the transfer.
+// initialQueryTimeout ends a query whose connection has died silently. The daemon answers within 50 ms; the rest is for
+// the transfer.
 const initialQueryTimeout = 3 * time.Second
 
 // runQuery repeats a query that times out. The timeout doubles, so that a slow link delivers too.
@@ -23,5 +24,7 @@ func runQuery[Result any](ctx context.Context, query func(context.Context) (Resu
 }
 
 func readDuties(ctx context.Context, source duty.Source, dutyType duty.Type, slot duty.Slot) (duty.SetResult, error) {
-	return runQuery(ctx, func(ctx context.Context) (duty.SetResult, error) { return source.ReadDuties(ctx, dutyType, slot, "") })
+	return runQuery(ctx, func(ctx context.Context) (duty.SetResult, error) {
+		return source.ReadDuties(ctx, dutyType, slot, "")
+	})
 }

@@ -11,8 +11,8 @@ import (
 )
 
 // StartLog keeps a host from starting a duty twice. A new subscription receives the firings of the slot in progress
-// again, under the same IDs, so a host that restarts inside a slot needs a durable record of the IDs that it has started.
-// It is safe for concurrent use.
+// again, under the same IDs, so a host that restarts inside a slot needs a durable record of the IDs that it has
+// started. It is safe for concurrent use.
 type StartLog struct {
 	// directory has one empty file per started event, named by its ID.
 	directory string

@@ -36,7 +36,8 @@ func main() {
 
 func configureNode() (*operatorNode, error) {
 	index := pflag.Int("index", 0, "this operator's index in --operators")
-	addresses := pflag.StringSlice("operators", []string{"127.0.0.1:4700", "127.0.0.1:4701", "127.0.0.1:4702", "127.0.0.1:4703"}, "addresses of the four operators")
+	addresses := pflag.StringSlice("operators",
+		[]string{"127.0.0.1:4700", "127.0.0.1:4701", "127.0.0.1:4702", "127.0.0.1:4703"}, "addresses of the four operators")
 	beaconNodes := pflag.StringSlice("beacon-nodes", []string{"http://127.0.0.1:5052"}, "URLs of the upstreams")
 	validators := pflag.UintSlice("validators", []uint{0, 1, 2, 3}, "indices of the cluster's validators")
 	dataDir := pflag.String("data-dir", scheduler.DefaultDataDir, "directory of this operator's durable records")

@@ -28,9 +28,12 @@ type operatorNode struct {
 	peerClient *http.Client
 }
 
-func newOperatorNode(config scheduler.Config, index int, addresses []string, onQuorum func(dutyID)) (*operatorNode, error) {
+func newOperatorNode(
+	config scheduler.Config, index int, addresses []string, onQuorum func(dutyID),
+) (*operatorNode, error) {
 	if len(addresses) != operatorCount || index < 0 || index >= operatorCount {
-		return nil, fmt.Errorf("index %d of %d operators, expected an index below %[3]d of %[3]d", index, len(addresses), operatorCount)
+		return nil, fmt.Errorf("index %d of %d operators, expected an index below %[3]d of %[3]d",
+			index, len(addresses), operatorCount)
 	}
 	dutyScheduler, err := scheduler.New(config)
 	if err != nil {
@@ -41,7 +44,9 @@ func newOperatorNode(config scheduler.Config, index int, addresses []string, onQ
 	if err != nil {
 		return nil, err
 	}
-	return &operatorNode{index, addresses, dutyScheduler, startLog, newQuorumCollector(dutyScheduler, onQuorum), http.DefaultClient}, nil
+	return &operatorNode{
+		index, addresses, dutyScheduler, startLog, newQuorumCollector(dutyScheduler, onQuorum), http.DefaultClient,
+	}, nil
 }
 
 // performDuties runs the scheduler and acts on its events until ctx is cancelled.

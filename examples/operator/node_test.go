@@ -63,7 +63,8 @@ func (n peerNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func createStore(t *testing.T, beacon *beacontest.Node) scheduler.Config {
 	config := scheduler.Config{
-		BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewHTTPClient(), DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
+		BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewHTTPClient(), DataDir: t.TempDir(),
+		RuntimeDir: t.TempDir(),
 		Validators: []duty.Validator{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}},
 	}
 	requireNoError(t, scheduler.InitStore(config))

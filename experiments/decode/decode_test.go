@@ -35,7 +35,8 @@ func newWorkload(t testing.TB, validatorCount int) workload {
 	if err != nil {
 		t.Fatal(err)
 	}
-	httpRequest, recorder := httptest.NewRequest(http.MethodPost, "/eth/v1/validator/duties/attester/0", bytes.NewReader(indices)), httptest.NewRecorder()
+	httpRequest, recorder := httptest.NewRequest(http.MethodPost, "/eth/v1/validator/duties/attester/0",
+		bytes.NewReader(indices)), httptest.NewRecorder()
 	httpRequest.Header.Set("Content-Type", "application/json")
 	dutyfixture.NewNode(t, validatorCount, beacontest.NodeConfig{}).ServeHTTP(recorder, httpRequest)
 	return workload{request, recorder.Body.Bytes()}
@@ -54,7 +55,9 @@ type structSet map[duty.Slot][]duty.Definition
 
 func (s structSet) FindDuty(slot duty.Slot, index duty.ValidatorIndex) (duty.Definition, bool) {
 	rows := s[slot]
-	position, found := sort.Find(len(rows), func(position int) int { return cmp.Compare(index, rows[position].ValidatorIndex) })
+	position, found := sort.Find(len(rows), func(position int) int {
+		return cmp.Compare(index, rows[position].ValidatorIndex)
+	})
 	if !found {
 		return duty.Definition{}, false
 	}
@@ -86,7 +89,8 @@ func loadColumns(decode responseDecoder) setLoader {
 }
 
 func loadProduction(t testing.TB, w workload) (dutyFinder, error) {
-	response := adapter.Execute(t.Context(), dutyfixture.NewClient(t, "http://node.test", &http.Client{Transport: w}), w.request, nil)
+	response := adapter.Execute(t.Context(), dutyfixture.NewClient(t, "http://node.test", &http.Client{Transport: w}),
+		w.request, nil)
 	return response.Set, response.Err
 }
 

@@ -75,12 +75,13 @@ func decodeV2Streaming(body io.Reader, addDuty dutySink) (duty.Root, error) {
 		Data          []row     `json:"data"`
 	}
 	var definition duty.Definition
-	err := jsonv2.UnmarshalRead(body, &response, jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ *row) error {
-		if err := jsonv2.UnmarshalDecode(decoder, &definition); err != nil {
-			return err
-		}
-		return addDuty(&definition)
-	})))
+	err := jsonv2.UnmarshalRead(body, &response,
+		jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ *row) error {
+			if err := jsonv2.UnmarshalDecode(decoder, &definition); err != nil {
+				return err
+			}
+			return addDuty(&definition)
+		})))
 	return response.DependentRoot, err
 }
 
@@ -108,7 +109,10 @@ func decodeJx(decoder *jx.Decoder, addDuty dutySink) (root duty.Root, err error)
 			return root.UnmarshalText(text)
 		case "data":
 			return decoder.Arr(func(decoder *jx.Decoder) error {
-				if err := decoder.ObjBytes(func(decoder *jx.Decoder, name []byte) error { return decodeJxMember(decoder, name, &definition) }); err != nil {
+				err := decoder.ObjBytes(func(decoder *jx.Decoder, name []byte) error {
+					return decodeJxMember(decoder, name, &definition)
+				})
+				if err != nil {
 					return err
 				}
 				return addDuty(&definition)

@@ -55,18 +55,23 @@ func main() {
 	candidates := []*candidate{
 		{name: "no rows (floor)"},
 		{name: "inline", rows: frame.EncodeRows(rows, nil)},
-		{name: "set reference", rows: slices.Concat(validatorBlock, digest[:]), bytesPerEpoch: len(storedSet), bytesPerList: tableSize},
+		{
+			name: "set reference", rows: slices.Concat(validatorBlock, digest[:]), bytesPerEpoch: len(storedSet),
+			bytesPerList: tableSize,
+		},
 		{name: "key table", rows: frame.EncodeRows(rows, keytable.Stack{table}), bytesPerList: tableSize},
 	}
 	measureCommits(candidates)
 	for _, c := range candidates {
 		slices.Sort(c.latencies)
 		weekSize := epochsPerWeek*(slotsPerEpoch*len(c.rows)+c.bytesPerEpoch) + c.bytesPerList
-		fmt.Printf("%-16s %8d B per commit, %6d MiB of rows per week, commit p50 %s\n", c.name, len(c.rows), weekSize>>20, c.latencies[commitCount/2].Round(10*time.Microsecond))
+		fmt.Printf("%-16s %8d B per commit, %6d MiB of rows per week, commit p50 %s\n",
+			c.name, len(c.rows), weekSize>>20, c.latencies[commitCount/2].Round(10*time.Microsecond))
 	}
 	start := time.Now()
 	resolved := resolveReference(validatorBlock, storedSet, digest, registry)
-	fmt.Printf("one slot from a set reference: %s, equal to the original: %t\n", time.Since(start).Round(10*time.Microsecond), reflect.DeepEqual(resolved, rows.Definitions))
+	fmt.Printf("one slot from a set reference: %s, equal to the original: %t\n",
+		time.Since(start).Round(10*time.Microsecond), reflect.DeepEqual(resolved, rows.Definitions))
 }
 
 func drawSet(validatorCount int) (*dutyset.Registry, *dutyset.Set) {
@@ -75,19 +80,24 @@ func drawSet(validatorCount int) (*dutyset.Registry, *dutyset.Set) {
 	for position, index := range rand.Perm(2_000_000)[:validatorCount] {
 		publicKey := duty.PublicKey(sha512.Sum384(binary.AppendUvarint(nil, uint64(index))))
 		validators = append(validators, duty.Validator{PublicKey: publicKey, Cluster: fmt.Sprint(position / 4)})
-		lookups = append(lookups, dutyset.LookupRow{Index: duty.ValidatorIndex(index), PublicKey: publicKey, ExitEpoch: duty.FarFutureEpoch})
+		lookups = append(lookups,
+			dutyset.LookupRow{Index: duty.ValidatorIndex(index), PublicKey: publicKey, ExitEpoch: duty.FarFutureEpoch})
 	}
 	registry := dutysettest.ApplyLookup(fatal.RequireValue(dutyset.NewRegistry(validators)), lookups)
 	builder := dutyset.NewBuilder(&duty.ChainSpec{SlotsPerEpoch: slotsPerEpoch}, registry, dutyset.AttesterEndpoint, 0)
 	for position, row := range lookups {
-		fatal.RequireValue(0, builder.AddDuty(&duty.Definition{ValidatorIndex: row.Index, PublicKey: row.PublicKey, Slot: duty.Slot(position % slotsPerEpoch),
-			CommitteeIndex: rand.Uint64N(64), CommitteesAtSlot: 64, CommitteeLength: 488 + rand.Uint64N(2), ValidatorCommitteeIndex: rand.Uint64N(488)}))
+		fatal.RequireValue(0, builder.AddDuty(&duty.Definition{ValidatorIndex: row.Index, PublicKey: row.PublicKey,
+			Slot:           duty.Slot(position % slotsPerEpoch),
+			CommitteeIndex: rand.Uint64N(64), CommitteesAtSlot: 64, CommitteeLength: 488 + rand.Uint64N(2),
+			ValidatorCommitteeIndex: rand.Uint64N(488)}))
 	}
 	return registry, fatal.RequireValue(builder.BuildSet(duty.Root{1}))
 }
 
 // resolveReference is the read path of a set reference, given the names in memory.
-func resolveReference(validatorBlock, storedSet []byte, digest record.SetDigest, registry *dutyset.Registry) (definitions []duty.Definition) {
+func resolveReference(
+	validatorBlock, storedSet []byte, digest record.SetDigest, registry *dutyset.Registry,
+) (definitions []duty.Definition) {
 	if sha256.Sum256(storedSet) != digest {
 		log.Fatal("the set does not match its digest")
 	}

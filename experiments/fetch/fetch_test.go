@@ -34,16 +34,28 @@ func measurePolicy(t *testing.T, requestsPerSecond float64, batchCount int, hedg
 			f.hedgeDelays = append(f.hedgeDelays, time.Duration(delay)*time.Millisecond)
 		}
 		latencies := make([]time.Duration, *fetchCount)
-		config := beacontest.NodeConfig{LatencyP50: 150 * time.Millisecond, LatencyP99: 3 * time.Second, Capacity: beacontest.Capacity{RequestsPerSecond: requestsPerSecond}}
+		config := beacontest.NodeConfig{
+			LatencyP50: 150 * time.Millisecond, LatencyP99: 3 * time.Second,
+			Capacity: beacontest.Capacity{RequestsPerSecond: requestsPerSecond},
+		}
 		for round := range slices.Chunk(latencies, operatorCount) {
 			config.Seed++
-			f.client = dutyfixture.NewClient(t, "http://node.test", dutyfixture.NewNode(t, virtualValidatorCount, config).NewHTTPClient())
+			f.client = dutyfixture.NewClient(t, "http://node.test",
+				dutyfixture.NewNode(t, virtualValidatorCount, config).NewHTTPClient())
 			measureRound(t, f, round)
 		}
 		slices.Sort(latencies)
 		getQuantile := func(quantile float64) int64 { return latencies[int(quantile*float64(len(latencies)))].Milliseconds() }
-		t.Logf("capacity %4.0f/s, %2d batches, hedges at %-15s p50 %5d ms, p99 %5d ms, p99.9 %5d ms, %5.2f requests per fetch", requestsPerSecond, batchCount,
-			fmt.Sprint(hedgeMilliseconds), getQuantile(0.5), getQuantile(0.99), getQuantile(0.999), float64(f.requestCount.Load())/float64(len(latencies)))
+		t.Logf(
+			"capacity %4.0f/s, %2d batches, hedges at %-15s p50 %5d ms, p99 %5d ms, p99.9 %5d ms, %5.2f requests per fetch",
+			requestsPerSecond,
+			batchCount,
+			fmt.Sprint(hedgeMilliseconds),
+			getQuantile(0.5),
+			getQuantile(0.99),
+			getQuantile(0.999),
+			float64(f.requestCount.Load())/float64(len(latencies)),
+		)
 	})
 }
 
@@ -71,7 +83,10 @@ func TestBatchCounts(t *testing.T) {
 
 func TestHedgeSchedules(t *testing.T) {
 	for _, requestsPerSecond := range []float64{0, 1000, 300, 100} {
-		for _, schedule := range [][]int{{}, {0}, {200}, {1000}, {200, 400}, {100, 200, 400}, {200, 400, 800}, {280, 560, 1120}, {300, 400, 500}, {500, 600, 700}} {
+		for _, schedule := range [][]int{
+			{}, {0}, {200}, {1000}, {200, 400}, {100, 200, 400}, {200, 400, 800}, {280, 560, 1120}, {300, 400, 500},
+			{500, 600, 700},
+		} {
 			measurePolicy(t, requestsPerSecond, 1, schedule...)
 		}
 	}
@@ -84,7 +99,10 @@ func BenchmarkBatches(b *testing.B) {
 	defer server.Close()
 	for _, batchCount := range []int{1, 2, 4, 10} {
 		b.Run(fmt.Sprint(batchCount), func(b *testing.B) {
-			f := &fetcher{client: dutyfixture.NewClient(b, server.URL, beaconhttp.NewHTTPClient()), batches: dutyfixture.NewRequests(b, validatorCount, batchCount)}
+			f := &fetcher{
+				client:  dutyfixture.NewClient(b, server.URL, beaconhttp.NewHTTPClient()),
+				batches: dutyfixture.NewRequests(b, validatorCount, batchCount),
+			}
 			for b.Loop() {
 				if err := f.fetchBatches(b.Context()); err != nil {
 					b.Fatal(err)

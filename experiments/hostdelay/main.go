@@ -19,7 +19,8 @@ const stallThreshold = 20 * time.Millisecond
 
 func main() {
 	duration := flag.Duration("duration", 20*time.Second, "length of the measurement")
-	listenAddress := flag.String("listen", "127.0.0.1:0", "address of the TCP echo server; arguments name the servers to measure")
+	listenAddress := flag.String("listen", "127.0.0.1:0",
+		"address of the TCP echo server; arguments name the servers to measure")
 	directory := flag.String("directory", ".", "directory on the disk to measure")
 	flag.Parse()
 	go func() { log.Fatal(serveEcho(*listenAddress)) }()
@@ -53,6 +54,7 @@ func printDelays(name string, duration time.Duration, measureDelay func() (time.
 	}
 	slices.Sort(delays)
 	getQuantile := func(fraction float64) float64 { return delays[int(fraction*float64(len(delays)-1))].Seconds() * 1000 }
-	fmt.Printf("total %s p50 %.2f p99 %.2f max %.2f errors %d\n", name, getQuantile(0.5), getQuantile(0.99), getQuantile(1), errorCount)
+	fmt.Printf("total %s p50 %.2f p99 %.2f max %.2f errors %d\n",
+		name, getQuantile(0.5), getQuantile(0.99), getQuantile(1), errorCount)
 	return nil
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// The standby model has two hosts, of which at most one runs. Commits are atomic here, because model.go covers their steps.
-// Root r assigns the validator to slot r.
+// The standby model has two hosts, of which at most one runs. Commits are atomic here, because model.go covers their
+// steps. Root r assigns the validator to slot r.
 const (
 	takeoverTicks    = 2
 	standbyFirstTick = -5
@@ -282,7 +282,8 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 			break
 		}
 		downSince := estimate - maxDrift - (s.tick - h.stoppedAt)
-		isTrusted := m.trustsStoredSet && store.rootInUse != noSlot || m.trustsRecentInit && isFirstStart && h.stoppedAt != longAgoTick
+		isTrusted := m.trustsStoredSet && store.rootInUse != noSlot ||
+			m.trustsRecentInit && isFirstStart && h.stoppedAt != longAgoTick
 		store.barsEpoch = store.barsEpoch || (downSince < 0 || m.barsEpochWithoutSet) && !isTrusted
 		store.wasDownAtEpochStart = store.wasDownAtEpochStart || m.requiresVerifiedRoot && downSince < 0
 		store.needsSingleRoot = store.needsSingleRoot || m.barsEpochOnRootChange && downSince < 0
@@ -313,7 +314,8 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 func (store *hostStore) applyRootChange() {
 	if store.rootInUse != noSlot {
 		replacedRoots := store.knownRoots &^ (1 << store.rootInUse)
-		store.barsEpoch = store.barsEpoch || replacedRoots&store.downtimeSlots != 0 || replacedRoots != 0 && store.needsSingleRoot
+		store.barsEpoch = store.barsEpoch || replacedRoots&store.downtimeSlots != 0 ||
+			replacedRoots != 0 && store.needsSingleRoot
 	}
 }
 
@@ -368,7 +370,8 @@ func (m *standbyModel) visitRunningSteps(s standbyState, visit standbyVisitor) {
 	if store.blockedRoots&(1<<slot) != 0 {
 		return
 	}
-	isPermitted := store.lockedSlot == noSlot || slot == store.lockedSlot || slot > store.lockedSlot && store.lockedSlot >= store.firstUnfencedSlot
+	isPermitted := store.lockedSlot == noSlot || slot == store.lockedSlot ||
+		slot > store.lockedSlot && store.lockedSlot >= store.firstUnfencedSlot
 	for clockError := int8(-maxDrift); clockError <= maxDrift; clockError++ {
 		sinceSlotStart := s.tick + clockError - slot*ticksPerSlot
 		isInWindow := sinceSlotStart >= max(m.getOffset(s.lastHost), maxDrift) && sinceSlotStart+maxDrift < ticksPerSlot

@@ -14,10 +14,21 @@ func listStandbyCases() (cases []standbyCase) {
 		downtimeRules
 	}{
 		{"release 0.3.0", downtimeRules{}},
-		{"proposed", downtimeRules{locksOnlyAtStop: true, fencesByDueInstant: true, trustsStoredSet: true, barsEpochWithoutSet: true, skipsFirstStartFence: true}},
-		{"amended", downtimeRules{fencesByDueInstant: true, trustsStoredSet: true, trustsRecentInit: true, barsEpochOnRootChange: true, requiresVerifiedRoot: true}},
-		{"in use", downtimeRules{trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true, requiresVerifiedRoot: true,
-			revocation: revokesDurably}},
+		{
+			"proposed", downtimeRules{
+				locksOnlyAtStop: true, fencesByDueInstant: true, trustsStoredSet: true, barsEpochWithoutSet: true,
+				skipsFirstStartFence: true,
+			},
+		},
+		{
+			"amended", downtimeRules{
+				fencesByDueInstant: true, trustsStoredSet: true, trustsRecentInit: true, barsEpochOnRootChange: true,
+				requiresVerifiedRoot: true,
+			},
+		},
+		{"in use", downtimeRules{trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true,
+			requiresVerifiedRoot: true,
+			revocation:           revokesDurably}},
 	}
 	primaryOnly, both := [2]bool{primary: true}, [2]bool{true, true}
 	scenarios := []struct {
@@ -26,20 +37,58 @@ func listStandbyCases() (cases []standbyCase) {
 		isExpectedSafe [len(ruleSets)]bool
 		standbyFaults
 	}{
-		{"the manual is followed, any roots, earlier offset", [...]bool{true, true, true, true}, standbyFaults{rootCount: 3, revertsReorgs: true, firesStoredSet: both, hasEarlierOffset: true}},
-		{"the manual is followed, any roots, a backup", [...]bool{true, true, true, true}, standbyFaults{slotCount: 2, rootCount: 2, revertsReorgs: true, firesStoredSet: both, hasEarlierOffset: true, takesBackups: true}},
+		{
+			"the manual is followed, any roots, earlier offset", [...]bool{true, true, true, true},
+			standbyFaults{rootCount: 3, revertsReorgs: true, firesStoredSet: both, hasEarlierOffset: true},
+		},
+		{
+			"the manual is followed, any roots, a backup", [...]bool{true, true, true, true}, standbyFaults{
+				slotCount: 2, rootCount: 2, revertsReorgs: true, firesStoredSet: both, hasEarlierOffset: true, takesBackups: true,
+			},
+		},
 		{"both keep markers, no reorg", [...]bool{true, true, true, true}, standbyFaults{keepsMarker: both, rootCount: 1}},
-		{"both keep markers, no reorg, a backup", [...]bool{true, true, true, true}, standbyFaults{keepsMarker: both, rootCount: 1, takesBackups: true}},
-		{"the primary keeps its marker, one reorg", [...]bool{true, true, true, true}, standbyFaults{keepsMarker: primaryOnly, rootCount: 2}},
+		{
+			"both keep markers, no reorg, a backup", [...]bool{true, true, true, true},
+			standbyFaults{keepsMarker: both, rootCount: 1, takesBackups: true},
+		},
+		{
+			"the primary keeps its marker, one reorg", [...]bool{true, true, true, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 2},
+		},
 		{"both keep markers, one reorg", [...]bool{true, true, false, false}, standbyFaults{keepsMarker: both, rootCount: 2}},
-		{"the primary keeps its marker, two reorgs to new roots", [...]bool{true, false, true, true}, standbyFaults{keepsMarker: primaryOnly, rootCount: 3}},
-		{"both keep markers, two reorgs to new roots", [...]bool{true, false, false, false}, standbyFaults{keepsMarker: both, rootCount: 3}},
-		{"the primary keeps its marker, a reverted reorg", [...]bool{true, false, false, false}, standbyFaults{keepsMarker: primaryOnly, rootCount: 2, revertsReorgs: true}},
-		{"the primary keeps its marker, one reorg, the standby's upstreams are down", [...]bool{true, false, false, false}, standbyFaults{keepsMarker: primaryOnly, rootCount: 2, firesStoredSet: [2]bool{standby: true}}},
-		{"the primary keeps its marker, one reorg, the primary's upstreams are down", [...]bool{true, false, true, true}, standbyFaults{keepsMarker: primaryOnly, rootCount: 2, firesStoredSet: primaryOnly}},
-		{"the primary keeps its marker, two reorgs to new roots, the primary's upstreams are down", [...]bool{true, false, true, true}, standbyFaults{keepsMarker: primaryOnly, rootCount: 3, firesStoredSet: primaryOnly}},
-		{"both keep markers, any roots", [...]bool{true, false, false, false}, standbyFaults{keepsMarker: both, rootCount: 3, revertsReorgs: true, firesStoredSet: both}},
-		{"the primary keeps its marker, earlier offset, no reorg", [...]bool{true, false, false, true}, standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasEarlierOffset: true}},
+		{
+			"the primary keeps its marker, two reorgs to new roots", [...]bool{true, false, true, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 3},
+		},
+		{
+			"both keep markers, two reorgs to new roots", [...]bool{true, false, false, false},
+			standbyFaults{keepsMarker: both, rootCount: 3},
+		},
+		{
+			"the primary keeps its marker, a reverted reorg", [...]bool{true, false, false, false},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 2, revertsReorgs: true},
+		},
+		{
+			"the primary keeps its marker, one reorg, the standby's upstreams are down", [...]bool{true, false, false, false},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 2, firesStoredSet: [2]bool{standby: true}},
+		},
+		{
+			"the primary keeps its marker, one reorg, the primary's upstreams are down", [...]bool{true, false, true, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 2, firesStoredSet: primaryOnly},
+		},
+		{
+			"the primary keeps its marker, two reorgs to new roots, the primary's upstreams are down",
+			[...]bool{true, false, true, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 3, firesStoredSet: primaryOnly},
+		},
+		{
+			"both keep markers, any roots", [...]bool{true, false, false, false},
+			standbyFaults{keepsMarker: both, rootCount: 3, revertsReorgs: true, firesStoredSet: both},
+		},
+		{
+			"the primary keeps its marker, earlier offset, no reorg", [...]bool{true, false, false, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasEarlierOffset: true},
+		},
 		{"the primary keeps its marker, a visible fork", [...]bool{true, false, false, true},
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true}},
 		{"the primary keeps its marker, a visible fork, a backup", [...]bool{true, false, false, true},
@@ -55,9 +104,17 @@ func listStandbyCases() (cases []standbyCase) {
 		{"the primary keeps its marker, another chain", [...]bool{true, false, false, true},
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true, isForkAnotherChain: true}},
 		{"old init, no reorg", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 1}},
-		{"old init, any roots", [...]bool{true, false, true, true}, standbyFaults{origin: afterOldInit, rootCount: 3, revertsReorgs: true, firesStoredSet: both}},
-		{"recent init, both keep markers, no reorg", [...]bool{true, false, true, true}, standbyFaults{keepsMarker: both, origin: afterRecentInit, rootCount: 1}},
-		{"recent init, one reorg", [...]bool{true, false, false, false}, standbyFaults{origin: afterRecentInit, rootCount: 2}},
+		{
+			"old init, any roots", [...]bool{true, false, true, true},
+			standbyFaults{origin: afterOldInit, rootCount: 3, revertsReorgs: true, firesStoredSet: both},
+		},
+		{
+			"recent init, both keep markers, no reorg", [...]bool{true, false, true, true},
+			standbyFaults{keepsMarker: both, origin: afterRecentInit, rootCount: 1},
+		},
+		{
+			"recent init, one reorg", [...]bool{true, false, false, false}, standbyFaults{origin: afterRecentInit, rootCount: 2},
+		},
 	}
 	for _, scenario := range scenarios {
 		if scenario.slotCount == 0 {
@@ -65,7 +122,8 @@ func listStandbyCases() (cases []standbyCase) {
 		}
 		for index, ruleSet := range ruleSets {
 			name := fmt.Sprintf("standby: %s: %s", scenario.name, ruleSet.name)
-			cases = append(cases, standbyCase{name, scenario.isExpectedSafe[index], standbyModel{ruleSet.downtimeRules, scenario.standbyFaults}})
+			cases = append(cases,
+				standbyCase{name, scenario.isExpectedSafe[index], standbyModel{ruleSet.downtimeRules, scenario.standbyFaults}})
 		}
 	}
 	addMutant := func(name string, change func(*downtimeRules), faults standbyFaults) {
@@ -74,11 +132,21 @@ func listStandbyCases() (cases []standbyCase) {
 		faults.slotCount, faults.keepsMarker[primary] = 3, true
 		cases = append(cases, standbyCase{"standby mutant: " + name, false, standbyModel{mutant, faults}})
 	}
-	addMutant("no takeover delay", func(r *downtimeRules) { r.omitsTakeoverDelay = true }, standbyFaults{keepsMarker: both, rootCount: 1})
-	addMutant("an unverified set fires", func(r *downtimeRules) { r.requiresVerifiedRoot = false }, standbyFaults{rootCount: 2, firesStoredSet: primaryOnly})
-	addMutant("any root is permitted", func(r *downtimeRules) { r.permitsOnlyStoredRoot = false }, standbyFaults{rootCount: 3})
-	addMutant("a set is stored before the fence", func(r *downtimeRules) { r.storesSetBeforeFence = true }, standbyFaults{rootCount: 3})
-	addMutant("attestations are fenced by due instant", func(r *downtimeRules) { r.fencesByDueInstant = true }, standbyFaults{rootCount: 1, hasEarlierOffset: true})
+	addMutant("no takeover delay", func(r *downtimeRules) {
+		r.omitsTakeoverDelay = true
+	}, standbyFaults{keepsMarker: both, rootCount: 1})
+	addMutant("an unverified set fires", func(r *downtimeRules) {
+		r.requiresVerifiedRoot = false
+	}, standbyFaults{rootCount: 2, firesStoredSet: primaryOnly})
+	addMutant("any root is permitted", func(r *downtimeRules) {
+		r.permitsOnlyStoredRoot = false
+	}, standbyFaults{rootCount: 3})
+	addMutant("a set is stored before the fence", func(r *downtimeRules) {
+		r.storesSetBeforeFence = true
+	}, standbyFaults{rootCount: 3})
+	addMutant("attestations are fenced by due instant", func(r *downtimeRules) {
+		r.fencesByDueInstant = true
+	}, standbyFaults{rootCount: 1, hasEarlierOffset: true})
 	fork := standbyFaults{rootCount: 1, hasFork: true}
 	addMutant("a fork revokes nothing", func(r *downtimeRules) { r.revocation = keepsPermittedRoot }, fork)
 	addMutant("a revocation is not stored", func(r *downtimeRules) { r.revocation = revokesInMemory }, fork)

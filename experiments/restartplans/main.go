@@ -1,5 +1,5 @@
-// Command restartplans writes short plans of the deterministic simulation that search for repeats and lost records. Every
-// operator restarts every few slots on a right clock, while reorgs and upstream faults move its attestations.
+// Command restartplans writes short plans of the deterministic simulation that search for repeats and lost records.
+// Every operator restarts every few slots on a right clock, while reorgs and upstream faults move its attestations.
 // `seeds run DIRECTORY/*.yaml` runs them, and journal/restart-rules.md has the results.
 package main
 

@@ -44,7 +44,8 @@ func main() {
 	flag.DurationVar(&o.lead, "spin", 0, "wake this early and busy-wait")
 	flag.BoolVar(&o.isPinned, "pin", false, "bind each operator to one CPU")
 	flag.BoolVar(&o.isDirect, "direct", false, "write with O_DIRECT")
-	flag.StringVar(&o.congestionControl, "congestion-control", "", "TCP congestion control of the senders; the default is the host's")
+	flag.StringVar(&o.congestionControl, "congestion-control", "",
+		"TCP congestion control of the senders; the default is the host's")
 	flag.Parse()
 	var err error
 	o.directory, err = os.MkdirTemp("", "simultaneous-")
@@ -89,5 +90,6 @@ func printLags(lags *lagTable) {
 
 func printPercentiles(name string, samples []time.Duration) {
 	slices.Sort(samples)
-	fmt.Printf("%s %.2f/%.2f ", name, samples[len(samples)/2].Seconds()*1e3, samples[(len(samples)-1)*99/100].Seconds()*1e3)
+	fmt.Printf("%s %.2f/%.2f ",
+		name, samples[len(samples)/2].Seconds()*1e3, samples[(len(samples)-1)*99/100].Seconds()*1e3)
 }

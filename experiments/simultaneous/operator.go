@@ -35,9 +35,12 @@ type operator struct {
 func newOperator(o *options, index int, startTime time.Time, lags *lagTable) *operator {
 	// The exponent approximates the operator sizes of the scenario "aligned".
 	rowCount := int(float64(o.rowCount) / math.Pow(float64(index+1), 0.75))
-	result := &operator{options: o, index: index, startTime: startTime, lags: lags, event: make([]byte, 500+rowCount*jsonRowSize)}
+	result := &operator{
+		options: o, index: index, startTime: startTime, lags: lags, event: make([]byte, 500+rowCount*jsonRowSize),
+	}
 	var err error
-	result.record, err = unix.Mmap(-1, 0, (rowCount*storedRowSize/pageSize+1)*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	result.record, err = unix.Mmap(-1, 0, (rowCount*storedRowSize/pageSize+1)*pageSize, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANON)
 	fatal.ExitOnError(err)
 	result.createFile()
 	result.connectSockets()
@@ -69,7 +72,8 @@ func (o *operator) connectSockets() {
 	o.receiver = convertToBlockingFile(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)))
 	o.sender = convertToBlockingFile(listener.AcceptTCP())
 	if o.congestionControl != "" {
-		fatal.ExitOnError(unix.SetsockoptString(int(o.sender.Fd()), unix.IPPROTO_TCP, unix.TCP_CONGESTION, o.congestionControl))
+		fatal.ExitOnError(unix.SetsockoptString(int(o.sender.Fd()), unix.IPPROTO_TCP, unix.TCP_CONGESTION,
+			o.congestionControl))
 	}
 }
 
@@ -120,7 +124,8 @@ func (o *operator) sendEvents() {
 func (o *operator) waitUntil(dueTime time.Time) {
 	wakeTime := unix.NsecToTimespec(dueTime.Add(-o.lead).UnixNano())
 	for time.Now().Before(dueTime) {
-		_ = unix.ClockNanosleep(unix.CLOCK_REALTIME, unix.TIMER_ABSTIME, &wakeTime, nil) // The loop repeats an interrupted sleep.
+		_ = unix.ClockNanosleep(unix.CLOCK_REALTIME, unix.TIMER_ABSTIME, &wakeTime,
+			nil) // The loop repeats an interrupted sleep.
 	}
 }
 

@@ -38,7 +38,8 @@ func newFileOpener(mode preallocation, flags int) func(string, int) (byteEngine,
 		if err != nil {
 			return nil, err
 		}
-		buffer, err := syscall.Mmap(-1, 0, maxCommitSize+blockSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+		buffer, err := syscall.Mmap(-1, 0, maxCommitSize+blockSize, syscall.PROT_READ|syscall.PROT_WRITE,
+			syscall.MAP_ANON|syscall.MAP_PRIVATE)
 		if err != nil {
 			return nil, err
 		}

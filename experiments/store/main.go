@@ -50,7 +50,8 @@ func main() {
 
 func runComparison(s settings) error {
 	if min(s.commitSize, s.commitCount, s.storeCount) < 1 || s.warmupCount < 0 || s.commitSize > maxCommitSize {
-		return fmt.Errorf("-size, -commits and -stores must be positive, -warmup not negative, and -size at most %d", maxCommitSize)
+		return fmt.Errorf("-size, -commits and -stores must be positive, -warmup not negative, and -size at most %d",
+			maxCommitSize)
 	}
 	directory, err := os.MkdirTemp(s.directory, "store-comparison-")
 	if err != nil {

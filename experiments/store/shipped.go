@@ -40,14 +40,18 @@ func openShippedStore(directory string, commitSize, _ int) (engine, error) {
 		return nil, err
 	}
 	opened, err := store.Open(context.Background(), options)
-	return &shippedEngine{Store: opened, nextRecord: record.Record{Rows: newRandomRows(max(1, commitSize/encodedRowSize))}}, err
+	return &shippedEngine{
+		Store: opened, nextRecord: record.Record{Rows: newRandomRows(max(1, commitSize/encodedRowSize))},
+	}, err
 }
 
 // prepareCommit does the work that the scheduler does between firing instants.
 func (e *shippedEngine) prepareCommit() {
 	previous := e.nextRecord.Rows
 	e.nextRecord.Header.ID.Slot++
-	e.nextRecord.Rows = &record.Rows{Validators: previous.Validators, Clusters: previous.Clusters, Definitions: previous.Definitions}
+	e.nextRecord.Rows = &record.Rows{
+		Validators: previous.Validators, Clusters: previous.Clusters, Definitions: previous.Definitions,
+	}
 	e.PrepareRows(e.nextRecord.Rows)
 	e.maintenanceError = e.Maintain(0)
 }
@@ -58,7 +62,8 @@ func (e *shippedEngine) commitBatch() error {
 
 func (e *shippedEngine) verifyLastCommit() error {
 	history, err := e.LoadHistory(record.HistoryRequest{FromSlot: e.nextRecord.Header.ID.Slot})
-	if err == nil && (len(history.Records) != 1 || !reflect.DeepEqual(history.Records[0].Rows.Definitions, e.nextRecord.Rows.Definitions)) {
+	if err == nil && (len(history.Records) != 1 ||
+		!reflect.DeepEqual(history.Records[0].Rows.Definitions, e.nextRecord.Rows.Definitions)) {
 		return errors.New("the last commit differs from its record")
 	}
 	return err

@@ -29,7 +29,8 @@ func main() {
 	roundCount := flag.Int("rounds", 1000, "number of samples per method")
 	idleTime := flag.Duration("idle", 15*time.Millisecond, "sleep before each sample")
 	directory := flag.String("directory", ".", "directory on the disk to measure")
-	interruptCPU := flag.Int("interrupt-cpu", runtime.NumCPU()-1, "CPU that receives the disk's interrupts, from /proc/interrupts")
+	interruptCPU := flag.Int("interrupt-cpu", runtime.NumCPU()-1,
+		"CPU that receives the disk's interrupts, from /proc/interrupts")
 	flag.Parse()
 	if err := compareMethods(*directory, *roundCount, *idleTime, *interruptCPU); err != nil {
 		log.Fatal(err)
@@ -41,7 +42,8 @@ func compareMethods(directory string, roundCount int, idleTime time.Duration, in
 	var defaultCPUs unix.CPUSet
 	cleanFile, openErr := os.Open(directory)
 	record, mapErr := unix.Mmap(-1, 0, recordSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err := errors.Join(openErr, mapErr, unix.SchedGetaffinity(0, &defaultCPUs), unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)); err != nil {
+	if err := errors.Join(openErr, mapErr, unix.SchedGetaffinity(0, &defaultCPUs),
+		unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)); err != nil {
 		return err
 	}
 	defer cleanFile.Close()
@@ -70,7 +72,8 @@ func compareMethods(directory string, roundCount int, idleTime time.Duration, in
 	for index, samples := range lags {
 		slices.Sort(samples)
 		getQuantile := func(fraction float64) float64 { return samples[int(fraction*float64(roundCount-1))].Seconds() * 1000 }
-		fmt.Printf("%-24s p50 %.2f p90 %.2f p99 %.2f\n", methods[index].name, getQuantile(0.5), getQuantile(0.9), getQuantile(0.99))
+		fmt.Printf("%-24s p50 %.2f p90 %.2f p99 %.2f\n",
+			methods[index].name, getQuantile(0.5), getQuantile(0.9), getQuantile(0.99))
 	}
 	return nil
 }

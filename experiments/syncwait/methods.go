@@ -26,7 +26,8 @@ func listMethods(cleanDescriptor int, defaultCPUs unix.CPUSet, interruptCPU int)
 	pinned.Set(interruptCPU)
 	// writeBackAndFlush skips the inode's block. It is not durable on a file system that copies on write or journals data.
 	writeBackAndFlush := func(descriptor int) error {
-		return cmp.Or(unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), unix.Fdatasync(cleanDescriptor))
+		return cmp.Or(unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT),
+			unix.Fdatasync(cleanDescriptor))
 	}
 	return []method{
 		{name: "fdatasync", cpus: defaultCPUs, syncFile: unix.Fdatasync},
@@ -49,7 +50,8 @@ func (m *method) measureLag(file *os.File, record []byte, offset int64, idleTime
 	wakeTime := unix.NsecToTimespec(dueTime.Add(-m.spinTime).UnixNano())
 	for time.Now().Before(dueTime) {
 		if time.Until(dueTime) > m.spinTime {
-			_ = unix.ClockNanosleep(unix.CLOCK_REALTIME, unix.TIMER_ABSTIME, &wakeTime, nil) // The loop repeats an interrupted sleep.
+			_ = unix.ClockNanosleep(unix.CLOCK_REALTIME, unix.TIMER_ABSTIME, &wakeTime,
+				nil) // The loop repeats an interrupted sleep.
 		}
 	}
 	_, err := file.WriteAt(record, offset)

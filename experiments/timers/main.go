@@ -29,7 +29,8 @@ func main() {
 	flag.IntVar(&options.waitCount, "waits", 9, "number of waits per process")
 	flag.IntVar(&options.busyGoroutineCount, "busy-goroutines", 0, "number of CPU-bound goroutines per process")
 	flag.DurationVar(&options.period, "period", 667*time.Millisecond, "time between a process's deadlines")
-	flag.DurationVar(&options.spread, "spread", time.Second, "range of the processes' phases; 0 gives all the same deadlines")
+	flag.DurationVar(&options.spread, "spread", time.Second,
+		"range of the processes' phases; 0 gives all the same deadlines")
 	runCount := flag.Int("runs", 3, "number of alternating runs of each design")
 	workerDesign := flag.Int("worker-design", -1, "internal: index of the design that this worker measures")
 	workerStart := flag.Int64("worker-start", 0, "internal: start of the measurement in Unix nanoseconds")

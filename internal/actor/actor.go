@@ -51,8 +51,8 @@ type machine interface {
 	CheckInvariants() error
 }
 
-// Actor owns the state machine. The queries, GetSnapshot, GetLog and ReadClock are safe for concurrent use. One goroutine at a
-// time calls the other methods.
+// Actor owns the state machine. The queries, GetSnapshot, GetLog and ReadClock are safe for concurrent use. One
+// goroutine at a time calls the other methods.
 type Actor struct {
 	config     Config
 	newMachine func(core.Config) machine
@@ -108,7 +108,8 @@ func InitStore(options store.Options, hostClock Clock) error {
 
 // New validates the validator list and returns an actor that answers queries as unresolved.
 func New(config Config) (*Actor, error) {
-	config.Validators, config.Logger = slices.Clone(config.Validators), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Validators, config.Logger = slices.Clone(config.Validators), cmp.Or(config.Logger,
+		slog.New(slog.DiscardHandler))
 	if config.ObserveEarlierEvents == nil {
 		config.ObserveEarlierEvents = func([]record.Record) {}
 	}
@@ -127,7 +128,8 @@ func New(config Config) (*Actor, error) {
 	return a, nil
 }
 
-// Step applies an input of the machine, a Reload, a Release or the result of a task. An error is fatal: the caller calls Stop.
+// Step applies an input of the machine, a Reload, a Release or the result of a task. An error is fatal: the caller
+// calls Stop.
 func (a *Actor) Step(input core.Input) error {
 	switch input := input.(type) {
 	case Reload:

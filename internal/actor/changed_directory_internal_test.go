@@ -17,7 +17,8 @@ func TestRecreatedDirectoryGetsTheStateAgain(t *testing.T) {
 	h.killProcess()
 	start := h.loadStart()
 	if start.Spec == nil || start.ListOrigin != stored.ListLoaded || len(start.Sets) != 2 {
-		t.Fatalf("the store has spec %v, list origin %d and %d sets, expected a spec, a list and 2 sets", start.Spec, start.ListOrigin, len(start.Sets))
+		t.Fatalf("the store has spec %v, list origin %d and %d sets, expected a spec, a list and 2 sets",
+			start.Spec, start.ListOrigin, len(start.Sets))
 	}
 }
 

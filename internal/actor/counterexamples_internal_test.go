@@ -26,7 +26,8 @@ func (h *host) startAt(ticks int) {
 	h.advanceTo(convertTicks(ticks))
 }
 
-// attestAfterTakeover offers the attestation in the current slot once a process that has just started with a fence may fire.
+// attestAfterTakeover offers the attestation in the current slot once a process that has just started with a fence may
+// fire.
 func (h *host) attestAfterTakeover() {
 	h.script.attesterSlot = int(h.now / slotDuration)
 	h.advanceTo(h.now + takeoverDelay)
@@ -118,7 +119,8 @@ func TestLockIsNotConfirmedOutsideItsEpoch(t *testing.T) {
 	}
 }
 
-// attestAfterLock locks slotIndex, takes the backup that it returns, and offers the attestation in slot 0 to the next process.
+// attestAfterLock locks slotIndex, takes the backup that it returns, and offers the attestation in slot 0 to the next
+// process.
 func (h *host) attestAfterLock(slotIndex int) memfs.Snapshot {
 	h.startAt(1)
 	h.offerLock(slotIndex, 0)
@@ -188,7 +190,8 @@ func TestLockDoesNotLiftTheFenceOfDutiesThatWereDue(t *testing.T) {
 	})
 }
 
-// Wrong time sources move the first process's earliest time to its fast wall clock, so it opens the slot one tick early.
+// Wrong time sources move the first process's earliest time to its fast wall clock, so it opens the slot one tick
+// early.
 func TestFenceCoversASlotThatWasOpenedEarly(t *testing.T) {
 	runTrace(t, func(h *host) {
 		h.spec.Offsets[duty.Attester] = 0

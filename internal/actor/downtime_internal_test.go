@@ -79,7 +79,9 @@ func TestPrunedFiringIsNotReportedAsMissed(t *testing.T) {
 }
 
 func TestInterruptedProposalIsObservedByTheNextProcess(t *testing.T) {
-	for expected, stop := range map[string]func(*host){"": (*host).killProcess, "1 missed cancelled voided [1]": (*host).stopProcess} {
+	for expected, stop := range map[string]func(*host){
+		"": (*host).killProcess, "1 missed cancelled voided [1]": (*host).stopProcess,
+	} {
 		h := newHost(t, enableProposals)
 		h.script.attesterSlot = 7
 		h.runUntil(slotDuration)
@@ -109,7 +111,8 @@ func TestDiskFaultAcrossTwoStopsIsOneGap(t *testing.T) {
 	h.advanceTo(5*slotDuration + tick)
 	h.runUntil(7 * slotDuration)
 	const missed = " missed downtime [1]"
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+missed, "2"+missed, "3"+missed, "4"+missed)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+missed, "2"+missed, "3"+missed,
+		"4"+missed)
 }
 
 func TestDiskFaultThatAlsoBlocksTheMarkerIsAGap(t *testing.T) {
@@ -125,7 +128,8 @@ func TestDiskFaultThatAlsoBlocksTheMarkerIsAGap(t *testing.T) {
 	h.stopProcess()
 	h.fileSystem.SetHook(nil)
 	h.runUntil(6 * slotDuration)
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]",
+		"2 missed downtime [1]")
 }
 
 func TestDutyThatAReorgMovesIntoThePastIsNotRecordedAsDowntime(t *testing.T) {
@@ -230,7 +234,8 @@ func TestFullDiskThatAlsoHoldsTheMarkerIsAGap(t *testing.T) {
 		h.killProcess()
 	}
 	h.startProcess(0)
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 7, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]",
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 7, "0 fired [1]", "1 missed downtime [1]",
+		"2 missed downtime [1]",
 		"3 missed downtime [1]", "4 missed history_unknown [1]", "5 fired [1]", "6 missed downtime [1]")
 }
 
@@ -267,7 +272,8 @@ func TestSecondStartReportsTheDowntimeWithTheListOfTheStop(t *testing.T) {
 			h.killProcess()
 			h.runUntil(7 * slotDuration)
 			records, _ := h.actor.archive.ReadSlot(h.getSlot(2))
-			if actual := h.describeRecords(record.SelectType(records, duty.Attester)); !slices.Equal(actual, []string{expected}) {
+			actual := h.describeRecords(record.SelectType(records, duty.Attester))
+			if !slices.Equal(actual, []string{expected}) {
 				t.Errorf("removes %t: the attester records are %q, expected %q", removes, actual, expected)
 			}
 		}

@@ -144,7 +144,8 @@ func (a *Actor) submitCommit(operation *record.Operation) {
 func (a *Actor) submitBackgroundOperation(operation *record.Operation) {
 	a.driver.RunTask(Task{Queue: BackgroundQueue, Operation: operation, Run: func() core.Input {
 		err := operation.Execute(a.store).Err
-		a.logError(&a.maintenanceErrorLog, "store maintenance failed; old records are not pruned, or the next segment is not prepared", err)
+		a.logError(&a.maintenanceErrorLog,
+			"store maintenance failed; old records are not pruned, or the next segment is not prepared", err)
 		return continuation(func() error {
 			a.stateWriter.setDirectoryGeneration(a.store.GetDirectoryGeneration())
 			return a.stepMachine(firing.BackgroundResult{Err: err})
@@ -173,7 +174,8 @@ func (a *Actor) refreshMarker(uptime time.Duration) {
 func (a *Actor) saveClockRecord(effects *core.Effects) {
 	next := effects.Reading.Record
 	isQueued := next.Supersedes(a.writtenClockRecord) && a.tryRunTask(RuntimeQueue, maxRuntimeTaskCount, func() {
-		a.logError(&a.clockErrorLog, "clock record is outdated; the next start may need a recent head", a.store.WriteClockRecord(next))
+		a.logError(&a.clockErrorLog, "clock record is outdated; the next start may need a recent head",
+			a.store.WriteClockRecord(next))
 	})
 	if isQueued {
 		a.writtenClockRecord = next

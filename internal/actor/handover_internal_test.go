@@ -69,7 +69,8 @@ func TestShortestStandbyIsNotRepeated(t *testing.T) {
 		standby.handOver(primary, 0)
 		primary.advanceTo(2 * slotDuration)
 		requireNoRepeatedProposal(t, primary, standby)
-		if events := slices.Concat(primary.listEvents(duty.Proposer), standby.listEvents(duty.Proposer)); !slices.Contains(events, "1 fired [1]") {
+		events := slices.Concat(primary.listEvents(duty.Proposer), standby.listEvents(duty.Proposer))
+		if !slices.Contains(events, "1 fired [1]") {
 			t.Errorf("the proposer events are %q, expected one host to fire in slot 1", events)
 		}
 	}
@@ -211,7 +212,8 @@ func runRandomHandovers(t *testing.T, keepsMarkers bool) {
 			}
 		}
 		if slot, isFound := findRepeatedProposal(active, idle); isFound || len(active.attestations[testValidator]) > 1 {
-			t.Fatalf("seed %d: the repeated proposal's slot is %d, and the attestations are %v", seed, slot, active.attestations[testValidator])
+			t.Fatalf("seed %d: the repeated proposal's slot is %d, and the attestations are %v",
+				seed, slot, active.attestations[testValidator])
 		}
 		attestingTraceCount += len(active.attestations[testValidator])
 	}

@@ -35,8 +35,11 @@ func (p *preloadedHistory) findResult(request record.HistoryRequest) (result rec
 		return result, false
 	}
 	result = p.result
-	result.History.Records = slices.DeleteFunc(result.History.Records, func(r record.Record) bool { return r.Header.Slot < request.FromSlot })
-	return result, result.Err == nil || errors.Is(result.Err, record.ErrIncompleteHistory) && request.FromSlot == p.request.FromSlot
+	result.History.Records = slices.DeleteFunc(result.History.Records, func(r record.Record) bool {
+		return r.Header.Slot < request.FromSlot
+	})
+	return result, result.Err == nil ||
+		errors.Is(result.Err, record.ErrIncompleteHistory) && request.FromSlot == p.request.FromSlot
 }
 
 // takePreloadedResult returns the result of operation if that is the first history request and needs no read.

@@ -7,7 +7,9 @@ import (
 )
 
 func TestSlotsArePublishedIfTheDiskStallsRightAfterAStart(t *testing.T) {
-	for name, stop := range map[string]func(*host){"intact store": (*host).killProcess, "wiped store": func(h *host) { h.restoreBackup(nil) }} {
+	for name, stop := range map[string]func(*host){
+		"intact store": (*host).killProcess, "wiped store": func(h *host) { h.restoreBackup(nil) },
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)
 			h.script.attesterSlot = 1

@@ -85,12 +85,14 @@ type publication struct {
 // newHost returns a host with an initialized store and no process, at tick -3. The list is committed.
 func newHost(t *testing.T, configure ...func(*host)) *host {
 	h := &host{
-		t: t, random: rand.New(rand.NewPCG(1, 2)), fileSystem: memfs.New(1), epoch: 1000, now: -3 * tick, bootedAt: -time.Hour, clockID: 1,
+		t: t, random: rand.New(rand.NewPCG(1, 2)), fileSystem: memfs.New(1), epoch: 1000, now: -3 * tick,
+		bootedAt: -time.Hour, clockID: 1,
 		validators:   []duty.Validator{{Index: testValidator}, {Index: otherValidator}},
 		attestations: map[duty.ValidatorIndex][]duty.EventID{},
 	}
 	h.spec = duty.ChainSpec{
-		GenesisTime: time.Unix(1_600_000_000, 0), GenesisValidatorsRoot: duty.Root{1}, SlotDuration: slotDuration, SlotsPerEpoch: slotsPerEpoch,
+		GenesisTime: time.Unix(1_600_000_000, 0), GenesisValidatorsRoot: duty.Root{1}, SlotDuration: slotDuration,
+		SlotsPerEpoch:                slotsPerEpoch,
 		EpochsPerSyncCommitteePeriod: 256, AltairForkEpoch: duty.FarFutureEpoch, GloasForkEpoch: duty.FarFutureEpoch,
 	}
 	h.spec.Offsets[duty.Attester], h.spec.Offsets[duty.Aggregator] = 2*tick, slotDuration // Aggregations have no window.
@@ -121,7 +123,8 @@ func (h *host) readClock() clock.Reading {
 	sample := h.Now()
 	earliest, latest := sample.Wall.Add(-maxDrift-h.script.holdoverLag), sample.Wall.Add(maxDrift)
 	return clock.Reading{
-		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: !h.script.isClockUnconfirmed,
+		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic),
+		Confirmed: !h.script.isClockUnconfirmed,
 		Ambiguous: h.script.holdoverLag > 0, DatesPendingUntil: h.script.datesPendingUntil,
 		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, DateLead: h.script.dateLead},
 	}
@@ -165,7 +168,11 @@ func (h *host) startProcess(clockErrorTicks int) {
 	if h.clockError != slowClockError {
 		h.clockError = time.Duration(clockErrorTicks) * tick
 	}
-	config := Config{Store: h.options, Validators: h.validators, Clock: h, ObserveEarlierEvents: func(missed []record.Record) { h.downtime = append(h.downtime, missed...) }}
+	config := Config{
+		Store: h.options, Validators: h.validators, Clock: h, ObserveEarlierEvents: func(missed []record.Record) {
+			h.downtime = append(h.downtime, missed...)
+		},
+	}
 	config.Machine.MaxDrift, config.Machine.Firing.CommitLead = maxDrift, h.commitLead
 	var err error
 	h.lastID = duty.EventID{}
@@ -315,7 +322,9 @@ func (h *host) reloadValidators(indices ...duty.ValidatorIndex) {
 	if h.actor == nil {
 		return
 	}
-	h.stepActor(Reload{Validators: h.validators, Done: func(_ duty.ValidatorChanges, err error) { require.NoError(h.t, err) }})
+	h.stepActor(Reload{
+		Validators: h.validators, Done: func(_ duty.ValidatorChanges, err error) { require.NoError(h.t, err) },
+	})
 	h.runTasks()
 }
 
@@ -335,7 +344,8 @@ func (h *host) offerAttestation(slotIndex int) {
 func (h *host) assertAttestationCount(index duty.ValidatorIndex, expected int) {
 	h.t.Helper()
 	if actual := h.attestations[index]; len(actual) != expected {
-		h.t.Fatalf("validator %d has %d attestations, expected %d; the events are %q", index, len(actual), expected, h.listEvents(duty.Attester))
+		h.t.Fatalf("validator %d has %d attestations, expected %d; the events are %q",
+			index, len(actual), expected, h.listEvents(duty.Attester))
 	}
 }
 
@@ -374,7 +384,9 @@ func (h *host) assertEvents(dutyType duty.Type, expected ...string) {
 }
 
 // assertStored compares the records of one type that read returns for the first slotCount slots.
-func (h *host) assertStored(read func(duty.Slot) ([]record.Record, error), dutyType duty.Type, slotCount int, expected ...string) {
+func (h *host) assertStored(
+	read func(duty.Slot) ([]record.Record, error), dutyType duty.Type, slotCount int, expected ...string,
+) {
 	h.t.Helper()
 	var actual []string
 	for slotIndex := range slotCount {

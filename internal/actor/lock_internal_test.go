@@ -82,7 +82,8 @@ func runCorruptionAfterRemoval(t *testing.T, extensions ...string) {
 	h.assertEvents(duty.Attester, "3 fired [1]")
 }
 
-// The added validator can have attested on another node. Once the lock's set is lost, its root names that validator too.
+// The added validator can have attested on another node. Once the lock's set is lost, its root names that validator
+// too.
 func TestAdditionOnASlowClockIsFencedForTheLockedEpoch(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 5

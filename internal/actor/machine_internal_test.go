@@ -63,7 +63,9 @@ type scriptedMachine struct {
 
 func newScriptedMachine(h *host, config core.Config) machine {
 	m := &scriptedMachine{host: h, spec: h.spec, registry: config.Registry, knownSets: config.Start.Sets}
-	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = maxDrift, time.Hour, rand.New(rand.NewPCG(h.random.Uint64(), 0))
+	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = maxDrift, time.Hour, rand.New(
+		rand.NewPCG(h.random.Uint64(), 0),
+	)
 	config.Firing.Start = config.Start
 	m.firer = firing.New(config.Firing, m)
 	return m
@@ -94,7 +96,8 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		m.firer.FenceReassignedKeys(renewed.ListReassignedKeys(m.registry))
 		m.registry = renewed
 	}
-	if m.builtRegistry != m.registry || m.builtFrom.attesterSlot != m.script.attesterSlot || m.builtFrom.proposer != m.script.proposer {
+	if m.builtRegistry != m.registry || m.builtFrom.attesterSlot != m.script.attesterSlot ||
+		m.builtFrom.proposer != m.script.proposer {
 		if !m.script.keepsSets || m.sets == nil {
 			m.buildSets()
 		}
@@ -110,7 +113,8 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 	if !slices.Equal(sets, m.savedSets) {
 		m.savedSets, effects.State = sets, &stored.State{Spec: &m.spec, IsSpecConfirmed: true, Sets: sets}
 	}
-	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed), time.Second)
+	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed),
+		time.Second)
 	return effects
 }
 
@@ -122,7 +126,9 @@ func (m *scriptedMachine) lookUpValidators(registry *dutyset.Registry) *dutyset.
 	var rows []dutyset.LookupRow
 	for validator := range registry.GetLookupIDs(nil) {
 		index := cmp.Or(validator.Index, duty.ValidatorIndex(validator.PublicKey[1]))
-		rows = append(rows, dutyset.LookupRow{Index: index + m.script.indexOffset, PublicKey: getPublicKey(index), ExitEpoch: duty.FarFutureEpoch})
+		rows = append(rows, dutyset.LookupRow{
+			Index: index + m.script.indexOffset, PublicKey: getPublicKey(index), ExitEpoch: duty.FarFutureEpoch,
+		})
 	}
 	if rows == nil {
 		return registry
@@ -138,7 +144,8 @@ func (m *scriptedMachine) buildSets() {
 		builder := dutyset.NewBuilder(&m.spec, m.registry, endpoint, m.epoch)
 		addDuty := func(index duty.ValidatorIndex, slotIndex int) {
 			require.NoError(m.t, builder.AddDuty(&duty.Definition{
-				PublicKey: getPublicKey(index - m.script.indexOffset), ValidatorIndex: index, Slot: m.getSlot(slotIndex), CommitteeLength: 1, CommitteesAtSlot: 1,
+				PublicKey: getPublicKey(index - m.script.indexOffset), ValidatorIndex: index, Slot: m.getSlot(slotIndex),
+				CommitteeLength: 1, CommitteesAtSlot: 1,
 			}))
 		}
 		if endpoint == dutyset.AttesterEndpoint {

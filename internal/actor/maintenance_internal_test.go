@@ -38,7 +38,9 @@ func TestStopStoresTheLastOutcomeWhileMaintenanceIsBlocked(t *testing.T) {
 }
 
 func TestNodeWithoutDueDutiesIsNotReadyOnADeadDisk(t *testing.T) {
-	for name, breakDisk := range map[string]func(*host){"full": (*host).fillDataDisk, "stalled": func(h *host) { h.isHeld[CommitQueue] = true }} {
+	for name, breakDisk := range map[string]func(*host){
+		"full": (*host).fillDataDisk, "stalled": func(h *host) { h.isHeld[CommitQueue] = true },
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)
 			h.script.attesterSlot = 7

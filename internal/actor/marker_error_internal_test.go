@@ -37,5 +37,6 @@ func TestUnwritableMarkerStoresEachMissOnce(t *testing.T) {
 	h.fileSystem.SetHook(nil)
 	h.runUntil(7 * slotDuration)
 	const missed = " missed store_error voided [1]"
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 7, "0 fired [1]", "1"+missed, "2"+missed, "3"+missed, "4"+missed, "5"+missed, "6 fired [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 7, "0 fired [1]", "1"+missed, "2"+missed, "3"+missed,
+		"4"+missed, "5"+missed, "6 fired [1]")
 }

@@ -27,8 +27,8 @@ func (h *host) fillDataDisk() {
 	})
 }
 
-// The disk fills between the commit of the proposal of slot 1 and its delivery. With a lead, only an outcome that the disk
-// refuses could show the delivery.
+// The disk fills between the commit of the proposal of slot 1 and its delivery. With a lead, only an outcome that the
+// disk refuses could show the delivery.
 func TestFiringOnAFullDiskKeepsItsRecordAcrossARestart(t *testing.T) {
 	for name, stop := range map[string]func(*host){"stop": (*host).stopProcess, "kill": (*host).killProcess} {
 		t.Run(name, func(t *testing.T) {
@@ -69,13 +69,17 @@ func TestMoveWithinTheCommitLeadFiresInTheNewCluster(t *testing.T) {
 			h.script.attesterSlot = 1
 			h.runUntil(slotDuration + tick)
 			h.validators = []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}
-			h.stepActor(Reload{Validators: h.validators, Done: func(_ duty.ValidatorChanges, err error) { require.NoError(t, err) }})
+			h.stepActor(Reload{
+				Validators: h.validators, Done: func(_ duty.ValidatorChanges, err error) { require.NoError(t, err) },
+			})
 			h.runTasks()
 			finish(h)
 			h.runUntil(2 * slotDuration)
 			records, err := h.actor.archive.ReadSlot(h.getSlot(1))
 			require.NoError(t, err)
-			for source, r := range map[string]record.Record{"stored": records[0], "published": h.published[len(h.published)-1].Record} {
+			for source, r := range map[string]record.Record{
+				"stored": records[0], "published": h.published[len(h.published)-1].Record,
+			} {
 				if expected := []record.ClusterKey{record.NewClusterKey("new"), 0}; !slices.Equal(r.Rows.Clusters, expected) {
 					t.Errorf("the %s record has the clusters %v, expected %v", source, r.Rows.Clusters, expected)
 				}
@@ -239,7 +243,8 @@ func TestIdleCommitShowsADiskFaultWhileTheMaintenanceHangs(t *testing.T) {
 	h.assertNotReadyReason("store_error")
 }
 
-// runReorgIntoThePast moves the attestations from slot 6 to slot 1 during slot 3, calls change in slot 4, and ends the epoch.
+// runReorgIntoThePast moves the attestations from slot 6 to slot 1 during slot 3, calls change in slot 4, and ends the
+// epoch.
 func runReorgIntoThePast(t *testing.T, change func(*host), expected ...string) {
 	h := newHost(t)
 	h.script.attesterSlot = 6
@@ -363,7 +368,8 @@ func runRestartOnAFullDisk(t *testing.T, stop func(*host)) {
 	}
 	h.fileSystem.SetHook(nil)
 	h.runUntil(7 * slotDuration)
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]",
+		"2 missed downtime [1]")
 }
 
 // deleteSets deletes the duty sets among files from the data directory.
@@ -389,7 +395,8 @@ func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
 	h.startProcess(0)
 	h.killProcess()
 	if start := h.loadStart(); start.CompleteSince.Before(h.spec.EpochStart(h.epoch)) {
-		t.Errorf("the records count as complete from %s to %s, expected no slot of the gap", start.CompleteSince, start.UnreportedSince)
+		t.Errorf("the records count as complete from %s to %s, expected no slot of the gap",
+			start.CompleteSince, start.UnreportedSince)
 	}
 }
 
@@ -435,7 +442,9 @@ func TestNothingFiresInAFormerClusterAfterTheReloadReturns(t *testing.T) {
 	earlierCount := 0
 	h := runMoveDuringSlowSyncs(t, func(h *host) { earlierCount = len(h.published) })
 	h.assertEvents(duty.Proposer, "0 fired [1]", "1 fired [1]")
-	if !slices.ContainsFunc(h.published[earlierCount:], func(p publication) bool { return p.Header.Type == duty.Attester }) {
+	if !slices.ContainsFunc(h.published[earlierCount:], func(p publication) bool {
+		return p.Header.Type == duty.Attester
+	}) {
 		t.Error("the reload returned after the attestation, expected it to wait only for the proposal")
 	}
 	for _, p := range h.published[earlierCount:] {
@@ -452,7 +461,10 @@ func runMoveDuringSlowSyncs(t *testing.T, observeReturn func(*host)) *host {
 	h.runUntil(slotDuration)
 	h.isHeld[CommitQueue] = true
 	h.runUntil(slotDuration + tick)
-	h.stepActor(Reload{Validators: []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) { observeReturn(h) }})
+	h.stepActor(Reload{
+		Validators: []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}},
+		Done:       func(duty.ValidatorChanges, error) { observeReturn(h) },
+	})
 	for h.now < 2*slotDuration {
 		if h.runUntil(h.now + 400*time.Millisecond); len(h.queues[CommitQueue]) > 0 {
 			commit := h.queues[CommitQueue][0]
@@ -485,7 +497,8 @@ func TestStopAfterAPauseAcrossAnEpochStartReportsItsSlots(t *testing.T) {
 	h.killProcess()
 	h.runUntil(4 * slotDuration)
 	h.epoch--
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, slotsPerEpoch, "0 fired [1]", "1 fired [1]", "2 fired [1]", "3 fired [1]", "4 fired [1]", "5 fired [1]",
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, slotsPerEpoch, "0 fired [1]", "1 fired [1]", "2 fired [1]",
+		"3 fired [1]", "4 fired [1]", "5 fired [1]",
 		"6 missed no_record", "7 missed no_record")
 }
 
@@ -567,7 +580,8 @@ func TestCompleteRangesOutlastRebootsAndAnUnfinishedReport(t *testing.T) {
 	h.killProcess()
 	h.runUntil(46 * slotDuration)
 	for slotIndex, expected := range map[int]duty.Reason{
-		2: duty.ReasonDeadline, 5: duty.ReasonNoRecord, 9: duty.ReasonDeadline, 13: duty.ReasonNoRecord, 25: duty.ReasonNoRecord, 35: duty.ReasonNoRecord,
+		2: duty.ReasonDeadline, 5: duty.ReasonNoRecord, 9: duty.ReasonDeadline, 13: duty.ReasonNoRecord,
+		25: duty.ReasonNoRecord, 35: duty.ReasonNoRecord,
 	} {
 		h.assertSlotReason(h.getSlot(slotIndex), expected)
 	}
@@ -582,7 +596,9 @@ func TestSlotWhoseMissesAStalledDiskHasDroppedIsIncomplete(t *testing.T) {
 	h.wakeProcess()
 	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = false, false
 	h.runUntil(4210 * slotDuration)
-	for slotIndex, expected := range map[int]duty.Reason{0: duty.ReasonDeadline, 4150: duty.ReasonNoRecord, 4202: duty.ReasonDeadline} {
+	for slotIndex, expected := range map[int]duty.Reason{
+		0: duty.ReasonDeadline, 4150: duty.ReasonNoRecord, 4202: duty.ReasonDeadline,
+	} {
 		h.assertSlotReason(h.getSlot(slotIndex), expected)
 	}
 }

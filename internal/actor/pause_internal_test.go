@@ -50,7 +50,9 @@ func TestSubscriberReceivesEachSlotOfLongPauses(t *testing.T) {
 			h.fillDataDisk()
 		}
 		nextSlot := h.getSlot(0)
-		cursor, err := h.actor.GetLog().Subscribe(duty.SubscribeOptions{FromSlot: new(nextSlot), Types: []duty.Type{duty.Proposer}})
+		cursor, err := h.actor.GetLog().Subscribe(duty.SubscribeOptions{
+			FromSlot: new(nextSlot), Types: []duty.Type{duty.Proposer},
+		})
 		require.NoError(t, err)
 		t.Cleanup(h.actor.GetLog().Close)
 		reasons, proposalCount := map[duty.Slot]duty.Reason{}, 0
@@ -66,8 +68,10 @@ func TestSubscriberReceivesEachSlotOfLongPauses(t *testing.T) {
 				}
 			}
 		}
-		if expected := h.getSlot(2*pausedEpochCount*slotsPerEpoch + 3); nextSlot != expected || proposalCount != slotsPerEpoch {
-			t.Errorf("the next slot is %d after %d proposer events, expected %d after %d", nextSlot, proposalCount, expected, slotsPerEpoch)
+		expected := h.getSlot(2*pausedEpochCount*slotsPerEpoch + 3)
+		if nextSlot != expected || proposalCount != slotsPerEpoch {
+			t.Errorf("the next slot is %d after %d proposer events, expected %d after %d",
+				nextSlot, proposalCount, expected, slotsPerEpoch)
 		}
 		if reason := reasons[h.getSlot(100)]; reason != duty.ReasonNoRecord {
 			t.Errorf("a skipped slot has the reason %q, expected %q", reason, duty.ReasonNoRecord)
@@ -96,7 +100,9 @@ func TestRemovalRightAfterAPauseKeepsTheMissesOfThatPause(t *testing.T) {
 			h.stepActor(core.Wakeup{})
 		}
 		isDone := false
-		h.stepActor(Reload{Validators: []duty.Validator{{Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) { isDone = true }})
+		h.stepActor(Reload{
+			Validators: []duty.Validator{{Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) { isDone = true },
+		})
 		h.runUntil(4 * slotDuration)
 		h.assertEvents(duty.Proposer, "0 fired [1]", "1 missed deadline [1]", "2 missed deadline [1]")
 		if h.assertEvents(duty.Attester, "3 fired [2]"); !isDone {

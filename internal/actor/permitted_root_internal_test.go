@@ -10,7 +10,8 @@ import (
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 )
 
-// newHostAfterDowntime returns a stopped host in slot 2, which has stored a set with attestations in slot 5 before the epoch.
+// newHostAfterDowntime returns a stopped host in slot 2, which has stored a set with attestations in slot 5 before the
+// epoch.
 func newHostAfterDowntime(t *testing.T) *host {
 	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
 	h.script.attesterSlot = 5
@@ -98,7 +99,9 @@ func TestNodeIsNotReadyUntilTheStoredRootIsConfirmed(t *testing.T) {
 	h := newHostAfterDowntime(t)
 	h.script.pendingSince = 1
 	h.runUntil(4 * slotDuration)
-	h.assertNotReadyReason("history_unknown: a standby may have run while this node was stopped, so attestations wait until")
+	h.assertNotReadyReason(
+		"history_unknown: a standby may have run while this node was stopped, so attestations wait until",
+	)
 	h.script.pendingSince = 0
 	h.wakeProcess()
 	h.assertNotReadyReason("")
@@ -118,8 +121,8 @@ func TestFirstStartKeepsTheEpochAfterARecentInit(t *testing.T) {
 	}
 }
 
-// The start is 250 ms before slot 3, so its fence ends 750 ms into that slot. A standby with a fast clock can have fired
-// a duty that is due later in it.
+// The start is 250 ms before slot 3, so its fence ends 750 ms into that slot. A standby with a fast clock can have
+// fired a duty that is due later in it.
 func TestDowntimeBlocksTheDutiesOfItsLastSlot(t *testing.T) {
 	for _, offset := range []time.Duration{tick, 2 * tick} {
 		h := newHost(t, enableProposals, func(h *host) { h.spec.Offsets[duty.Proposer] = offset })

@@ -7,7 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// passFencedProposalWithinTheLead saves the attestations of slot 1 ahead, and then lets a fenced proposal of that slot fall due.
+// passFencedProposalWithinTheLead saves the attestations of slot 1 ahead, and then lets a fenced proposal of that slot
+// fall due.
 func (h *host) passFencedProposalWithinTheLead() {
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration - tick/2)
@@ -36,8 +37,10 @@ func TestFiringThatWasSavedAheadKeepsItsIDWithoutItsOutcome(t *testing.T) {
 	h.runUntil(slotDuration + 2*tick)
 	fired := h.findAttestation()
 	h.runUntil(2 * slotDuration)
-	if recovered := h.findAttestation(); fired.Status != duty.Fired || recovered.Status != duty.Unconfirmed || recovered.ID != fired.ID {
-		t.Errorf("the events are %s %s and %s %s, expected fired and unconfirmed under one ID", fired.Status, fired.ID, recovered.Status, recovered.ID)
+	recovered := h.findAttestation()
+	if fired.Status != duty.Fired || recovered.Status != duty.Unconfirmed || recovered.ID != fired.ID {
+		t.Errorf("the events are %s %s and %s %s, expected fired and unconfirmed under one ID",
+			fired.Status, fired.ID, recovered.Status, recovered.ID)
 	}
 }
 
@@ -59,7 +62,8 @@ func TestRecoveredFiringIsMarkedAsRepublished(t *testing.T) {
 		h.killProcess()
 		h.runUntil(slotDuration - tick)
 		if last := h.published[len(h.published)-1]; last.Header.Status != duty.Fired || !last.IsRepublished {
-			t.Errorf("the last event is %s with IsRepublished %t, expected fired and true", last.Header.Status, last.IsRepublished)
+			t.Errorf("the last event is %s with IsRepublished %t, expected fired and true",
+				last.Header.Status, last.IsRepublished)
 		}
 	}
 }

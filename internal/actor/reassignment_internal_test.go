@@ -44,5 +44,6 @@ func TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead(t *testing.T) {
 	h.script.indexOffset = 1
 	h.wakeProcess()
 	h.runUntil(slotDuration)
-	h.assertEvents(duty.Attester, "0 missed history_unknown voided [2]", "0 missed unknown_validator voided [1]", "0 missed history_unknown [3]")
+	h.assertEvents(duty.Attester, "0 missed history_unknown voided [2]", "0 missed unknown_validator voided [1]",
+		"0 missed history_unknown [3]")
 }

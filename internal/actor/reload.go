@@ -13,7 +13,8 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, only the runtime directory has them.
+// removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, only the runtime directory
+// has them.
 const removalTimeout = time.Second
 
 // reloadAwaitingCommit is a reload whose list is in use, and whose removals are not stored.
@@ -119,13 +120,14 @@ func (a *Actor) buildListChange() {
 				wait.deadline = now.Add(removalTimeout)
 			}
 			a.reloadAwaitingCommit = wait
-			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest}, firing.ListChange{Added: change.added, Handover: reload.Handover})
+			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest},
+				firing.ListChange{Added: change.added, Handover: reload.Handover})
 		})
 	})
 }
 
-// deferInstall returns a continuation that runs install once canInstallList holds. A pause that no step has followed yet
-// has left an expired timer.
+// deferInstall returns a continuation that runs install once canInstallList holds. A pause that no step has followed
+// yet has left an expired timer.
 func (a *Actor) deferInstall(install continuation) continuation {
 	return func() error {
 		if a.ReadClock().Elapsed > clock.Instant(a.stepDeadline.Load()) || !a.canInstallList() {
@@ -136,8 +138,8 @@ func (a *Actor) deferInstall(install continuation) continuation {
 	}
 }
 
-// canInstallList is false while events of the old list are unpublished: the misses of a pause, or a record that has been
-// submitted with its validators and clusters. That lasts at most until the slot's deadline.
+// canInstallList is false while events of the old list are unpublished: the misses of a pause, or a record that has
+// been submitted with its validators and clusters. That lasts at most until the slot's deadline.
 func (a *Actor) canInstallList() bool {
 	status := a.machine.GetFiringStatus()
 	return !status.IsClosingPausedSlots && !status.HasRecordInFlight

@@ -72,7 +72,9 @@ func TestRemovalWithoutIntactNamesFencesAllValidators(t *testing.T) {
 
 // The next refresh creates the marker again, which alone would let the start trust the stored list.
 func TestRemovalOutlastsADeletionOfTheRuntimeDirectory(t *testing.T) {
-	for isFull, expected := range map[bool][]string{false: {"3 fired [1]", "3 missed history_unknown [2]"}, true: {"3 missed history_unknown [1 2]"}} {
+	for isFull, expected := range map[bool][]string{
+		false: {"3 fired [1]", "3 missed history_unknown [2]"}, true: {"3 missed history_unknown [1 2]"},
+	} {
 		h := newHost(t)
 		h.script.attesterSlot = 3
 		h.runUntil(slotDuration)

@@ -26,7 +26,8 @@ func (h *host) runUntil(target time.Duration) {
 
 func (h *host) assertNotReadyReason(expectedPrefix string) {
 	h.t.Helper()
-	if reasons := strings.Join(h.actor.GetStatus().NotReadyReasons, "\n"); !strings.HasPrefix(reasons, expectedPrefix) || (reasons == "") != (expectedPrefix == "") {
+	reasons := strings.Join(h.actor.GetStatus().NotReadyReasons, "\n")
+	if !strings.HasPrefix(reasons, expectedPrefix) || (reasons == "") != (expectedPrefix == "") {
 		h.t.Fatalf("the not-ready reasons are %q, expected the prefix %q", reasons, expectedPrefix)
 	}
 }
@@ -35,13 +36,15 @@ func TestRebootCostsNoAttestationOnceTheEpochIsLocked(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 4
 	h.runUntil(slotDuration)
-	if status := h.actor.GetStatus().Store; !strings.Contains(status.RebootCost, "justified") || !status.RebootSafeUntil.IsZero() {
+	if status := h.actor.GetStatus().Store; !strings.Contains(status.RebootCost, "justified") ||
+		!status.RebootSafeUntil.IsZero() {
 		t.Fatalf("before the lock, RebootCost is %q and RebootSafeUntil is %s", status.RebootCost, status.RebootSafeUntil)
 	}
 	h.offerLock(4, 0)
 	expected := h.spec.SlotStart(h.getSlot(slotsPerEpoch)).Add(-maxDrift)
 	if status := h.actor.GetStatus().Store; status.RebootCost != "" || !status.RebootSafeUntil.Equal(expected) {
-		t.Fatalf("RebootCost is %q and RebootSafeUntil is %s, expected none and %s", status.RebootCost, status.RebootSafeUntil, expected)
+		t.Fatalf("RebootCost is %q and RebootSafeUntil is %s, expected none and %s",
+			status.RebootCost, status.RebootSafeUntil, expected)
 	}
 	for slotIndex := range 2 { // The second start has the first one's stored exemption.
 		h.rebootHost()
@@ -108,7 +111,9 @@ func TestChangedOffsetUnderALockCostsNoAttestation(t *testing.T) {
 }
 
 func TestStartAfterALongDowntimeFiresNothingThatWasDue(t *testing.T) {
-	for downtime, expected := range map[time.Duration]string{tick: "3 fired [1]", takeoverDelay: "3 missed history_unknown [1]"} {
+	for downtime, expected := range map[time.Duration]string{
+		tick: "3 fired [1]", takeoverDelay: "3 missed history_unknown [1]",
+	} {
 		h := newHost(t, enableProposals)
 		h.script.attesterSlot = 5
 		h.runUntil(3*slotDuration + tick - downtime)
@@ -122,7 +127,9 @@ func TestStartAfterALongDowntimeFiresNothingThatWasDue(t *testing.T) {
 }
 
 func TestFirstStartLongAfterTheInitFiresNothingThatWasDue(t *testing.T) {
-	for delay, expected := range map[time.Duration]string{tick: "3 fired [1]", takeoverDelay: "3 missed history_unknown [1]"} {
+	for delay, expected := range map[time.Duration]string{
+		tick: "3 fired [1]", takeoverDelay: "3 missed history_unknown [1]",
+	} {
 		h := newHost(t, enableProposals, func(h *host) { h.skipsFirstStart, h.now = true, 3*slotDuration+tick-delay })
 		h.advanceTo(h.now + delay)
 		h.runUntil(h.now + 2*tick)
@@ -346,7 +353,8 @@ func TestFailedReadOfTheHistoryIsRepeatedWithoutAFence(t *testing.T) {
 	h.killProcess()
 	var isStateLoaded bool
 	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
-		if isStateLoaded = isStateLoaded || strings.HasSuffix(path, ".set"); isStateLoaded && operation == memfs.Read && strings.HasSuffix(path, ".log") {
+		isStateLoaded = isStateLoaded || strings.HasSuffix(path, ".set")
+		if isStateLoaded && operation == memfs.Read && strings.HasSuffix(path, ".log") {
 			return syscall.EIO
 		}
 		return nil
@@ -383,7 +391,8 @@ func TestDowntimeIsRecordedOnceTheDiskHasSpace(t *testing.T) {
 		return nil
 	})
 	h.runUntil(6 * slotDuration)
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]",
+		"2 missed downtime [1]")
 	if len(h.downtime) != 2 {
 		t.Errorf("ObserveEarlierEvents received %d records, expected 2", len(h.downtime))
 	}
@@ -400,7 +409,8 @@ func TestStoredFenceOfAShorterSlotDurationEndsWithItsEpoch(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 2
 	h.startProcess(0)
-	require.NoError(t, h.actor.store.Commit(record.Commit{Fences: []record.Fence{{DueBefore: h.Now().Wall, LastEpoch: 2 * h.epoch}}}))
+	require.NoError(t,
+		h.actor.store.Commit(record.Commit{Fences: []record.Fence{{DueBefore: h.Now().Wall, LastEpoch: 2 * h.epoch}}}))
 	h.killProcess()
 	h.runUntil(3 * slotDuration)
 	h.assertEvents(duty.Attester, "2 fired [1 2]")

@@ -32,7 +32,8 @@ const (
 func (s *search) applyRandomStep() {
 	switch choice := s.random.IntN(14); {
 	case s.actor == nil && choice < 9:
-		s.spec.Offsets[duty.Attester], s.commitLead = convertTicks(min(1+s.random.IntN(5), 2)), convertTicks(s.random.IntN(4)/3*2)
+		s.spec.Offsets[duty.Attester], s.commitLead = convertTicks(min(1+s.random.IntN(5),
+			2)), convertTicks(s.random.IntN(4)/3*2)
 		s.startProcess(s.random.IntN(3) - 1)
 	case choice == 0:
 		s.backups = append(s.backups, s.takeBackup())
@@ -98,7 +99,8 @@ func TestRandomRestartsNeverRepeatAnAttestation(t *testing.T) {
 		}
 		for index, ids := range s.attestations {
 			if len(ids) > 1 {
-				t.Fatalf("seed %d: validator %d has the attestations %v; the events are %s", seed, index, ids, fmt.Sprint(s.listEvents(duty.Attester)))
+				t.Fatalf("seed %d: validator %d has the attestations %v; the events are %s",
+					seed, index, ids, fmt.Sprint(s.listEvents(duty.Attester)))
 			}
 		}
 		attestingTraceCount += len(s.attestations[otherValidator])

@@ -45,12 +45,15 @@ func (a *Actor) IsClusterUnlisted(clusterID string) bool {
 	return a.isListLoaded.Load() && !a.GetSnapshot().Registry.HasCluster(record.NewClusterKey(clusterID))
 }
 
-// BeginQuery returns the snapshot, and the time at which to check its leases. That is clock.Never while a step is overdue:
-// after a pause, a query can run before the actor has read the events that arrived meanwhile.
+// BeginQuery returns the snapshot, and the time at which to check its leases. That is clock.Never while a step is
+// overdue: after a pause, a query can run before the actor has read the events that arrived meanwhile.
 func (a *Actor) BeginQuery() (snapshot *Snapshot, elapsed clock.Instant) {
-	last, deadline := a.reading.Load(), clock.Instant(a.stepDeadline.Load()) // They must be loaded first, so that they are no newer than the snapshot.
+	last, deadline := a.reading.Load(), clock.Instant(
+		a.stepDeadline.Load(),
+	) // They must be loaded first, so that they are no newer than the snapshot.
 	snapshot, now := a.GetSnapshot(), a.ReadClock()
-	if step := now.Elapsed.Sub(last.Elapsed) - now.Counter.Sub(last.Counter); clock.IsSmallStep(step, a.config.Machine.MaxDrift) {
+	step := now.Elapsed.Sub(last.Elapsed) - now.Counter.Sub(last.Counter)
+	if clock.IsSmallStep(step, a.config.Machine.MaxDrift) {
 		deadline = deadline.Add(step)
 	}
 	if now.Elapsed > deadline {

@@ -127,14 +127,16 @@ func TestStoredFenceOfADowntimeKeepsItsCause(t *testing.T) {
 	h.assertNotReadyReason("history_unknown: a standby may have run")
 }
 
-// Release 0.2.0 stored this fence after a downtime across the epoch's start, and went on attesting. The store is the same if
-// a standby has attested in that downtime under another root.
+// Release 0.2.0 stored this fence after a downtime across the epoch's start, and went on attesting. The store is the
+// same if a standby has attested in that downtime under another root.
 func TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime(t *testing.T) {
 	knownbug.ExpectFailure(t, "upgrade-revives-a-downtime-fence", `are \["7 missed history_unknown`)
 	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
 	h.script.attesterSlot = 7
 	h.runUntil(4 * slotDuration)
-	downtime := record.Fence{IsDueOnly: true, FirstSlot: h.getSlot(-1), DueBefore: h.spec.SlotStart(h.getSlot(1)), LastEpoch: h.epoch}
+	downtime := record.Fence{
+		IsDueOnly: true, FirstSlot: h.getSlot(-1), DueBefore: h.spec.SlotStart(h.getSlot(1)), LastEpoch: h.epoch,
+	}
 	require.NoError(t, h.actor.store.Commit(record.Commit{Fences: []record.Fence{downtime}}))
 	h.restartProcess()
 	h.runUntil(8 * slotDuration)

@@ -24,7 +24,8 @@ func (a *Actor) Open(ctx context.Context) (err error) {
 	if a.store, err = store.Open(ctx, a.config.Store); err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
-	// Cancellation does not interrupt Config.LoadValidators or the parsing of its list, and the next process needs the lock.
+	// Cancellation does not interrupt Config.LoadValidators or the parsing of its list, and the next process needs the
+	// lock.
 	defer context.AfterFunc(ctx, func() { _ = a.store.Close() })()
 	if err := cmp.Or(a.loadMachine(openedUptime), ctx.Err()); err != nil {
 		return errors.Join(err, a.Close())
@@ -66,7 +67,8 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if removed := start.UnstoredRemovals; removed != nil { // They can have been on another node since, so they count as added.
+	removed := start.UnstoredRemovals
+	if removed != nil { // They can have been on another node since, so they count as added.
 		a.firstChange = firing.ListChange{Added: record.UniteFences(a.firstChange.Added, *removed), Generation: 1}
 	}
 	a.stateWriter.state = start.State

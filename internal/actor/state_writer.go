@@ -60,8 +60,10 @@ func (a *Actor) saveState(now clock.Instant) {
 	state, generation, registry := w.state, w.generation, w.state.List.Registry
 	state.MaxDrift = a.config.Machine.MaxDrift
 	a.runTask(StateQueue, func() continuation {
-		// A list with pending validators is looked up in every epoch, and is large. It is written only if that found something.
-		if previous := w.savedList.Registry; previous != nil && generation == w.savedGeneration && state.List.Registry.HasSameLookups(previous) {
+		// A list with pending validators is looked up in every epoch, and is large. It is written only if that found
+		// something.
+		previous := w.savedList.Registry
+		if previous != nil && generation == w.savedGeneration && state.List.Registry.HasSameLookups(previous) {
 			state.List = w.savedList
 		}
 		w.savedList, w.savedGeneration = state.List, generation
@@ -74,7 +76,9 @@ func (a *Actor) saveState(now clock.Instant) {
 			if result.ListID == 0 { // A stored set covers only the validators that the stored list has confirmed.
 				return nil
 			}
-			return a.stepMachine(firing.StateSaved{ListID: result.ListID, Generation: generation, Registry: registry, Sets: result.Sets})
+			return a.stepMachine(firing.StateSaved{
+				ListID: result.ListID, Generation: generation, Registry: registry, Sets: result.Sets,
+			})
 		}
 	})
 }

@@ -65,13 +65,15 @@ func (a *Actor) describeRebootCost(status *firing.Status) string {
 	case len(a.GetSnapshot().Registry.GetIndices()) == 0:
 		return ""
 	case a.store.HasLostRecords(a.GetSnapshot().Spec.FirstSlot(status.Epoch)):
-		return fmt.Sprintf("the data directory has changed and lacks records of epoch %d, so a restart costs the same", status.Epoch)
+		return fmt.Sprintf("the data directory has changed and lacks records of epoch %d, so a restart costs the same",
+			status.Epoch)
 	case status.IsLockUnusable:
 		return fmt.Sprintf("the lock of epoch %d names a duty set that is damaged or that a reorg has replaced", status.Epoch)
 	case status.IsLockConfirmed:
 		return ""
 	case !status.IsLocked && !status.IsJustified:
-		return fmt.Sprintf("epoch %d is not locked, because no beacon node has shown the previous epoch as justified", status.Epoch)
+		return fmt.Sprintf("epoch %d is not locked, because no beacon node has shown the previous epoch as justified",
+			status.Epoch)
 	}
 	return fmt.Sprintf("epoch %d is not locked yet", status.Epoch)
 }

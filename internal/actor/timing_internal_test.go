@@ -53,7 +53,8 @@ func TestCommitLeadTakesTheSyncOffTheFiringPath(t *testing.T) {
 	h.runUntil(slotDuration + 3*tick)
 	h.assertFiredAt(duty.Proposer, slotDuration+tick)
 	h.assertFiredAt(duty.Attester, slotDuration+2*tick)
-	if len(h.published) != 3 || h.published[0].Header.Kind != duty.SlotEvent || h.published[0].Header.Slot != h.getSlot(1) {
+	if len(h.published) != 3 || h.published[0].Header.Kind != duty.SlotEvent ||
+		h.published[0].Header.Slot != h.getSlot(1) {
 		t.Errorf("the events are %v, expected that of slot %d and then its two firings", h.published, h.getSlot(1))
 	}
 	h.isHeld[CommitQueue] = false
@@ -66,8 +67,14 @@ func TestRecordThatIsOvertakenWithinTheLeadNeverFires(t *testing.T) {
 		overtake func(*host)
 		expected []string
 	}{
-		"reorg":   {func(h *host) { h.script.attesterSlot = 2 }, []string{"1 missed reorg voided [1 2]", "2 missed reorg [1 2]"}},
-		"removal": {func(h *host) { h.reloadValidators(otherValidator) }, []string{"1 fired [2]", "1 missed unknown_validator voided [1]"}},
+		"reorg": {
+			func(h *host) { h.script.attesterSlot = 2 }, []string{"1 missed reorg voided [1 2]", "2 missed reorg [1 2]"},
+		},
+		"removal": {
+			func(h *host) {
+				h.reloadValidators(otherValidator)
+			}, []string{"1 fired [2]", "1 missed unknown_validator voided [1]"},
+		},
 		"removal and return": {func(h *host) {
 			h.reloadValidators(otherValidator)
 			h.reloadValidators(testValidator, otherValidator)
@@ -92,8 +99,10 @@ func TestRecordThatWasSavedAheadIsNotDeliveredAgainAfterACrash(t *testing.T) {
 	h.runUntil(2 * tick)
 	h.runUntil(slotDuration)
 	h.assertEvents(duty.Attester, "0 fired [1 2]", "0 unconfirmed history_unknown [1 2]")
-	if first, last := h.published[len(h.published)-3].Header, h.published[len(h.published)-1].Header; first.Status != duty.Fired || last.ID != first.ID {
-		t.Errorf("the %s event has ID %s and the last one %s, expected a firing and the same ID", first.Status, first.ID, last.ID)
+	first, last := h.published[len(h.published)-3].Header, h.published[len(h.published)-1].Header
+	if first.Status != duty.Fired || last.ID != first.ID {
+		t.Errorf("the %s event has ID %s and the last one %s, expected a firing and the same ID",
+			first.Status, first.ID, last.ID)
 	}
 }
 

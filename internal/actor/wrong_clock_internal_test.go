@@ -190,7 +190,9 @@ func TestCorrectionMovesANewFenceBeforeItIsSelected(t *testing.T) {
 }
 
 func TestDutyThatALeadWouldFenceWaitsForTheDateHeaders(t *testing.T) {
-	for lead, expected := range map[time.Duration]string{0: "2 fired [1 2]", 3 * slotDuration: "2 missed history_unknown [1 2]"} {
+	for lead, expected := range map[time.Duration]string{
+		0: "2 fired [1 2]", 3 * slotDuration: "2 missed history_unknown [1 2]",
+	} {
 		h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 		h.script.attesterSlot = 2
 		h.rebootHost()
@@ -288,7 +290,8 @@ func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {
 	h.assertEvents(duty.Attester, "1 fired [1 2 3]")
 }
 
-// killAndInheritLead kills the process. The next one has the lead from the clock record, while its own answers are pending.
+// killAndInheritLead kills the process. The next one has the lead from the clock record, while its own answers are
+// pending.
 func (h *host) killAndInheritLead(lead time.Duration) {
 	h.killProcess()
 	h.script.dateLead, h.script.datesPendingUntil = lead, h.readClock().Elapsed.Add(tick)
@@ -308,8 +311,8 @@ func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
 	h.assertEvents(duty.Attester, "5 fired [1 2]", "5 missed history_unknown [3]")
 }
 
-// newHostInDateVote attests in slot 0, loses the store, and restarts on a clock that shows slot -2. At the epoch's start on
-// that clock, the fence awaits the vote on a lead for 3 s more, and the attestation has moved to slot 5.
+// newHostInDateVote attests in slot 0, loses the store, and restarts on a clock that shows slot -2. At the epoch's
+// start on that clock, the fence awaits the vote on a lead for 3 s more, and the attestation has moved to slot 5.
 func newHostInDateVote(t *testing.T) *host {
 	h := newHost(t)
 	h.runUntil(slotDuration)

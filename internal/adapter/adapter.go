@@ -35,7 +35,9 @@ type attempt struct {
 // Execute performs request. In LookUpValidators and FetchDuties it calls onStarted, which can be nil, at each batch's
 // first row or success without rows, as further rows arrive, and at each step of a search for a
 // rejected validator. The caller applies exchange.RequestTimeout through ctx.
-func Execute(ctx context.Context, client upstream.Client, request exchange.Request, onStarted func()) exchange.Response {
+func Execute(
+	ctx context.Context, client upstream.Client, request exchange.Request, onStarted func(),
+) exchange.Response {
 	return (&attempt{client: client, request: request, onStarted: onStarted}).executeRequest(ctx)
 }
 
@@ -64,7 +66,10 @@ func (a *attempt) executeRequest(ctx context.Context) exchange.Response {
 	if err == nil {
 		return a.response
 	}
-	failure := exchange.Response{RequestID: request.ID, Err: addContextCause(ctx, err), FailedIDCount: a.response.FailedIDCount, Progress: a.response.Progress}
+	failure := exchange.Response{
+		RequestID: request.ID, Err: addContextCause(ctx, err), FailedIDCount: a.response.FailedIDCount,
+		Progress: a.response.Progress,
+	}
 	failure.StatusCode, failure.RetryAfter = classifyError(err)
 	if errors.Is(a.rowErr, dutyset.ErrKeyMismatch) { // A client need not wrap the error of its callback.
 		failure.Err = keyMismatchError{failure.Err}

@@ -7,16 +7,16 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// maxDutyIndexCount seven-digit indices take 16 MB. Lodestar refuses bodies above 20 MiB. Further batches are sent one after
-// the other.
+// maxDutyIndexCount seven-digit indices take 16 MB. Lodestar refuses bodies above 20 MiB. Further batches are sent one
+// after the other.
 const maxDutyIndexCount = 1_600_000
 
-// progressRowCount rows take at most 256 KiB. Reporting each such part keeps a slow response from counting as lost, which
-// would divide the link among its repetitions.
+// progressRowCount rows take at most 256 KiB. Reporting each such part keeps a slow response from counting as lost,
+// which would divide the link among its repetitions.
 const progressRowCount = 512
 
-// maxReducedBatchCount is the number of accepted batches after which an attempt tries the full size again, because the server's
-// limit can have been lifted. A refusal costs one request, and the next attempt resumes.
+// maxReducedBatchCount is the number of accepted batches after which an attempt tries the full size again, because the
+// server's limit can have been lifted. A refusal costs one request, and the next attempt resumes.
 const maxReducedBatchCount = 32
 
 func (a *attempt) getBatchSize(maxIDCount int) int {

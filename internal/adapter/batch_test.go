@@ -35,7 +35,8 @@ type stubClient struct {
 	// errors holds the results of calls by their number. isTruncated returns them after the rows.
 	errors      map[int]error
 	isTruncated bool
-	// rejected holds the indices that fail a whole request with status 400, and unscheduled those without an activation epoch.
+	// rejected holds the indices that fail a whole request with status 400, and unscheduled those without an activation
+	// epoch.
 	rejected, unscheduled []duty.ValidatorIndex
 }
 
@@ -61,7 +62,9 @@ func (c *stubClient) serveRows(indices []duty.ValidatorIndex, addRow func(duty.V
 	return c.errors[c.callCount]
 }
 
-func (c *stubClient) PostValidators(_ context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
+func (c *stubClient) PostValidators(
+	_ context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
 	var indices []duty.ValidatorIndex
 	for _, id := range ids {
 		indices = append(indices, id.Index)
@@ -77,13 +80,20 @@ func (c *stubClient) PostValidators(_ context.Context, ids []upstream.ValidatorI
 	})
 }
 
-func (c *stubClient) GetAttesterDuties(_ context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *stubClient) GetAttesterDuties(
+	_ context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	return c.root, c.serveRows(indices, func(index duty.ValidatorIndex) error {
-		return addRow(&duty.Definition{PublicKey: getPublicKey(index), ValidatorIndex: index, Slot: duty.Slot(epoch)*32 + duty.Slot(index%32), CommitteeLength: 1, CommitteesAtSlot: 1})
+		return addRow(&duty.Definition{
+			PublicKey: getPublicKey(index), ValidatorIndex: index, Slot: duty.Slot(epoch)*32 + duty.Slot(index%32),
+			CommitteeLength: 1, CommitteesAtSlot: 1,
+		})
 	})
 }
 
-func (c *stubClient) GetSyncDuties(_ context.Context, _ duty.Epoch, indices []duty.ValidatorIndex, _ upstream.AddDutyFunc) error {
+func (c *stubClient) GetSyncDuties(
+	_ context.Context, _ duty.Epoch, indices []duty.ValidatorIndex, _ upstream.AddDutyFunc,
+) error {
 	return c.serveRows(indices, func(duty.ValidatorIndex) error { return nil })
 }
 
@@ -99,7 +109,10 @@ func newLookupRequest(t *testing.T) exchange.Request {
 
 func newAttesterRequest(t *testing.T) exchange.Request {
 	registry := executeRequest(t, &stubClient{}, newLookupRequest(t)).Registry
-	return exchange.Request{Kind: exchange.FetchDuties, Endpoint: dutyset.AttesterEndpoint, Spec: &duty.ChainSpec{SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 4}, Registry: registry}
+	return exchange.Request{
+		Kind: exchange.FetchDuties, Endpoint: dutyset.AttesterEndpoint,
+		Spec: &duty.ChainSpec{SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 4}, Registry: registry,
+	}
 }
 
 func executeRequest(t *testing.T, client *stubClient, request exchange.Request) exchange.Response {
@@ -131,7 +144,8 @@ func TestLongAttemptTriesTheFullSizeAgain(t *testing.T) {
 		request.MaxIDCount = 20
 		client := &stubClient{root: duty.Root{1}}
 		if count := countResults(executeRequest(t, client, request)); count != validatorCount || client.callCount != 33 {
-			t.Errorf("%s: %d results after %d calls, expected %d after 33", request.Kind, count, client.callCount, validatorCount)
+			t.Errorf("%s: %d results after %d calls, expected %d after 33",
+				request.Kind, count, client.callCount, validatorCount)
 		}
 	}
 }
@@ -139,14 +153,18 @@ func TestLongAttemptTriesTheFullSizeAgain(t *testing.T) {
 func TestHedgesResumeFromOneProgress(t *testing.T) {
 	for _, request := range []exchange.Request{newLookupRequest(t), newAttesterRequest(t)} {
 		request.MaxIDCount = 100
-		failure := adapter.Execute(t.Context(), &stubClient{root: duty.Root{1}, errors: map[int]error{4: errRateLimit}}, request, nil)
-		if request.Progress = failure.Progress; failure.StatusCode != http.StatusTooManyRequests || failure.FailedIDCount != 100 || failure.Progress.IDCount != 300 {
+		failure := adapter.Execute(t.Context(), &stubClient{root: duty.Root{1}, errors: map[int]error{4: errRateLimit}},
+			request, nil)
+		request.Progress = failure.Progress
+		if failure.StatusCode != http.StatusTooManyRequests || failure.FailedIDCount != 100 ||
+			failure.Progress.IDCount != 300 {
 			t.Fatalf("%s: failure = %+v, expected status 429 for 100 IDs after 300", request.Kind, failure)
 		}
 		for range 2 {
 			client := &stubClient{root: duty.Root{1}}
 			if count := countResults(executeRequest(t, client, request)); count != validatorCount || client.callCount != 7 {
-				t.Errorf("%s: %d results after %d calls, expected %d after 7", request.Kind, count, client.callCount, validatorCount)
+				t.Errorf("%s: %d results after %d calls, expected %d after 7",
+					request.Kind, count, client.callCount, validatorCount)
 			}
 		}
 	}
@@ -156,7 +174,8 @@ func TestRowsOfAFailedBatchAreNotKept(t *testing.T) {
 	request := newAttesterRequest(t)
 	request.MaxIDCount = 100
 	client := &stubClient{root: duty.Root{1}, errors: map[int]error{2: upstream.ErrInvalidResponse}, isTruncated: true}
-	if failure := adapter.Execute(t.Context(), client, request, nil); failure.StatusCode != exchange.StatusInvalidResponse || failure.Progress != nil {
+	failure := adapter.Execute(t.Context(), client, request, nil)
+	if failure.StatusCode != exchange.StatusInvalidResponse || failure.Progress != nil {
 		t.Errorf("failure = %+v, expected an invalid response without progress", failure)
 	}
 }
@@ -164,7 +183,8 @@ func TestRowsOfAFailedBatchAreNotKept(t *testing.T) {
 func TestReorgBetweenBatchesDiscardsTheProgress(t *testing.T) {
 	request := newAttesterRequest(t)
 	request.MaxIDCount = 100
-	request.Progress = adapter.Execute(t.Context(), &stubClient{root: duty.Root{1}, errors: map[int]error{2: errRateLimit}}, request, nil).Progress
+	request.Progress = adapter.Execute(t.Context(),
+		&stubClient{root: duty.Root{1}, errors: map[int]error{2: errRateLimit}}, request, nil).Progress
 	failure := adapter.Execute(t.Context(), &stubClient{root: duty.Root{2}}, request, nil)
 	if failure.Err == nil || !strings.Contains(failure.Err.Error(), "between batches") || failure.Progress != nil {
 		t.Errorf("failure = %+v, expected a changed root and no progress", failure)
@@ -175,7 +195,9 @@ func TestSetOfASubsetCoversOnlyIt(t *testing.T) {
 	request, client := newAttesterRequest(t), &stubClient{root: duty.Root{1}}
 	request.Indices = []duty.ValidatorIndex{5, 900}
 	set := executeRequest(t, client, request).Set
-	if _, found := set.FindDuty(900%32, 900); !found || !slices.Equal(client.requestedIndices, request.Indices) || !set.CoversValidator(request.Registry, 5) || set.CoversValidator(request.Registry, 6) {
+	_, found := set.FindDuty(900%32, 900)
+	if !found || !slices.Equal(client.requestedIndices, request.Indices) || !set.CoversValidator(request.Registry, 5) ||
+		set.CoversValidator(request.Registry, 6) {
 		t.Errorf("requested %v, found %t, expected a set of only %v", client.requestedIndices, found, request.Indices)
 	}
 }
@@ -185,11 +207,16 @@ func TestFallbackExcludesValidatorsThatCannotHaveTheDuty(t *testing.T) {
 		endpoint   dutyset.Endpoint
 		epoch      duty.Epoch
 		firstIndex duty.ValidatorIndex
-	}{{dutyset.AttesterEndpoint, 0, 0}, {dutyset.AttesterEndpoint, 1, 1}, {dutyset.SyncEndpoint, 7, 0}, {dutyset.SyncEndpoint, 9, 1}} {
+	}{
+		{dutyset.AttesterEndpoint, 0, 0}, {dutyset.AttesterEndpoint, 1, 1}, {dutyset.SyncEndpoint, 7, 0},
+		{dutyset.SyncEndpoint, 9, 1},
+	} {
 		request, client := newAttesterRequest(t), &stubClient{root: duty.Root{1}}
 		request.Endpoint, request.Epoch, request.IsFallback = test.endpoint, test.epoch, true
-		if set := executeRequest(t, client, request).Set; slices.Min(client.requestedIndices) != test.firstIndex || !set.CoversRegistry(request.Registry) {
-			t.Errorf("%+v: the first index is %d, and the set covers the registry: %t", test, slices.Min(client.requestedIndices), set.CoversRegistry(request.Registry))
+		set := executeRequest(t, client, request).Set
+		if slices.Min(client.requestedIndices) != test.firstIndex || !set.CoversRegistry(request.Registry) {
+			t.Errorf("%+v: the first index is %d, and the set covers the registry: %t",
+				test, slices.Min(client.requestedIndices), set.CoversRegistry(request.Registry))
 		}
 	}
 }

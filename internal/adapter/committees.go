@@ -20,18 +20,21 @@ const (
 	sampleCount = 64
 )
 
-// canReadCommittees is true only for a need's first attempt, so a route that hangs or fails costs one hedge delay at most.
+// canReadCommittees is true only for a need's first attempt, so a route that hangs or fails costs one hedge delay at
+// most.
 func (a *attempt) canReadCommittees() bool {
 	request, indices := &a.request, a.request.Registry.GetIndices()
-	if _, isProvider := a.client.(upstream.CommitteeProvider); !isProvider || !a.isConcurrent || !request.MayReadCommittees {
+	_, isProvider := a.client.(upstream.CommitteeProvider)
+	if !isProvider || !a.isConcurrent || !request.MayReadCommittees {
 		return false
 	}
 	isWholeList := request.Endpoint == dutyset.AttesterEndpoint && request.Indices == nil
-	return isWholeList && len(indices) >= minCommitteeRouteCount && indices[len(indices)-1] <= dutyset.MaxCommitteeValidatorIndex
+	return isWholeList && len(indices) >= minCommitteeRouteCount &&
+		indices[len(indices)-1] <= dutyset.MaxCommitteeValidatorIndex
 }
 
-// readCommittees takes the attester set from the chain's committees, and its root from the attester duties of a sample. It
-// returns nil if either request fails or the two differ. The request for all validators then decides.
+// readCommittees takes the attester set from the chain's committees, and its root from the attester duties of a sample.
+// It returns nil if either request fails or the two differ. The request for all validators then decides.
 func (a *attempt) readCommittees(ctx context.Context) *dutyset.Set {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

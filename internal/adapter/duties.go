@@ -84,7 +84,9 @@ func (a *attempt) partitionIndices(indices []duty.ValidatorIndex) (included, exc
 			excluded = append(excluded, index)
 		}
 	}
-	slices.SortStableFunc(inactive, func(x, y duty.ValidatorIndex) int { return cmp.Compare(a.getStatusRank(x), a.getStatusRank(y)) })
+	slices.SortStableFunc(inactive, func(x, y duty.ValidatorIndex) int {
+		return cmp.Compare(a.getStatusRank(x), a.getStatusRank(y))
+	})
 	return append(included, inactive...), excluded
 }
 
@@ -133,16 +135,19 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 		remaining = remaining[batchSize:]
 	}
 	// Without any response, only a sync committee of inactive validators is complete: it needs no root.
-	if skippedCount == len(indices) && (a.request.Endpoint != dutyset.SyncEndpoint || a.request.Registry.IsActive(indices[0], a.request.Epoch)) {
+	if skippedCount == len(indices) &&
+		(a.request.Endpoint != dutyset.SyncEndpoint || a.request.Registry.IsActive(indices[0], a.request.Epoch)) {
 		return sender.lastRejection
 	}
 	return nil
 }
 
-// getSplitIndex keeps the inactive validators of one status together, because a server that rejects one of them rejects all.
+// getSplitIndex keeps the inactive validators of one status together, because a server that rejects one of them rejects
+// all.
 func (a *attempt) getSplitIndex(indices []duty.ValidatorIndex) int {
 	firstRank := a.getStatusRank(indices[0])
-	if index := slices.IndexFunc(indices, func(index duty.ValidatorIndex) bool { return a.getStatusRank(index) != firstRank }); index >= 0 || firstRank != activeRank {
+	index := slices.IndexFunc(indices, func(index duty.ValidatorIndex) bool { return a.getStatusRank(index) != firstRank })
+	if index >= 0 || firstRank != activeRank {
 		return max(index, 0)
 	}
 	return len(indices) / 2
@@ -152,7 +157,9 @@ func (a *attempt) getSplitIndex(indices []duty.ValidatorIndex) int {
 func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex, progress *exchange.Progress) error {
 	var root duty.Root
 	err := a.sendBatch(ctx, len(indices), func() (err error) {
-		root, err = a.callEndpoint(ctx, a.request.Endpoint, indices, func(row *duty.Definition) error { return a.recordRowResult(progress.Duties.AddDuty(row)) })
+		root, err = a.callEndpoint(ctx, a.request.Endpoint, indices, func(row *duty.Definition) error {
+			return a.recordRowResult(progress.Duties.AddDuty(row))
+		})
 		return err
 	})
 	switch ignoredCount := progress.Duties.GetIgnoredCount(); {
@@ -172,7 +179,9 @@ func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex,
 	return nil
 }
 
-func (a *attempt) callEndpoint(ctx context.Context, endpoint dutyset.Endpoint, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (a *attempt) callEndpoint(
+	ctx context.Context, endpoint dutyset.Endpoint, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	switch request := &a.request; {
 	case endpoint == dutyset.AttesterEndpoint:
 		return a.client.GetAttesterDuties(ctx, request.Epoch, indices, addRow)
@@ -209,7 +218,8 @@ func (a *attempt) requestOneValidator(ctx context.Context, endpoint dutyset.Endp
 	isActive := func(index duty.ValidatorIndex) bool { return a.request.Registry.IsActive(index, a.request.Epoch) }
 	first := max(slices.IndexFunc(confirmed, isActive), 0)
 	root, err := send(confirmed[first])
-	if statusCode, _ := classifyError(err); !a.request.IsRouteFailing && (&exchange.Response{StatusCode: statusCode}).MayRejectValidator() {
+	statusCode, _ := classifyError(err)
+	if !a.request.IsRouteFailing && (&exchange.Response{StatusCode: statusCode}).MayRejectValidator() {
 		for _, index := range slices.Backward(confirmed[first+1:]) {
 			if isActive(index) {
 				return send(index)

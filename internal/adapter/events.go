@@ -19,7 +19,9 @@ type topicJoiningClient interface {
 
 // FollowEvents follows one connection to the event stream until it fails or ctx is cancelled. It delivers StreamOpened,
 // the events, and always exactly one StreamClosed. An invalid event ends the stream, because it could hide a reorg.
-func FollowEvents(ctx context.Context, client upstream.Client, subscription exchange.Subscription, deliver func(exchange.Event)) {
+func FollowEvents(
+	ctx context.Context, client upstream.Client, subscription exchange.Subscription, deliver func(exchange.Event),
+) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	onOpen := func() { deliver(exchange.Event{Upstream: subscription.Upstream, Kind: exchange.StreamOpened}) }
@@ -48,10 +50,13 @@ func ListTopics(subscription exchange.Subscription) []upstream.Topic {
 
 // ConvertEvent validates an event. It accepts a zero dependent root, which Prysm sends throughout epoch 1.
 func ConvertEvent(upstreamIndex int, received upstream.Event) (exchange.Event, error) {
-	event := exchange.Event{Upstream: upstreamIndex, Slot: received.Slot, Block: received.Block, IsOptimistic: received.IsOptimistic}
+	event := exchange.Event{
+		Upstream: upstreamIndex, Slot: received.Slot, Block: received.Block, IsOptimistic: received.IsOptimistic,
+	}
 	switch {
 	case received.Block.IsZero():
-		return exchange.Event{}, wrapInvalidResponse(fmt.Errorf("%s event of slot %d: block root is zero", received.Topic, received.Slot))
+		return exchange.Event{}, wrapInvalidResponse(fmt.Errorf("%s event of slot %d: block root is zero",
+			received.Topic, received.Slot))
 	case received.Topic == upstream.HeadTopic || received.Topic == upstream.HeadV2Topic:
 		event.Kind, event.PreviousRoot, event.CurrentRoot = exchange.Head, received.PreviousRoot, received.CurrentRoot
 	case received.Topic == upstream.ChainReorgTopic:

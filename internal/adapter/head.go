@@ -53,6 +53,8 @@ func validateHeader(header *upstream.Header) error {
 func (a *attempt) fetchFinality(ctx context.Context) error {
 	checkpoints, err := a.client.GetFinalityCheckpoints(ctx)
 	a.response.Root = checkpoints.CurrentJustified.Root
-	a.response.Finality = exchange.Finality{JustifiedEpoch: checkpoints.CurrentJustified.Epoch, IsOptimistic: checkpoints.IsOptimistic}
+	a.response.Finality = exchange.Finality{
+		JustifiedEpoch: checkpoints.CurrentJustified.Epoch, IsOptimistic: checkpoints.IsOptimistic,
+	}
 	return err
 }

@@ -13,17 +13,21 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
-// otherKeyClient serves validator 1 with the public key of validator 2, and keeps only the text of the callback's error.
+// otherKeyClient serves validator 1 with the public key of validator 2, and keeps only the text of the callback's
+// error.
 type otherKeyClient struct{ upstream.Client }
 
-func (otherKeyClient) GetAttesterDuties(_ context.Context, _ duty.Epoch, _ []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (otherKeyClient) GetAttesterDuties(
+	_ context.Context, _ duty.Epoch, _ []duty.ValidatorIndex, addRow upstream.AddDutyFunc,
+) (duty.Root, error) {
 	return duty.Root{1}, errors.New(addRow(&duty.Definition{PublicKey: getPublicKey(2), ValidatorIndex: 1}).Error())
 }
 
 func TestKeyMismatchIsReportedThroughAClientThatDoesNotWrapErrors(t *testing.T) {
 	response := adapter.Execute(t.Context(), otherKeyClient{}, newAttesterRequest(t), nil)
 	if !errors.Is(response.Err, dutyset.ErrKeyMismatch) || response.StatusCode != exchange.StatusInvalidResponse {
-		t.Errorf("the error is %v with status %d, expected ErrKeyMismatch in an invalid response", response.Err, response.StatusCode)
+		t.Errorf("the error is %v with status %d, expected ErrKeyMismatch in an invalid response",
+			response.Err, response.StatusCode)
 	}
 }
 
@@ -31,7 +35,8 @@ func TestExitIsDoubtedIfTheValidatorAttestsOrIsExcluded(t *testing.T) {
 	for _, isFallback := range []bool{false, true} {
 		request := newAttesterRequest(t)
 		request.Epoch, request.IsFallback = 1, isFallback
-		if doubted := executeRequest(t, &stubClient{root: duty.Root{1}}, request).Set.ListDoubted(); !slices.Equal(doubted, []duty.ValidatorIndex{0}) {
+		doubted := executeRequest(t, &stubClient{root: duty.Root{1}}, request).Set.ListDoubted()
+		if !slices.Equal(doubted, []duty.ValidatorIndex{0}) {
 			t.Errorf("IsFallback %t: the doubted validators are %v, expected [0]", isFallback, doubted)
 		}
 	}

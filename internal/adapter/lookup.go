@@ -15,7 +15,8 @@ import (
 // maxLookupIndex is the highest index that Teku and Nimbus accept. A higher one fails their whole response.
 const maxLookupIndex = math.MaxInt32
 
-var errFirstIDOnly = fmt.Errorf("%w: the GET lookup reads only the first id parameter, or only the last", upstream.ErrUnsupported)
+var errFirstIDOnly = fmt.Errorf("%w: the GET lookup reads only the first id parameter, or only the last",
+	upstream.ErrUnsupported)
 
 // lookUpValidators sends no request without an ID, because that would return every validator of the chain.
 func (a *attempt) lookUpValidators(ctx context.Context) error {
@@ -132,7 +133,8 @@ func (a *attempt) listLookupBatches(skippedCount, maxIDCount int) iter.Seq[[]ups
 	return func(yield func([]upstream.ValidatorID) bool) {
 		registry := a.request.Registry
 		// Most lookups are a start's, which names every validator, or a refresh, which names few.
-		capacity := min(a.getBatchSize(maxIDCount), registry.GetValidatorCount()-len(registry.GetIndices())+len(a.request.Recheck))
+		capacity := min(a.getBatchSize(maxIDCount),
+			registry.GetValidatorCount()-len(registry.GetIndices())+len(a.request.Recheck))
 		ids := make([]upstream.ValidatorID, 0, capacity)
 		for validator := range registry.GetLookupIDs(a.request.Recheck) {
 			if validator.Index > maxLookupIndex {
@@ -141,7 +143,8 @@ func (a *attempt) listLookupBatches(skippedCount, maxIDCount int) iter.Seq[[]ups
 			if skippedCount--; skippedCount >= 0 {
 				continue
 			}
-			if ids = append(ids, upstream.ValidatorID{Index: validator.Index, PublicKey: validator.PublicKey}); len(ids) == a.getBatchSize(maxIDCount) {
+			ids = append(ids, upstream.ValidatorID{Index: validator.Index, PublicKey: validator.PublicKey})
+			if len(ids) == a.getBatchSize(maxIDCount) {
 				if !yield(ids) {
 					return
 				}

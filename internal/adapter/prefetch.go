@@ -26,8 +26,8 @@ const (
 
 var errOvertaken = errors.New("another request for the batch has answered first")
 
-// prefetcher requests the batches of a lookup concurrently, and replays their rows and errors in order, so that the attempt
-// sees what consecutive requests would show. See journal/fetch-time.md.
+// prefetcher requests the batches of a lookup concurrently, and replays their rows and errors in order, so that the
+// attempt sees what consecutive requests would show. See journal/fetch-time.md.
 type prefetcher struct {
 	ctx        context.Context
 	send       lookupFunc
@@ -213,7 +213,8 @@ func (p *prefetcher) requestBatch(batch *prefetchedBatch, isHedge bool) {
 
 func (p *prefetcher) bufferRow(batch *prefetchedBatch, row *upstream.Validator) error {
 	if len(batch.rows) == 2*len(batch.ids) {
-		return wrapInvalidResponse(fmt.Errorf("the lookup of %d validators has over %d rows", len(batch.ids), len(batch.rows)))
+		return wrapInvalidResponse(fmt.Errorf("the lookup of %d validators has over %d rows",
+			len(batch.ids), len(batch.rows)))
 	}
 	if len(batch.rows)%progressRowCount == 0 {
 		select {

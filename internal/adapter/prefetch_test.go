@@ -108,9 +108,13 @@ func TestBatchesOfALookupAreConcurrentWhereThatIsFaster(t *testing.T) {
 		duration                        time.Duration
 		requestCount, peakInFlightCount int
 	}{
-		"constant latency": {func(int, int) time.Duration { return usualLatency }, 2 * usualLatency, batchCount, batchCount - 1},
-		"slow uplink":      {func(int, int) time.Duration { return 9 * time.Second }, batchCount * 9 * time.Second, batchCount, 1},
-		"long latency":     {func(int, int) time.Duration { return 7 * time.Second }, 3 * 7 * time.Second, batchCount, 2},
+		"constant latency": {
+			func(int, int) time.Duration { return usualLatency }, 2 * usualLatency, batchCount, batchCount - 1,
+		},
+		"slow uplink": {
+			func(int, int) time.Duration { return 9 * time.Second }, batchCount * 9 * time.Second, batchCount, 1,
+		},
+		"long latency": {func(int, int) time.Duration { return 7 * time.Second }, 3 * 7 * time.Second, batchCount, 2},
 		"one batch hangs": {func(batch, repetition int) time.Duration {
 			if batch == 2 && repetition == 0 {
 				return time.Hour
@@ -133,7 +137,8 @@ func TestBatchesOfALookupAreConcurrentWhereThatIsFaster(t *testing.T) {
 			t.Errorf("%s: %d validators after %s, expected all after %s", name, count, duration, test.duration)
 		}
 		// The first batch can still be delivering its rows.
-		if excess := client.peakInFlightCount - test.peakInFlightCount; client.requestCount != test.requestCount || excess < 0 || excess > 1 {
+		excess := client.peakInFlightCount - test.peakInFlightCount
+		if client.requestCount != test.requestCount || excess < 0 || excess > 1 {
 			t.Errorf("%s: %d requests with %d in flight, expected %d and %d",
 				name, client.requestCount, client.peakInFlightCount, test.requestCount, test.peakInFlightCount)
 		}
@@ -149,7 +154,8 @@ func TestRateLimitedLookupResumesOneBatchAtATime(t *testing.T) {
 		return sleepUntilCancelled(ctx, usualLatency)
 	}
 	failure, _ := executeLookup(t, client, request)
-	if failure.StatusCode != exchange.StatusTooManyRequests || failure.Progress == nil || failure.Progress.IDCount != 2*batchSize {
+	if failure.StatusCode != exchange.StatusTooManyRequests || failure.Progress == nil ||
+		failure.Progress.IDCount != 2*batchSize {
 		t.Fatalf("the failure is %+v, expected status 429 after two batches", failure)
 	}
 	request.Progress, client.peakInFlightCount = failure.Progress, 0
@@ -177,7 +183,9 @@ func TestCancellationEndsPrefetchedBatches(t *testing.T) {
 		return sleepUntilCancelled(ctx, time.Duration(batch)*time.Hour)
 	}}
 	response, duration := executeLookup(t, client, newLongLookup(t))
-	if !errors.Is(response.Err, context.DeadlineExceeded) || duration != time.Minute || client.requestCount >= 2*batchCount {
-		t.Errorf("error %v after %s and %d requests, expected the timeout and one hedge per batch", response.Err, duration, client.requestCount)
+	if !errors.Is(response.Err, context.DeadlineExceeded) || duration != time.Minute ||
+		client.requestCount >= 2*batchCount {
+		t.Errorf("error %v after %s and %d requests, expected the timeout and one hedge per batch",
+			response.Err, duration, client.requestCount)
 	}
 }

@@ -19,7 +19,8 @@ type batchSender[ID any] struct {
 	sendControl func() error
 	// getSplitIndex returns where rejected ids are split, or 0 if they are skipped together.
 	getSplitIndex func(ids []ID) int
-	// isHarmlessToSkip, unless nil, reports whether ids are not expected to have a result, so that one confirmation is enough.
+	// isHarmlessToSkip, unless nil, reports whether ids are not expected to have a result, so that one confirmation is
+	// enough.
 	isHarmlessToSkip func(ids []ID) bool
 	// skip goes on without ids, unless it returns false.
 	skip func(ids []ID, statusCode int) bool
@@ -80,9 +81,11 @@ func (s *batchSender[ID]) sendStep(ids []ID, search *exchange.RejectionSearch) (
 	return 0, nil
 }
 
-// countRejection skips ids at a rejection that follows a run of rejections and a run of successful controls. One URL can
-// lead to several backends, of which only some refuse the route, so alternating results prove nothing about ids.
-func (s *batchSender[ID]) countRejection(ids []ID, search *exchange.RejectionSearch, rejection error) (skippedCount int, err error) {
+// countRejection skips ids at a rejection that follows a run of rejections and a run of successful controls. One URL
+// can lead to several backends, of which only some refuse the route, so alternating results prove nothing about ids.
+func (s *batchSender[ID]) countRejection(
+	ids []ID, search *exchange.RejectionSearch, rejection error,
+) (skippedCount int, err error) {
 	runLength := confirmationCount
 	if s.isHarmlessToSkip != nil && s.isHarmlessToSkip(ids) {
 		runLength = 1
@@ -108,7 +111,8 @@ func (s *batchSender[ID]) saveSearch(err error) {
 		return
 	}
 	saved := *s.progress
-	if statusCode, _ := classifyError(err); statusCode != exchange.StatusTooManyRequests && statusCode != exchange.StatusServiceUnavailable {
+	statusCode, _ := classifyError(err)
+	if statusCode != exchange.StatusTooManyRequests && statusCode != exchange.StatusServiceUnavailable {
 		saved.Search = exchange.RejectionSearch{}
 	}
 	if s.attempt.response.Progress = nil; saved.IDCount > 0 || saved.Search.SuspectCount > 0 {

@@ -21,18 +21,25 @@ func newFallbackRequest(t *testing.T, endpoint dutyset.Endpoint) exchange.Reques
 func TestRejectedIDDoesNotFailTheLookupOfTheOthers(t *testing.T) {
 	client := &stubClient{rejected: []duty.ValidatorIndex{1, 500, validatorCount - 1}}
 	response := executeRequest(t, client, newLookupRequest(t))
-	if counts := response.Registry.CountValidators(0); counts.Active != validatorCount-3 || counts.Unknown != 3 || response.Progress != nil || client.callCount > 100 {
-		t.Errorf("counts = %+v after %d calls with progress %v, expected 3 unknown validators after at most 100", counts, client.callCount, response.Progress)
+	counts := response.Registry.CountValidators(0)
+	if counts.Active != validatorCount-3 || counts.Unknown != 3 || response.Progress != nil || client.callCount > 100 {
+		t.Errorf("counts = %+v after %d calls with progress %v, expected 3 unknown validators after at most 100",
+			counts, client.callCount, response.Progress)
 	}
 }
 
 func TestRejectedValidatorDoesNotFailTheDutiesOfTheOthers(t *testing.T) {
 	for _, endpoint := range []dutyset.Endpoint{dutyset.AttesterEndpoint, dutyset.SyncEndpoint} {
 		// Validator 0 has exited, so the set covers it. Validator 1 is the first active one.
-		request, client := newFallbackRequest(t, endpoint), &stubClient{root: duty.Root{1}, rejected: []duty.ValidatorIndex{0, 1, 500}}
+		request, client := newFallbackRequest(t, endpoint), &stubClient{
+			root: duty.Root{1}, rejected: []duty.ValidatorIndex{0, 1, 500},
+		}
 		set := executeRequest(t, client, request).Set
-		if uncovered := set.ListUncovered(request.Registry); !slices.Equal(uncovered, client.rejected[1:]) || (endpoint == dutyset.AttesterEndpoint && set.GetDutyCount() != validatorCount-3) {
-			t.Errorf("%s: the set has %d duties and does not cover %v, expected %v", endpoint, set.GetDutyCount(), uncovered, client.rejected[1:])
+		uncovered := set.ListUncovered(request.Registry)
+		if !slices.Equal(uncovered, client.rejected[1:]) ||
+			(endpoint == dutyset.AttesterEndpoint && set.GetDutyCount() != validatorCount-3) {
+			t.Errorf("%s: the set has %d duties and does not cover %v, expected %v",
+				endpoint, set.GetDutyCount(), uncovered, client.rejected[1:])
 		}
 		request.Kind = exchange.ProbeRoot
 		if root := executeRequest(t, client, request).Root; root != client.root {
@@ -42,7 +49,9 @@ func TestRejectedValidatorDoesNotFailTheDutiesOfTheOthers(t *testing.T) {
 }
 
 func TestOutageSkipsNoValidator(t *testing.T) {
-	for exitedCount, request := range []exchange.Request{newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint)} {
+	for exitedCount, request := range []exchange.Request{
+		newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint),
+	} {
 		for firstCall := 1; firstCall < 20; firstCall++ {
 			for _, callCount := range []int{1, 2, 5, 12, 100} {
 				client := &stubClient{root: duty.Root{1}, rejected: []duty.ValidatorIndex{500}, errors: map[int]error{}}
@@ -52,7 +61,8 @@ func TestOutageSkipsNoValidator(t *testing.T) {
 				response := adapter.Execute(t.Context(), client, request, nil)
 				if response.Err != nil {
 					if response.StatusCode != http.StatusBadRequest || client.callCount > firstCall+15 {
-						t.Fatalf("%s: status %d after %d calls, in an outage from call %d", request.Kind, response.StatusCode, client.callCount, firstCall)
+						t.Fatalf("%s: status %d after %d calls, in an outage from call %d",
+							request.Kind, response.StatusCode, client.callCount, firstCall)
 					}
 					resumed := request
 					resumed.Progress = response.Progress
@@ -67,7 +77,9 @@ func TestOutageSkipsNoValidator(t *testing.T) {
 }
 
 func TestBackendThatRefusesTheRouteSkipsNoValidator(t *testing.T) {
-	for exitedCount, request := range []exchange.Request{newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint)} {
+	for exitedCount, request := range []exchange.Request{
+		newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint),
+	} {
 		// Each bit of refusingMask below its highest one is a backend of a round robin.
 		for refusingMask := uint(4); refusingMask < 1<<7; refusingMask++ {
 			client := &stubClient{root: duty.Root{1}, errors: map[int]error{}}
@@ -76,7 +88,8 @@ func TestBackendThatRefusesTheRouteSkipsNoValidator(t *testing.T) {
 					client.errors[call] = errRejected
 				}
 			}
-			if response := adapter.Execute(t.Context(), client, request, nil); response.Err == nil && countResults(response) != validatorCount-exitedCount {
+			response := adapter.Execute(t.Context(), client, request, nil)
+			if response.Err == nil && countResults(response) != validatorCount-exitedCount {
 				t.Fatalf("%s: %d results with the backends %b", request.Kind, countResults(response), refusingMask)
 			}
 		}
@@ -105,7 +118,9 @@ func TestRejectedPendingValidatorDoesNotExcludeAnExitedOne(t *testing.T) {
 }
 
 func TestSearchForARejectedValidatorResumesBehindARateLimit(t *testing.T) {
-	for exitedCount, request := range []exchange.Request{newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint)} {
+	for exitedCount, request := range []exchange.Request{
+		newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint),
+	} {
 		var negotiation exchange.Negotiation
 		response, isFallback := exchange.Response{Err: errRateLimit}, request.IsFallback
 		for attemptCount := 0; response.Err != nil; attemptCount++ {
@@ -113,7 +128,9 @@ func TestSearchForARejectedValidatorResumesBehindARateLimit(t *testing.T) {
 				t.Fatalf("%s: %v after %d attempts", request.Kind, response.Err, attemptCount)
 			}
 			// Each attempt's second request is refused.
-			response = adapter.Execute(t.Context(), &stubClient{root: duty.Root{1}, rejected: []duty.ValidatorIndex{500}, errors: map[int]error{2: errRateLimit}}, request, nil)
+			response = adapter.Execute(t.Context(), &stubClient{
+				root: duty.Root{1}, rejected: []duty.ValidatorIndex{500}, errors: map[int]error{2: errRateLimit},
+			}, request, nil)
 			negotiation.ObserveResponse(&request, &response, 0)
 			prepared := request
 			if negotiation.PrepareRequest(&prepared, 0); isFallback {

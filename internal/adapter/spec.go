@@ -122,7 +122,8 @@ func (p *specParser) getMilliseconds(key string) time.Duration {
 func (p *specParser) listSlotDurations() map[duty.Epoch]time.Duration {
 	durations := map[duty.Epoch]time.Duration{}
 	for _, key := range slices.Sorted(maps.Keys(p.values)) {
-		if fork, isOfFork := strings.CutPrefix(key, slotDurationKey+"_"); isOfFork && p.getForkEpoch(fork+"_FORK_EPOCH") != duty.FarFutureEpoch {
+		fork, isOfFork := strings.CutPrefix(key, slotDurationKey+"_")
+		if isOfFork && p.getForkEpoch(fork+"_FORK_EPOCH") != duty.FarFutureEpoch {
 			durations[p.getForkEpoch(fork+"_FORK_EPOCH")] = p.getMilliseconds(key)
 		}
 	}
@@ -131,11 +132,15 @@ func (p *specParser) listSlotDurations() map[duty.Epoch]time.Duration {
 		Milliseconds json.Number `json:"SLOT_DURATION_MS"`
 	}
 	if text, found := p.values[upstream.SlotDurationScheduleKey]; found && json.Unmarshal([]byte(text), &entries) != nil {
-		p.err = cmp.Or(p.err, fmt.Errorf("%s is not an array of objects with EPOCH and %s", upstream.SlotDurationScheduleKey, slotDurationKey))
+		p.err = cmp.Or(p.err,
+			fmt.Errorf("%s is not an array of objects with EPOCH and %s", upstream.SlotDurationScheduleKey, slotDurationKey))
 	}
-	const epochKey, durationKey = upstream.SlotDurationScheduleKey + ".EPOCH", upstream.SlotDurationScheduleKey + "." + slotDurationKey
+	const epochKey, durationKey = upstream.SlotDurationScheduleKey + ".EPOCH", upstream.SlotDurationScheduleKey + "." +
+		slotDurationKey
 	for _, entry := range entries {
-		entryParser := specParser{values: map[string]string{epochKey: entry.Epoch.String(), durationKey: entry.Milliseconds.String()}}
+		entryParser := specParser{
+			values: map[string]string{epochKey: entry.Epoch.String(), durationKey: entry.Milliseconds.String()},
+		}
 		durations[entryParser.getForkEpoch(epochKey)] = entryParser.getMilliseconds(durationKey)
 		p.err = cmp.Or(p.err, entryParser.err)
 	}

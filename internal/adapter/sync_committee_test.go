@@ -28,7 +28,9 @@ func (c *committeeClient) GetSyncDuties(
 			return nil
 		}
 		positions := []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(position)}
-		return addRow(&duty.Definition{PublicKey: getPublicKey(index), ValidatorIndex: index, SyncCommitteeIndices: positions})
+		return addRow(&duty.Definition{
+			PublicKey: getPublicKey(index), ValidatorIndex: index, SyncCommitteeIndices: positions,
+		})
 	})
 }
 
@@ -37,7 +39,8 @@ func newRenewalRequest(t *testing.T, members []duty.ValidatorIndex) (exchange.Re
 	request := newAttesterRequest(t)
 	request.Endpoint = dutyset.SyncEndpoint
 	expected := adapter.Execute(t.Context(), &committeeClient{members: members}, request, nil).Set
-	request.Committee = adapter.Execute(t.Context(), &committeeClient{members: []duty.ValidatorIndex{7, 5}}, request, nil).Set
+	request.Committee = adapter.Execute(t.Context(), &committeeClient{members: []duty.ValidatorIndex{7, 5}}, request,
+		nil).Set
 	request.Epoch++
 	return request, expected
 }
@@ -56,7 +59,8 @@ func TestCommitteeIsRenewedByItsMembersUnlessTheyDiffer(t *testing.T) {
 		client := &committeeClient{members: test.members}
 		response := adapter.Execute(t.Context(), client, request, nil)
 		require.NoError(t, response.Err)
-		if set := response.Set; !set.HasSameSyncCommittee(expected) || set.Epoch != request.Epoch || !set.IsOneResponseFor(request.Registry) {
+		set := response.Set
+		if !set.HasSameSyncCommittee(expected) || set.Epoch != request.Epoch || !set.IsOneResponseFor(request.Registry) {
 			t.Errorf("%s: the set is %+v, expected %+v in epoch %d", name, set, expected, request.Epoch)
 		}
 		if len(client.requestedIndices) != test.requestedCount {
@@ -83,7 +87,8 @@ func TestContradictedCommitteeIsReplacedBehindARateLimit(t *testing.T) {
 	}
 }
 
-// A part of such a committee can be another chain's, and the members of the other parts would confirm it for a whole period.
+// A part of such a committee can be another chain's, and the members of the other parts would confirm it for a whole
+// period.
 func TestCommitteeOfSeveralResponsesIsNotRenewedByItsMembers(t *testing.T) {
 	request, whole := newRenewalRequest(t, []duty.ValidatorIndex{7, 5})
 	request.Committee = nil

@@ -88,7 +88,8 @@ func (h *handler) partitionAttestations(
 		if _, isRead := firedBySlot[a.slot]; !isRead && view.canIncludeAttestation(a.slot) {
 			firedBySlot[a.slot] = h.Node.ListFiredValidators(duty.Attester, a.slot)
 		}
-		if _, hasFired := slices.BinarySearch(firedBySlot[a.slot], a.attester); hasFired && c.hasValidator(&view, a.attester) {
+		_, hasFired := slices.BinarySearch(firedBySlot[a.slot], a.attester)
+		if hasFired && c.hasValidator(&view, a.attester) {
 			accepted = append(accepted, a.encoded)
 			h.Deliveries.RecordGateAttestation(a.slot, a.attester)
 		} else {

@@ -20,7 +20,9 @@ const unlistedIndices = `["620","3"]`
 // listDutyRequests maps the path of each duty route of epoch to its body.
 func listDutyRequests(epoch duty.Epoch, body string) map[string]string {
 	requests := map[string]string{}
-	for route, body := range map[string]string{"v1 attester": body, "v1 sync": body, "v1 ptc": body, "v1 proposer": "", "v2 proposer": ""} {
+	for route, body := range map[string]string{
+		"v1 attester": body, "v1 sync": body, "v1 ptc": body, "v1 proposer": "", "v2 proposer": "",
+	} {
 		version, name, _ := strings.Cut(route, " ")
 		requests[fmt.Sprintf("/eth/%s/validator/duties/%s/%d", version, name, epoch)] = body
 	}
@@ -73,7 +75,8 @@ func TestDutiesAreServedWhileTheDutyRoutesFail(t *testing.T) {
 		for path, body := range listDutyRequests(startEpoch, `["1"]`) {
 			f.expectResponse(f.sendRequest(path, body), http.StatusOK, `"data":[`)
 		}
-		f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), unlistedIndices), http.StatusInternalServerError, "failed")
+		f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), unlistedIndices), http.StatusInternalServerError,
+			"failed")
 	})
 }
 
@@ -114,7 +117,8 @@ func TestNoAnswerIsFromAnOrphanedSet(t *testing.T) {
 				if lag == time.Minute {
 					f.expectResponse(actual, http.StatusServiceUnavailable, "dutyd: no beacon node")
 				} else {
-					f.expectResponse(actual, http.StatusOK, f.getChain().GetCanonicalRoot(duty.Attester, startEpoch, f.getElapsed()).String())
+					f.expectResponse(actual, http.StatusOK,
+						f.getChain().GetCanonicalRoot(duty.Attester, startEpoch, f.getElapsed()).String())
 				}
 			})
 		}
@@ -208,7 +212,8 @@ func TestMergedRequestOutlivesItsFirstClient(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndSettle()
 		go func() {
 			client := http.Client{Transport: f.client.Transport, Timeout: latency / 2}
-			if received, err := client.Post(apiURL+getAttesterPath(startEpoch), "", strings.NewReader(unlistedIndices)); err == nil {
+			received, err := client.Post(apiURL+getAttesterPath(startEpoch), "", strings.NewReader(unlistedIndices))
+			if err == nil {
 				received.Body.Close()
 				t.Error("the first client has a response, expected a timeout")
 			}
@@ -249,7 +254,8 @@ func TestListedClientsWaitForTheRefetchAfterAReorg(t *testing.T) {
 func TestInvalidDutyRequestsAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndSettle()
-		for _, body := range []string{`[]`, `{}`, `["1"`, `["1"] ["2"]`, `["1"]x`, `["-1"]`, `[null]`, `[["1"]]`, `["1e3"]`, `["18446744073709551616"]`,
+		for _, body := range []string{`[]`, `{}`, `["1"`, `["1"] ["2"]`, `["1"]x`, `["-1"]`, `[null]`, `[["1"]]`, `["1e3"]`,
+			`["18446744073709551616"]`,
 			`["1",""]`, `["1","]`, `["1","2`, `["`} {
 			f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), body), http.StatusBadRequest, "dutyd: expected")
 		}

@@ -47,7 +47,9 @@ func parseTopics(target route) ([]string, error) {
 }
 
 // serveEvents answers 200 while the upstreams are down, because an error status ends a stock EventSource for good.
-func (h *handler) serveEvents(writer http.ResponseWriter, request *http.Request, target route, clusterIDs []string) error {
+func (h *handler) serveEvents(
+	writer http.ResponseWriter, request *http.Request, target route, clusterIDs []string,
+) error {
 	topics, err := parseTopics(target)
 	if err := cmp.Or(err, checkTopics(clusterIDs, topics)); err != nil {
 		return err
@@ -74,7 +76,9 @@ func (h *handler) serveEvents(writer http.ResponseWriter, request *http.Request,
 	return nil
 }
 
-func (h *handler) writeEvents(writer http.ResponseWriter, request *http.Request, events subscriber, clusterIDs []string) {
+func (h *handler) writeEvents(
+	writer http.ResponseWriter, request *http.Request, events subscriber, clusterIDs []string,
+) {
 	controller, keepAlive := http.NewResponseController(writer), time.Tick(keepAliveInterval)
 	for event, isOpen := []byte(nil), true; isOpen; h.work.YieldProcessor() {
 		if current, _, err := h.CheckAccess(request); err != nil || isNarrowed(clusterIDs, current) {

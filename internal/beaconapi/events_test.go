@@ -150,7 +150,13 @@ func TestOtherTopicsPassOnceFromTheWinningBranch(t *testing.T) {
 		f := newFixture(t, 3, nil)
 		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultMinorityFork})
 		f.startAndSettle()
-		forked, second, third := f.upstreams[0].serveTopic("block"), f.upstreams[1].serveTopic("block"), f.upstreams[2].serveTopic("block")
+		forked, second, third := f.upstreams[0].serveTopic(
+			"block",
+		), f.upstreams[1].serveTopic(
+			"block",
+		), f.upstreams[2].serveTopic(
+			"block",
+		)
 		f.upstreams[1].takeRequests("")
 		streams := []chan sse.Event{f.openEvents("block"), f.openEvents("block")}
 		forked <- `{"slot":"1","block":"fork"}`
@@ -159,7 +165,9 @@ func TestOtherTopicsPassOnceFromTheWinningBranch(t *testing.T) {
 		third <- `{"block":"a", "slot":"1"}`
 		third <- `{"block":"b","slot":"2"}`
 		synctest.Wait()
-		expected := []sse.Event{{Type: "block", Data: `{"slot":"1","block":"a"}`}, {Type: "block", Data: `{"block":"b","slot":"2"}`}}
+		expected := []sse.Event{
+			{Type: "block", Data: `{"slot":"1","block":"a"}`}, {Type: "block", Data: `{"block":"b","slot":"2"}`},
+		}
 		for _, events := range streams {
 			if actual := takeEvents(events); !slices.Equal(actual, expected) {
 				t.Errorf("events are %v, expected %v", actual, expected)

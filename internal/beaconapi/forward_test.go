@@ -100,7 +100,9 @@ func TestUpstreamOffTheWinningBranchProducesNothing(t *testing.T) {
 }
 
 func TestSignedMessageFallsBackToAForkButNotToAnotherChain(t *testing.T) {
-	for kind, statusCode := range map[beacontest.FaultKind]int{beacontest.FaultMinorityFork: 200, beacontest.FaultOtherChain: 503} {
+	for kind, statusCode := range map[beacontest.FaultKind]int{
+		beacontest.FaultMinorityFork: 200, beacontest.FaultOtherChain: 503,
+	} {
 		runSubtest(t, string(kind), func(t *testing.T) {
 			f := newFixture(t, 2, nil)
 			f.addFault(1, beacontest.Fault{Kind: kind})
@@ -175,14 +177,17 @@ func TestOnlyBeaconAPIPathsAreForwarded(t *testing.T) {
 		for _, path := range []string{
 			"/", "/admin/private", "/eth", "/eth/v1", "/ETH/v1/private", "//eth/v1/private", "/eth/../private",
 			"/eth/v1/../../private", "/eth/v1/%2e%2e/%2e%2e/private", "/eth/v1/..%2f..%2fprivate", "/eth/v1//private",
-			"/eth/v1/..;/private", "/eth/v1/./private", `/eth/v1/..\..\private`, "/eth/v1/%252e%252e/private", "/eth%2fv1/private",
+			"/eth/v1/..;/private", "/eth/v1/./private", `/eth/v1/..\..\private`, "/eth/v1/%252e%252e/private",
+			"/eth%2fv1/private",
 		} {
 			f.expectResponse(f.sendRequest(path, ""), http.StatusNotFound, "dutyd: path")
 		}
 		for _, method := range []string{http.MethodDelete, http.MethodTrace} {
-			f.expectResponse(f.serveDirectly(httptest.NewRequest(method, "/eth/v1/private", nil)), http.StatusMethodNotAllowed, method)
+			f.expectResponse(f.serveDirectly(httptest.NewRequest(method, "/eth/v1/private", nil)), http.StatusMethodNotAllowed,
+				method)
 		}
-		f.expectResponse(f.sendRequest("/eth/v1/private?a="+strings.Repeat("a", 32<<10), ""), http.StatusRequestURITooLong, "limit")
+		f.expectResponse(f.sendRequest("/eth/v1/private?a="+strings.Repeat("a", 32<<10), ""), http.StatusRequestURITooLong,
+			"limit")
 		for _, declaredLength := range []int64{-1, 32<<20 + 1} {
 			request := httptest.NewRequest(http.MethodPost, "/eth/v1/private", strings.NewReader(strings.Repeat(" ", 32<<20+1)))
 			request.ContentLength = declaredLength
@@ -198,7 +203,11 @@ func TestCredentialsPassInNeitherDirection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil)
 		const url = "http://operator:secret-password@beacon0.test/secret-prefix?key=secret-query"
-		f.config.BeaconNodes, f.config.BeaconHeaders = []string{url}, map[string]http.Header{url: {"X-Key": {"secret-header"}}}
+		f.config.BeaconNodes, f.config.BeaconHeaders = []string{
+			url,
+		}, map[string]http.Header{
+			url: {"X-Key": {"secret-header"}},
+		}
 		f.startAndSettle()
 		u := f.upstreams[0]
 		f.sendRequest(dataPath, "", "Authorization", "Bearer client-token", "Cookie", "client-token", "X-Key", "client-token",
@@ -206,7 +215,9 @@ func TestCredentialsPassInNeitherDirection(t *testing.T) {
 		forwarded := u.takeRequests("attestation_data")[0]
 		_, password, _ := forwarded.BasicAuth()
 		text := fmt.Sprint(forwarded.URL, forwarded.Header, password)
-		for _, expected := range []string{"/secret-prefix/eth/v1/", "key=secret-query", "slot=342", "secret-header", "secret-password", "gloas", "octet"} {
+		for _, expected := range []string{
+			"/secret-prefix/eth/v1/", "key=secret-query", "slot=342", "secret-header", "secret-password", "gloas", "octet",
+		} {
 			if !strings.Contains(text, expected) || strings.Contains(text, "client-token") {
 				t.Errorf("the upstream has received %s, expected %q and no client-token", text, expected)
 			}
@@ -269,7 +280,8 @@ func TestRevokedTokenEndsAnEventStream(t *testing.T) {
 		f.startAndSettle()
 		actual := f.sendRequest("/eth/v1/events?topics=head", "")
 		if strings.Count(actual.body, "event: head") != 1 || time.Since(revokedAt) > 5*time.Second {
-			t.Errorf("the stream has ended %s after the revocation with %q, expected one head", time.Since(revokedAt), actual.body)
+			t.Errorf("the stream has ended %s after the revocation with %q, expected one head",
+				time.Since(revokedAt), actual.body)
 		}
 		f.expectResponse(f.sendRequest(dataPath, ""), http.StatusUnauthorized, "revoked")
 	})

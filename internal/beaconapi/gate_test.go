@@ -75,7 +75,9 @@ func TestGateRefusesADutyThatDoesNotFire(t *testing.T) {
 		configure func(*fixture)
 		cause     string
 	}{
-		"lost disk": {func(f *fixture) { f.config.DataDir, f.config.RuntimeDir = f.t.TempDir(), f.t.TempDir() }, "history_unknown"},
+		"lost disk": {
+			func(f *fixture) { f.config.DataDir, f.config.RuntimeDir = f.t.TempDir(), f.t.TempDir() }, "history_unknown",
+		},
 		"full disk": {func(f *fixture) {
 			f.config.FaultFile = harness.WriteFile(f.t, f.t.TempDir(), "faults.json", "{}")
 			time.AfterFunc(2*slotDuration-time.Second, func() {
@@ -83,8 +85,10 @@ func TestGateRefusesADutyThatDoesNotFire(t *testing.T) {
 				require.NoError(f.t, f.scheduler.ReloadFaults())
 			})
 		}, "store_error"},
-		"unresolved": {func(f *fixture) { f.upstreams[0].overridePath("/duties/attester/", respondWith(500, "")) }, "deadline"},
-		"unlisted":   {func(f *fixture) { f.config.Validators = f.config.Validators[:1] }, "no validator of --validators"},
+		"unresolved": {
+			func(f *fixture) { f.upstreams[0].overridePath("/duties/attester/", respondWith(500, "")) }, "deadline",
+		},
+		"unlisted": {func(f *fixture) { f.config.Validators = f.config.Validators[:1] }, "no validator of --validators"},
 	} {
 		runSubtest(t, name, func(t *testing.T) {
 			f := newGatedFixture(t)
@@ -101,7 +105,8 @@ func TestGateRefusesADutyThatDoesNotFire(t *testing.T) {
 func encodeAttestations(isSSZ bool, slot duty.Slot, attesters ...duty.ValidatorIndex) string {
 	var elements []string
 	for _, index := range attesters {
-		element := fmt.Sprintf(`{"committee_index":"0","attester_index":"%d","data":{"slot":"%d"},"signature":"0x%0192d"}`, index, slot, 0)
+		element := fmt.Sprintf(`{"committee_index":"0","attester_index":"%d","data":{"slot":"%d"},"signature":"0x%0192d"}`,
+			index, slot, 0)
 		if isSSZ {
 			encoded := make([]byte, 240)
 			binary.LittleEndian.PutUint64(encoded[8:], uint64(index))
@@ -129,7 +134,9 @@ func TestGatePublishesNoSecondAttestationAfterAReorg(t *testing.T) {
 			f.injectReorg()
 			f.sleepUntil(slot, 0)
 			assigned := f.listAssigned(duty.Attester, slot)
-			repeatedIndex := slices.IndexFunc(assigned, func(index duty.ValidatorIndex) bool { return slices.Contains(attested, index) })
+			repeatedIndex := slices.IndexFunc(assigned, func(index duty.ValidatorIndex) bool {
+				return slices.Contains(attested, index)
+			})
 			f.expectResponse(f.sendRequest(getDataPath(slot), ""), http.StatusOK, "beacon0.test")
 			subscription, err := f.scheduler.Subscribe(duty.SubscribeOptions{Types: []duty.Type{duty.Attester}})
 			require.NoError(t, err)
@@ -140,7 +147,8 @@ func TestGatePublishesNoSecondAttestationAfterAReorg(t *testing.T) {
 				require.NoError(t, err)
 			}
 
-			actual := f.sendRequest(poolPath, encodeAttestations(isSSZ, slot, append(assigned, listedCount)...), "Content-Type", contentType)
+			actual := f.sendRequest(poolPath, encodeAttestations(isSSZ, slot, append(assigned, listedCount)...), "Content-Type",
+				contentType)
 			f.expectResponse(actual, http.StatusBadRequest, fmt.Sprintf(`{"index":%d,`, repeatedIndex))
 			f.expectResponse(actual, http.StatusBadRequest, fmt.Sprint("validator ", listedCount))
 			expected := encodeAttestations(isSSZ, slot, firing.Validators...)
@@ -155,7 +163,8 @@ func TestGatePublishesNoSecondAttestationAfterAReorg(t *testing.T) {
 			f.sleepUntil(slot+1, time.Second)
 			f.expectResponse(f.sendRequest(poolPath, expected, "Content-Type", contentType), http.StatusOK, "beacon0.test")
 			for _, invalid := range []string{expected[1:], strings.Replace(expected, `{"slot"`, `{"slot":"1","slot"`, 1) + "x"} {
-				f.expectResponse(f.sendRequest(poolPath, invalid, "Content-Type", contentType), http.StatusBadRequest, "SingleAttestation")
+				f.expectResponse(f.sendRequest(poolPath, invalid, "Content-Type", contentType), http.StatusBadRequest,
+					"SingleAttestation")
 			}
 		})
 	}

@@ -10,7 +10,8 @@ import (
 func BenchmarkExecute(b *testing.B) {
 	for _, rowCount := range []int{4, 40_000, 400_000} {
 		b.Run(fmt.Sprint("attesters/", rowCount), func(b *testing.B) {
-			body, request := formatResponse(formatRows(listIndices(rowCount), formatAttester)), newDutyRequest(b, dutyset.AttesterEndpoint, rowCount)
+			body, request := formatResponse(formatRows(listIndices(rowCount), formatAttester)), newDutyRequest(b,
+				dutyset.AttesterEndpoint, rowCount)
 			client := newBodyClient(b, body)
 			b.SetBytes(int64(len(body)))
 			for b.Loop() {

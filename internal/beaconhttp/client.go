@@ -78,7 +78,9 @@ func parseBaseURL(rawURL string) (*url.URL, string, error) {
 	parsed, err := url.Parse(strings.TrimSpace(rawURL))
 	// An unescaped "/", "?" or "#" in the userinfo would turn a part of it into the host.
 	if err != nil || strings.Contains(parsed.EscapedPath()+parsed.RawQuery, "@") || parsed.Fragment != "" {
-		return nil, "", errors.New("beacon node URL is malformed: start it with http:// or https://, check the port, and percent-encode special characters in credentials")
+		return nil, "", errors.New(
+			"beacon node URL is malformed: start it with http:// or https://, check the port, and percent-encode special characters in credentials",
+		)
 	}
 	defaultPort := map[string]string{"http": "80", "https": "443"}[parsed.Scheme]
 	if defaultPort == "" || parsed.Hostname() == "" {

@@ -80,7 +80,8 @@ func TestErrorStatusAndMessage(t *testing.T) {
 			fmt.Fprint(w, test.body)
 		})
 		for _, request := range listRequests(t) {
-			checkFailure(t, client.Execute(t.Context(), request, func() { t.Error("onStarted was called") }), test.statusCode, test.expected)
+			checkFailure(t, client.Execute(t.Context(), request, func() { t.Error("onStarted was called") }), test.statusCode,
+				test.expected)
 		}
 		checkEvents(t, client, test.expected)
 	}
@@ -107,7 +108,8 @@ func TestRetryAfterIsReadFromARejection(t *testing.T) {
 				w.WriteHeader(http.StatusTooManyRequests)
 			})
 			response := client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil)
-			if _, closed := followEvents(t.Context(), t, client); response.RetryAfter != test.expected || closed.RetryAfter != test.expected {
+			_, closed := followEvents(t.Context(), t, client)
+			if response.RetryAfter != test.expected || closed.RetryAfter != test.expected {
 				t.Errorf("%+v: RetryAfter is %s for a request and %s for a stream", test, response.RetryAfter, closed.RetryAfter)
 			}
 		}
@@ -149,5 +151,6 @@ func TestResponseHeadersAreLimited(t *testing.T) {
 		fmt.Fprint(w, healthBody)
 	})
 	client := newClient(t, server.URL, nil, beaconhttp.NewHTTPClient())
-	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil), 0, "headers exceeded 65536 bytes")
+	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil), 0,
+		"headers exceeded 65536 bytes")
 }

@@ -45,7 +45,8 @@ func newLongListRequest(t *testing.T) (exchange.Request, *beacontest.Node) {
 
 func serveCommittees(node *beacontest.Node, epoch string) string {
 	recorder := httptest.NewRecorder()
-	node.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/eth/v1/beacon/states/head/committees?epoch="+epoch, nil))
+	node.ServeHTTP(recorder,
+		httptest.NewRequest(http.MethodGet, "/eth/v1/beacon/states/head/committees?epoch="+epoch, nil))
 	return recorder.Body.String()
 }
 

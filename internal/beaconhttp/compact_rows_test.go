@@ -15,9 +15,12 @@ import (
 func FuzzCompactRows(f *testing.F) {
 	row := formatAttester(1)
 	for _, edit := range [][2]string{
-		{"", ""}, {`"17"`, `17`}, {`"17"`, `"\u00317"`}, {`"17"`, `"17\""`}, {`"17"`, `""`}, {`"17"`, `"400"`}, {`"17"`, `"1}"`}, {`"17"`, ` "17"`},
-		{`"3"`, `"3","committee_index":"4"`}, {`"committee_index":"3",`, ``}, {`}`, `,"other":{"slot":"2"}}`}, {`}`, `]`}, {`}`, `},`}, {`{`, `,{`},
-		{`"committee_index":"3","committee_length":"400"`, `"committee_length":"400","committee_index":"3"`}, {`"slot":"1"`, `"slot":"32"`},
+		{"", ""}, {`"17"`, `17`}, {`"17"`, `"\u00317"`}, {`"17"`, `"17\""`}, {`"17"`, `""`}, {`"17"`, `"400"`},
+		{`"17"`, `"1}"`}, {`"17"`, ` "17"`},
+		{`"3"`, `"3","committee_index":"4"`}, {`"committee_index":"3",`, ``}, {`}`, `,"other":{"slot":"2"}}`}, {`}`, `]`},
+		{`}`, `},`}, {`{`, `,{`},
+		{`"committee_index":"3","committee_length":"400"`, `"committee_length":"400","committee_index":"3"`},
+		{`"slot":"1"`, `"slot":"32"`},
 	} {
 		f.Add(strings.Replace(row, edit[0], edit[1], 1))
 	}
@@ -45,11 +48,14 @@ func executeBothDecoders(t *testing.T, request exchange.Request, rows ...string)
 	return general, compact
 }
 
-// FuzzCompactLookupRows is FuzzCompactRows for rows with a nested object and unused members. The layout is that of the first row.
+// FuzzCompactLookupRows is FuzzCompactRows for rows with a nested object and unused members. The layout is that of the
+// first row.
 func FuzzCompactLookupRows(f *testing.F) {
 	for _, edit := range [][2]string{
-		{"", ""}, {`false`, `true`}, {`"status":"`, `"status":"\"`}, {`"status":"`, "\"status\":\"\n"}, {`"status":"`, `"status":"}}`},
-		{`"status":"`, `"status":"\`}, {`"index":"1"`, `"index":1`}, {`"index":"1"`, `"index":{}`}, {`}}`, `,"exit_epoch":"7"}}`},
+		{"", ""}, {`false`, `true`}, {`"status":"`, `"status":"\"`}, {`"status":"`, "\"status\":\"\n"},
+		{`"status":"`, `"status":"}}`},
+		{`"status":"`, `"status":"\`}, {`"index":"1"`, `"index":1`}, {`"index":"1"`, `"index":{}`},
+		{`}}`, `,"exit_epoch":"7"}}`},
 		{`"validator":{`, `"validator":"","other":{`}, {`}}`, `},"other":[{"index":"3"}]}`}, {`}}`, `}`},
 	} {
 		f.Add(strings.Replace(formatValidator(1), edit[0], edit[1], 1), false)
@@ -63,7 +69,8 @@ func FuzzCompactLookupRows(f *testing.F) {
 		}
 		expected, actual := executeBothDecoders(t, request, rows...)
 		if !reflect.DeepEqual(actual.Registry, expected.Registry) {
-			t.Errorf("registry %+v and error %v, expected %+v and %v", actual.Registry, actual.Err, expected.Registry, expected.Err)
+			t.Errorf("registry %+v and error %v, expected %+v and %v",
+				actual.Registry, actual.Err, expected.Registry, expected.Err)
 		}
 	})
 }

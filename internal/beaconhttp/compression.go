@@ -53,8 +53,8 @@ func (b *meteredBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
-// decodeContent replaces a compressed body by its content. It reads at most maxByteCount compressed bytes, because those
-// can go on without any content.
+// decodeContent replaces a compressed body by its content. It reads at most maxByteCount compressed bytes, because
+// those can go on without any content.
 func decodeContent(response *http.Response, maxByteCount int64) error {
 	if !strings.EqualFold(response.Header.Get("Content-Encoding"), "gzip") {
 		return nil

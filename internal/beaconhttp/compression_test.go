@@ -38,7 +38,9 @@ func compressText(t *testing.T, text string) []byte {
 }
 
 func newGzipResponse(statusCode int, body io.Reader) *http.Response {
-	return &http.Response{StatusCode: statusCode, Header: http.Header{"Content-Encoding": {"gzip"}}, Body: io.NopCloser(body)}
+	return &http.Response{
+		StatusCode: statusCode, Header: http.Header{"Content-Encoding": {"gzip"}}, Body: io.NopCloser(body),
+	}
 }
 
 func TestCompressionIsRequestedOnlyAfterASlowResponse(t *testing.T) {
@@ -61,7 +63,9 @@ func TestCompressionIsRequestedOnlyAfterASlowResponse(t *testing.T) {
 				if encoding == "gzip" {
 					return newGzipResponse(http.StatusOK, pacedReader{bytes.NewReader(compressed), rate}), nil
 				}
-				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(pacedReader{strings.NewReader(body), rate})}, nil
+				return &http.Response{
+					StatusCode: http.StatusOK, Body: io.NopCloser(pacedReader{strings.NewReader(body), rate}),
+				}, nil
 			})
 			client := newClient(t, "http://node.test", headers, &http.Client{Transport: transport})
 			for range rates {

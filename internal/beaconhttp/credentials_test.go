@@ -13,17 +13,20 @@ import (
 // Every credential contains secretMarker. longToken exceeds the length at which parsers truncate values.
 const (
 	secretMarker = "S3CR3T"
-	longToken    = secretMarker + "0123456789abcdefghijklmnopqrstuvwxyz0123456789abcdefghijklmnopqrstuvwxyz0123456789abcdefghijklmnopqrstuvwxyz"
+	longToken    = secretMarker +
+		"0123456789abcdefghijklmnopqrstuvwxyz0123456789abcdefghijklmnopqrstuvwxyz0123456789abcdefghijklmnopqrstuvwxyz"
 )
 
 func newAuthenticatedClient(t *testing.T, handler http.HandlerFunc) testClient {
-	rawURL := fmt.Sprintf("http://user%[1]s:password%[1]s@%[2]s/v2/path%%2F%[1]s/?key=query%%2B%[1]s", secretMarker, startServer(t, handler).Listener.Addr())
+	rawURL := fmt.Sprintf("http://user%[1]s:password%[1]s@%[2]s/v2/path%%2F%[1]s/?key=query%%2B%[1]s",
+		secretMarker, startServer(t, handler).Listener.Addr())
 	return newClient(t, rawURL, http.Header{"x-api-key": {"Bearer " + longToken}}, beaconhttp.NewHTTPClient())
 }
 
 func TestCredentialsReachTheServer(t *testing.T) {
 	client := newAuthenticatedClient(t, func(w http.ResponseWriter, r *http.Request) {
-		if user, password, _ := r.BasicAuth(); user != "userS3CR3T" || password != "passwordS3CR3T" || r.Header.Get("X-Api-Key") != "Bearer "+longToken {
+		user, password, _ := r.BasicAuth()
+		if user != "userS3CR3T" || password != "passwordS3CR3T" || r.Header.Get("X-Api-Key") != "Bearer "+longToken {
 			t.Errorf("headers = %v, expected basic authentication and the API key", r.Header)
 		}
 		w.Header().Set("Content-Type", r.Header.Get("Accept"))
@@ -47,7 +50,8 @@ func TestCredentialsNeverReachErrorsOrOtherHosts(t *testing.T) {
 	for name, handler := range map[string]http.HandlerFunc{
 		"echoed request": func(w http.ResponseWriter, r *http.Request) {
 			user, password, _ := r.BasicAuth()
-			http.Error(w, fmt.Sprintln(user, password, r.Header["Authorization"], r.Header["X-Api-Key"], r.URL.Path, r.URL.Query()["key"], r.RequestURI), http.StatusUnauthorized)
+			http.Error(w, fmt.Sprintln(user, password, r.Header["Authorization"], r.Header["X-Api-Key"], r.URL.Path,
+				r.URL.Query()["key"], r.RequestURI), http.StatusUnauthorized)
 		},
 		"echo at the message limit": func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, strings.Repeat(".", 396)+longToken, http.StatusForbidden)
@@ -81,12 +85,15 @@ func TestCredentialsNeverReachErrorsOrOtherHosts(t *testing.T) {
 
 func TestRedactionKeepsTheRestOfTheMessage(t *testing.T) {
 	server := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "unknown: bob, qwerty, Ym9iOnF3ZXJ0eQ==, path/one, path%2Fone, x+y, x%2By, 12345678, zz9, 777", http.StatusUnauthorized)
+		http.Error(w, "unknown: bob, qwerty, Ym9iOnF3ZXJ0eQ==, path/one, path%2Fone, x+y, x%2By, 12345678, zz9, 777",
+			http.StatusUnauthorized)
 	})
 	headers := http.Header{"X-Key": {"1234567890"}, "Proxy-Authorization": {"Basic eno5Ojc3Nw=="}}
-	client := newClient(t, fmt.Sprintf("http://bob:qwerty@%s/path%%2Fone?key=x%%2By", server.Listener.Addr()), headers, beaconhttp.NewHTTPClient())
+	client := newClient(t, fmt.Sprintf("http://bob:qwerty@%s/path%%2Fone?key=x%%2By", server.Listener.Addr()), headers,
+		beaconhttp.NewHTTPClient())
 	expected := `/eth/v1/node/syncing: HTTP 401: "unknown: ` + strings.Repeat("[redacted], ", 9) + `[redacted]"`
-	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil), 401, expected)
+	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil), 401,
+		expected)
 }
 
 func TestShortQueryValueIsNotRedacted(t *testing.T) {
@@ -94,5 +101,6 @@ func TestShortQueryValueIsNotRedacted(t *testing.T) {
 		http.Error(w, "v1 has no epoch 100", http.StatusBadRequest)
 	})
 	client := newClient(t, server.URL+"/v1?g=0", nil, beaconhttp.NewHTTPClient())
-	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead}, nil), 400, "v1 has no epoch 100")
+	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead}, nil), 400,
+		"v1 has no epoch 100")
 }

@@ -18,7 +18,8 @@ const deadConnectionTimeout = 13 * time.Second
 // activityMonitor knows when data last arrived on an HTTP/2 connection.
 type activityMonitor struct{ receivedAt atomic.Pointer[time.Time] }
 
-// activityMonitors maps a weak.Pointer[tls.Conn] to its *activityMonitor. Upstreams behind one gateway share a connection.
+// activityMonitors maps a weak.Pointer[tls.Conn] to its *activityMonitor. Upstreams behind one gateway share a
+// connection.
 var activityMonitors sync.Map
 
 // traceSharedConnection calls onConnection if the request of the returned context uses HTTP/2.
@@ -43,12 +44,14 @@ func usesHTTP2(connection *tls.Conn) bool {
 
 func (m *activityMonitor) recordActivity() { m.receivedAt.Store(new(time.Now())) }
 
-// watchSharedConnection closes the HTTP/2 connection of a request once that has lasted for deadConnectionTimeout, and no
-// response on it has had data for as long. A host's transport can send every request on that one connection, and cancelling a
-// request does not close it. Use it only for requests that a working server answers at once.
+// watchSharedConnection closes the HTTP/2 connection of a request once that has lasted for deadConnectionTimeout, and
+// no response on it has had data for as long. A host's transport can send every request on that one connection, and
+// cancelling a request does not close it. Use it only for requests that a working server answers at once.
 func watchSharedConnection(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, stop = context.WithCancel(ctx)
-	return traceSharedConnection(ctx, func(connection *tls.Conn, monitor *activityMonitor) { go monitor.closeWhenSilent(ctx, connection) }), stop
+	return traceSharedConnection(ctx, func(connection *tls.Conn, monitor *activityMonitor) {
+		go monitor.closeWhenSilent(ctx, connection)
+	}), stop
 }
 
 func (m *activityMonitor) closeWhenSilent(ctx context.Context, connection *tls.Conn) {

@@ -25,7 +25,8 @@ func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	client, request := newClient(t, server.URL, nil, server.Client()), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}
+	client, request := newClient(t, server.URL, nil,
+		server.Client()), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}
 	ctx, cancel := context.WithTimeout(t.Context(), exchange.RequestTimeout)
 	defer cancel()
 	startedAt := time.Now()
@@ -48,7 +49,8 @@ func TestSlowRouteDoesNotCloseAWorkingHTTP2Connection(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	client, otherUpstream := newClient(t, server.URL, nil, server.Client()), newClient(t, server.URL+"/other", nil, server.Client())
+	client, otherUpstream := newClient(t, server.URL, nil, server.Client()), newClient(t, server.URL+"/other", nil,
+		server.Client())
 	probe := exchange.Request{Kind: exchange.FetchHead, IsFallback: true}
 	otherUpstream.Execute(t.Context(), probe, nil) // Opens the connection that both share.
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)

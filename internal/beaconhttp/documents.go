@@ -15,7 +15,8 @@ import (
 func (c *Client) GetGenesis(ctx context.Context) (genesis upstream.Genesis, err error) {
 	var seconds uint64
 	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/genesis"},
-		newObjectMember("data", newIntegerMember("genesis_time", &seconds), newTextMember("genesis_validators_root", &genesis.ValidatorsRoot)))
+		newObjectMember("data", newIntegerMember("genesis_time", &seconds),
+			newTextMember("genesis_validators_root", &genesis.ValidatorsRoot)))
 	genesis.Time = time.Unix(int64(min(seconds, math.MaxInt64)), 0)
 	return genesis, err
 }
@@ -37,7 +38,8 @@ func (c *Client) GetSpec(ctx context.Context) (map[string]string, error) {
 		values[key] = string(text)
 		return err
 	}
-	err := c.fetchDocument(ctx, httpCall{path: "/eth/v1/config/spec"}, member{name: "data", read: func(d *jx.Decoder) error { return d.Obj(readValue) }})
+	err := c.fetchDocument(ctx, httpCall{path: "/eth/v1/config/spec"},
+		member{name: "data", read: func(d *jx.Decoder) error { return d.Obj(readValue) }})
 	return values, err
 }
 
@@ -52,7 +54,8 @@ func (c *Client) GetHeader(ctx context.Context, root duty.Root) (upstream.Header
 }
 
 func (c *Client) fetchHeader(ctx context.Context, blockID string) (header upstream.Header, err error) {
-	message := newObjectMember("message", newTextMember("slot", &header.Slot), newTextMember("parent_root", &header.ParentRoot),
+	message := newObjectMember("message", newTextMember("slot", &header.Slot),
+		newTextMember("parent_root", &header.ParentRoot),
 		makeOptional(newTextMember("state_root", &header.StateRoot)))
 	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/headers/" + blockID, date: &header.Date},
 		newFlagMember("execution_optimistic", &header.IsOptimistic),
@@ -64,7 +67,8 @@ func (c *Client) fetchHeader(ctx context.Context, blockID string) (header upstre
 func (c *Client) GetSyncStatus(ctx context.Context) (status upstream.SyncStatus, err error) {
 	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/node/syncing", date: &status.Date}, newObjectMember("data",
 		newTextMember("head_slot", &status.HeadSlot), newIntegerMember("sync_distance", &status.SyncDistance),
-		newFlagMember("is_syncing", &status.IsSyncing), newFlagMember("is_optimistic", &status.IsOptimistic), newFlagMember("el_offline", &status.IsExecutionOffline)))
+		newFlagMember("is_syncing", &status.IsSyncing), newFlagMember("is_optimistic",
+			&status.IsOptimistic), newFlagMember("el_offline", &status.IsExecutionOffline)))
 	return status, err
 }
 
@@ -76,6 +80,7 @@ func (c *Client) GetFinalityCheckpoints(ctx context.Context) (checkpoints upstre
 	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/states/head/finality_checkpoints"},
 		newFlagMember("execution_optimistic", &checkpoints.IsOptimistic),
 		newObjectMember("data", newCheckpointMember("previous_justified", &checkpoints.PreviousJustified),
-			newCheckpointMember("current_justified", &checkpoints.CurrentJustified), newCheckpointMember("finalized", &checkpoints.Finalized)))
+			newCheckpointMember("current_justified", &checkpoints.CurrentJustified), newCheckpointMember("finalized",
+				&checkpoints.Finalized)))
 	return checkpoints, err
 }

@@ -24,13 +24,22 @@ func checkDuty(t testing.TB, set *dutyset.Set, expected duty.Definition) {
 }
 
 func TestAttesterDutiesDecodeInAnyLayout(t *testing.T) {
-	reordered := fmt.Sprintf(` { "dependent_root" : "%s", "extra": [{"data": null}], "data": [ {"sl\u006ft": "\u0031", "validator_committee_index": 17,
+	reordered := fmt.Sprintf(
+		` { "dependent_root" : "%s", "extra": [{"data": null}], "data": [ {"sl\u006ft": "\u0031", "validator_committee_index": 17,
 		"committees_at_slot": "64", "extra": {"slot": "9"}, "committee_length": "400", "committee_index": "3", "validator_index": "1", "pubkey": "%s"} ] }
-		`, testRoot, strings.ToUpper(getPublicKey(1).String()))
-	for _, body := range []string{formatResponse(formatAttester(1)), formatResponse(formatAttester(1) + "," + formatAttester(1)), reordered} {
+		`,
+		testRoot,
+		strings.ToUpper(getPublicKey(1).String()),
+	)
+	for _, body := range []string{
+		formatResponse(formatAttester(1)), formatResponse(formatAttester(1) + "," + formatAttester(1)), reordered,
+	} {
 		client := newReaderClient(t, func() io.Reader { return iotest.OneByteReader(strings.NewReader(body)) })
 		set := executeRequest(t, client, newDutyRequest(t, dutyset.AttesterEndpoint, 2)).Set
-		checkDuty(t, set, duty.Definition{ValidatorIndex: 1, Slot: 1, CommitteeIndex: 3, CommitteeLength: 400, CommitteesAtSlot: 64, ValidatorCommitteeIndex: 17})
+		checkDuty(t, set, duty.Definition{
+			ValidatorIndex: 1, Slot: 1, CommitteeIndex: 3, CommitteeLength: 400, CommitteesAtSlot: 64,
+			ValidatorCommitteeIndex: 17,
+		})
 		if set.DependentRoot != testRoot || set.GetDutyCount() != 1 {
 			t.Errorf("%d duties with root %s, expected 1 with %s", set.GetDutyCount(), set.DependentRoot, testRoot)
 		}
@@ -39,7 +48,8 @@ func TestAttesterDutiesDecodeInAnyLayout(t *testing.T) {
 
 func formatSyncResponse() string {
 	return `{"data":[` + formatRows(listIndices(2), func(index duty.ValidatorIndex) string {
-		return fmt.Sprintf(`{"pubkey":"%s","validator_index":"%d","validator_sync_committee_indices":["%d","%d"]}`, getPublicKey(index), index, index, index+64)
+		return fmt.Sprintf(`{"pubkey":"%s","validator_index":"%d","validator_sync_committee_indices":["%d","%d"]}`,
+			getPublicKey(index), index, index, index+64)
 	}) + "]}"
 }
 
@@ -50,9 +60,12 @@ func TestSyncDutiesHaveNoDependentRoot(t *testing.T) {
 }
 
 func TestEmptyCommitteeDutiesAreValid(t *testing.T) {
-	for endpoint, path := range map[dutyset.Endpoint]string{dutyset.SyncEndpoint: "/eth/v1/validator/duties/sync/0", dutyset.PTCEndpoint: "/eth/v1/validator/duties/ptc/0"} {
+	for endpoint, path := range map[dutyset.Endpoint]string{
+		dutyset.SyncEndpoint: "/eth/v1/validator/duties/sync/0", dutyset.PTCEndpoint: "/eth/v1/validator/duties/ptc/0",
+	} {
 		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
-			if ids := decodeRequestBody[[]string](t, r); r.Method != http.MethodPost || r.URL.Path != path || !slices.Equal(ids, []string{"0", "1"}) {
+			ids := decodeRequestBody[[]string](t, r)
+			if r.Method != http.MethodPost || r.URL.Path != path || !slices.Equal(ids, []string{"0", "1"}) {
 				t.Errorf("request is %s %s %q, expected POST %s with indices 0 and 1", r.Method, r.URL.Path, ids, path)
 			}
 			fmt.Fprint(w, formatResponse(""))
@@ -70,7 +83,8 @@ func TestProposerEndpointVersion(t *testing.T) {
 		expected   string
 	}{{0, false, "v1"}, {4, false, "v1"}, {5, false, "v1"}, {6, false, "v2"}, {6, true, "v1"}} {
 		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
-			if expected := fmt.Sprintf("GET /eth/%s/validator/duties/proposer/%d", test.expected, test.epoch); r.Method+" "+r.URL.Path != expected {
+			expected := fmt.Sprintf("GET /eth/%s/validator/duties/proposer/%d", test.expected, test.epoch)
+			if r.Method+" "+r.URL.Path != expected {
 				t.Errorf("request is %s %s, expected %s", r.Method, r.URL.Path, expected)
 			}
 			fmt.Fprint(w, formatProposers(test.epoch))
@@ -89,12 +103,14 @@ func TestProposerEndpointVersion(t *testing.T) {
 func TestProposersOfAnotherEpochAreRejected(t *testing.T) {
 	request := newDutyRequest(t, dutyset.ProposerEndpoint, 0)
 	request.Epoch = 3
-	checkFailure(t, newBodyClient(t, formatProposers(2)).Execute(t.Context(), request, nil), 200, "slot 64 is outside epoch 3")
+	checkFailure(t, newBodyClient(t, formatProposers(2)).Execute(t.Context(), request, nil), 200,
+		"slot 64 is outside epoch 3")
 }
 
 func TestProbeRequestsOneIndex(t *testing.T) {
 	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
-		if ids := decodeRequestBody[[]string](t, r); r.URL.Path != "/eth/v1/validator/duties/attester/9" || !slices.Equal(ids, []string{"0"}) {
+		ids := decodeRequestBody[[]string](t, r)
+		if r.URL.Path != "/eth/v1/validator/duties/attester/9" || !slices.Equal(ids, []string{"0"}) {
 			t.Errorf("request is %s %q, expected the attester duties of epoch 9 for index 0", r.URL.Path, ids)
 		}
 		fmt.Fprint(w, formatResponse(""))
@@ -107,7 +123,9 @@ func TestProbeRequestsOneIndex(t *testing.T) {
 }
 
 func TestEmptyIndexListIsNeverSent(t *testing.T) {
-	client := newHandlerClient(t, func(_ http.ResponseWriter, r *http.Request) { t.Errorf("unexpected request for %s", r.URL) })
+	client := newHandlerClient(t, func(_ http.ResponseWriter, r *http.Request) {
+		t.Errorf("unexpected request for %s", r.URL)
+	})
 	request := newDutyRequest(t, dutyset.AttesterEndpoint, 0)
 	checkFailure(t, client.Execute(t.Context(), request, nil), 0, "no validator is confirmed")
 	request.Kind = exchange.ProbeRoot
@@ -149,13 +167,17 @@ func TestInvalidDutyResponseIsAnError(t *testing.T) {
 }
 
 func TestResponseToAnotherRequestIsRejected(t *testing.T) {
-	checkFailure(t, newBodyClient(t, formatSyncResponse()).Execute(t.Context(), newDutyRequest(t, dutyset.SyncEndpoint, 1), nil), 200, "not requested")
-	checkFailure(t, newBodyClient(t, formatResponse(formatValidator(1))).Execute(t.Context(), newLookupRequest(t, 1), nil), 200, "not requested")
+	checkFailure(t,
+		newBodyClient(t, formatSyncResponse()).Execute(t.Context(), newDutyRequest(t, dutyset.SyncEndpoint, 1), nil), 200,
+		"not requested")
+	checkFailure(t, newBodyClient(t, formatResponse(formatValidator(1))).Execute(t.Context(), newLookupRequest(t, 1), nil),
+		200, "not requested")
 }
 
 func TestOversizedTokenIsRejected(t *testing.T) {
 	client := newBodyClient(t, `{"extra":"`+strings.Repeat("x", 2<<20))
-	checkFailure(t, client.Execute(t.Context(), newDutyRequest(t, dutyset.AttesterEndpoint, 2000), nil), 200, "limit of 1048576 bytes between two rows")
+	checkFailure(t, client.Execute(t.Context(), newDutyRequest(t, dutyset.AttesterEndpoint, 2000), nil), 200,
+		"limit of 1048576 bytes between two rows")
 }
 
 func TestEveryTruncationIsAnError(t *testing.T) {
@@ -191,9 +213,14 @@ func TestDecodingAllocatesOnlyTheKeysOfValidatorRows(t *testing.T) {
 		formatRow      func(duty.ValidatorIndex) string
 		request        exchange.Request
 		keyCountPerRow int
-	}{{formatAttester, newDutyRequest(t, dutyset.AttesterEndpoint, rowCount), 0}, {formatValidator, newLookupRequest(t, rowCount), validatorKeyCount}} {
-		client, limit := newBodyClient(t, formatResponse(formatRows(listIndices(rowCount), test.formatRow))), test.keyCountPerRow*rowCount+rowCount/20
-		if allocationCount := testing.AllocsPerRun(1, func() { executeRequest(t, client, test.request) }); allocationCount > float64(limit) {
+	}{
+		{formatAttester, newDutyRequest(t, dutyset.AttesterEndpoint, rowCount), 0},
+		{formatValidator, newLookupRequest(t, rowCount), validatorKeyCount},
+	} {
+		client, limit := newBodyClient(t,
+			formatResponse(formatRows(listIndices(rowCount), test.formatRow))), test.keyCountPerRow*rowCount+rowCount/20
+		allocationCount := testing.AllocsPerRun(1, func() { executeRequest(t, client, test.request) })
+		if allocationCount > float64(limit) {
 			t.Errorf("%s: %v allocations for %d rows, expected at most %d", test.request.Kind, allocationCount, rowCount, limit)
 		}
 	}

@@ -48,7 +48,9 @@ func parseStatusDocument(body []byte) statusDocument {
 
 // readStatusError describes a response whose status is not 200.
 func (c *Client) readStatusError(response *http.Response) error {
-	failure := &upstream.StatusError{StatusCode: response.StatusCode, RetryAfter: parseRetryAfter(response.Header, time.Now())}
+	failure := &upstream.StatusError{
+		StatusCode: response.StatusCode, RetryAfter: parseRetryAfter(response.Header, time.Now()),
+	}
 	if response.StatusCode/100 == 3 {
 		failure.Message = "redirects are not followed: configure the final URL"
 		return failure

@@ -25,22 +25,31 @@ const (
 var errStreamClosed = errors.New("server closed the event stream")
 
 // FollowEvents implements upstream.Client. It repeats "topics=", since Lodestar ignores a list with commas.
-func (c *Client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+func (c *Client) FollowEvents(
+	ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event),
+) error {
 	return c.followEvents(ctx, "&topics=", topics, onOpen, onEvent)
 }
 
 // FollowJoinedTopics is FollowEvents with one "topics=", since Caplin reads only the first.
-func (c *Client) FollowJoinedTopics(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+func (c *Client) FollowJoinedTopics(
+	ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event),
+) error {
 	return c.followEvents(ctx, ",", topics, onOpen, onEvent)
 }
 
-func (c *Client) followEvents(ctx context.Context, separator string, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+func (c *Client) followEvents(
+	ctx context.Context, separator string, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event),
+) error {
 	var names []string
 	for _, topic := range topics {
 		names = append(names, url.QueryEscape(string(topic)))
 	}
-	return c.sendRequest(ctx, httpCall{path: "/eth/v1/events", query: "topics=" + strings.Join(names, separator), accept: eventStreamType}, func(response *http.Response) error {
-		if contentType := response.Header.Get("Content-Type"); !strings.HasPrefix(strings.ToLower(contentType), eventStreamType) {
+	return c.sendRequest(ctx, httpCall{
+		path: "/eth/v1/events", query: "topics=" + strings.Join(names, separator), accept: eventStreamType,
+	}, func(response *http.Response) error {
+		contentType := response.Header.Get("Content-Type")
+		if !strings.HasPrefix(strings.ToLower(contentType), eventStreamType) {
 			return fmt.Errorf("content type is %q, expected %s", contentType, eventStreamType)
 		}
 		onOpen()
@@ -95,14 +104,20 @@ func readEvents(stream io.Reader, topics []upstream.Topic, onEvent func(upstream
 func listEventMembers(event *upstream.Event) map[upstream.Topic][]member {
 	slot, isOptimistic := newTextMember("slot", &event.Slot), newFlagMember("execution_optimistic", &event.IsOptimistic)
 	listHeadMembers := func(previousRootName, currentRootName string) []member {
-		return []member{slot, isOptimistic, newTextMember("block", &event.Block), newTextMember(previousRootName, &event.PreviousRoot), newTextMember(currentRootName, &event.CurrentRoot)}
+		return []member{
+			slot, isOptimistic, newTextMember("block", &event.Block), newTextMember(previousRootName, &event.PreviousRoot),
+			newTextMember(currentRootName, &event.CurrentRoot),
+		}
 	}
 	return map[upstream.Topic][]member{
-		upstream.HeadTopic:    listHeadMembers("previous_duty_dependent_root", "current_duty_dependent_root"),
-		upstream.HeadV2Topic:  {newObjectMember("data", listHeadMembers("current_epoch_dependent_root", "next_epoch_dependent_root")...)},
+		upstream.HeadTopic: listHeadMembers("previous_duty_dependent_root", "current_duty_dependent_root"),
+		upstream.HeadV2Topic: {
+			newObjectMember("data", listHeadMembers("current_epoch_dependent_root", "next_epoch_dependent_root")...),
+		},
 		upstream.PayloadTopic: {slot, newTextMember("block_root", &event.Block)},
 		upstream.ChainReorgTopic: {
-			slot, isOptimistic, newTextMember("new_head_block", &event.Block), makeOptional(newTextMember("old_head_block", &event.OldHead)), newIntegerMember("depth", &event.Depth),
+			slot, isOptimistic, newTextMember("new_head_block", &event.Block),
+			makeOptional(newTextMember("old_head_block", &event.OldHead)), newIntegerMember("depth", &event.Depth),
 		},
 	}
 }

@@ -18,15 +18,21 @@ import (
 
 var (
 	openedEvent = exchange.Event{Kind: exchange.StreamOpened}
-	headEvent   = exchange.Event{Kind: exchange.Head, Slot: 27, Block: duty.Root{1}, PreviousRoot: duty.Root{2}, CurrentRoot: duty.Root{3}}
-	reorgEvent  = exchange.Event{Kind: exchange.ChainReorg, Slot: 26, Block: duty.Root{4}, OldHead: duty.Root{1}, Depth: 5}
+	headEvent   = exchange.Event{
+		Kind: exchange.Head, Slot: 27, Block: duty.Root{1}, PreviousRoot: duty.Root{2}, CurrentRoot: duty.Root{3},
+	}
+	reorgEvent = exchange.Event{Kind: exchange.ChainReorg, Slot: 26, Block: duty.Root{4}, OldHead: duty.Root{1}, Depth: 5}
 
 	messagesByTopic = map[string]string{
-		"head": fmt.Sprintf("event: head\n"+`data: {"slot":"27","block":"%s","epoch_transition":false,"previous_duty_dependent_root":"%s","current_duty_dependent_root":"%s"}`+"\n\n",
+		"head": fmt.Sprintf("event: head\n"+
+			`data: {"slot":"27","block":"%s","epoch_transition":false,"previous_duty_dependent_root":"%s","current_duty_dependent_root":"%s"}`+"\n\n",
 			duty.Root{1}, duty.Root{2}, duty.Root{3}),
-		"head_v2": fmt.Sprintf("event:head_v2\r\n"+`data:{"version":"gloas","data":{"slot":"27","block":"%s","payload_status":"empty","current_epoch_dependent_root":"%s","next_epoch_dependent_root":"%s"}}`+"\r\n\r\n",
+		"head_v2": fmt.Sprintf("event:head_v2\r\n"+
+			`data:{"version":"gloas","data":{"slot":"27","block":"%s","payload_status":"empty","current_epoch_dependent_root":"%s","next_epoch_dependent_root":"%s"}}`+"\r\n\r\n",
 			duty.Root{1}, duty.Root{2}, duty.Root{3}),
-		"chain_reorg": fmt.Sprintf("event: chain_reorg\n"+`data: {"slot":"26","depth":"5","old_head_block":"%s","new_head_block":"%s","epoch":"0"}`+"\n\n", duty.Root{1}, duty.Root{4}),
+		"chain_reorg": fmt.Sprintf("event: chain_reorg\n"+
+			`data: {"slot":"26","depth":"5","old_head_block":"%s","new_head_block":"%s","epoch":"0"}`+"\n\n", duty.Root{1},
+			duty.Root{4}),
 	}
 )
 
@@ -34,7 +40,9 @@ var (
 func followEvents(ctx context.Context, t *testing.T, client testClient) ([]exchange.Event, exchange.Event) {
 	t.Helper()
 	var events []exchange.Event
-	adapter.FollowEvents(ctx, client.Client, exchange.Subscription{}, func(event exchange.Event) { events = append(events, event) })
+	adapter.FollowEvents(ctx, client.Client, exchange.Subscription{}, func(event exchange.Event) {
+		events = append(events, event)
+	})
 	index := slices.IndexFunc(events, func(event exchange.Event) bool { return event.Kind == exchange.StreamClosed })
 	if index < 0 || index != len(events)-1 || events[index].Err == nil {
 		t.Fatalf("events = %+v, expected exactly one StreamClosed, at the end and with an error", events)
@@ -44,13 +52,16 @@ func followEvents(ctx context.Context, t *testing.T, client testClient) ([]excha
 
 func checkEvents(t *testing.T, client testClient, message string, expected ...exchange.Event) {
 	t.Helper()
-	if events, closed := followEvents(t.Context(), t, client); !slices.Equal(events, expected) || !strings.Contains(closed.Err.Error(), message) {
+	events, closed := followEvents(t.Context(), t, client)
+	if !slices.Equal(events, expected) || !strings.Contains(closed.Err.Error(), message) {
 		t.Errorf("events = %+v with error %v, expected %+v with %q", events, closed.Err, expected, message)
 	}
 }
 
 func TestSubscriptionListsOneHeadTopic(t *testing.T) {
-	for isFallback, expected := range map[bool][]exchange.Event{false: {openedEvent, reorgEvent, headEvent}, true: {openedEvent, reorgEvent, headEvent}} {
+	for isFallback, expected := range map[bool][]exchange.Event{
+		false: {openedEvent, reorgEvent, headEvent}, true: {openedEvent, reorgEvent, headEvent},
+	} {
 		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "text/event-stream; charset=utf-8")
 			for _, topic := range r.URL.Query()["topics"] {
@@ -58,7 +69,8 @@ func TestSubscriptionListsOneHeadTopic(t *testing.T) {
 			}
 		})
 		var events []exchange.Event
-		adapter.FollowEvents(t.Context(), client.Client, exchange.Subscription{IsFallback: isFallback}, func(event exchange.Event) { events = append(events, event) })
+		adapter.FollowEvents(t.Context(), client.Client, exchange.Subscription{IsFallback: isFallback},
+			func(event exchange.Event) { events = append(events, event) })
 		if !slices.Equal(events[:len(events)-1], expected) {
 			t.Errorf("isFallback %t: events = %+v, expected %+v", isFallback, events, expected)
 		}
@@ -66,7 +78,8 @@ func TestSubscriptionListsOneHeadTopic(t *testing.T) {
 }
 
 func TestEventCarriesTheOptimisticFlagAndAcceptsUnquotedNumbers(t *testing.T) {
-	edit := strings.NewReplacer(`"slot":"27"`, `"slot":27,"execution_optimistic":true`, `"slot":"26","depth":"5"`, `"slot":26,"depth":5`)
+	edit := strings.NewReplacer(`"slot":"27"`, `"slot":27,"execution_optimistic":true`, `"slot":"26","depth":"5"`,
+		`"slot":26,"depth":5`)
 	optimisticHead := headEvent
 	optimisticHead.IsOptimistic = true
 	stream := edit.Replace(messagesByTopic["head"]+messagesByTopic["chain_reorg"]) + messagesByTopic["head"]
@@ -74,7 +87,8 @@ func TestEventCarriesTheOptimisticFlagAndAcceptsUnquotedNumbers(t *testing.T) {
 }
 
 func TestCommentsAndOtherTopicsAreIgnored(t *testing.T) {
-	stream := ":\n\n" + messagesByTopic["head"] + ": keep-alive\n\n\n:\n\n" + "event: finalized_checkpoint\ndata: x\n\n" + messagesByTopic["head"]
+	stream := ":\n\n" + messagesByTopic["head"] + ": keep-alive\n\n\n:\n\n" + "event: finalized_checkpoint\ndata: x\n\n" +
+		messagesByTopic["head"]
 	checkEvents(t, newBodyClient(t, stream), "server closed", openedEvent, headEvent, headEvent)
 }
 
@@ -89,14 +103,17 @@ func TestZeroDependentRootIsDelivered(t *testing.T) {
 func TestUndecodableEventClosesTheStream(t *testing.T) {
 	for _, topic := range []string{"head", "chain_reorg"} {
 		for _, data := range []string{"", "{", "{}", "null", `{"slot":"x"}`} {
-			checkEvents(t, newBodyClient(t, "event: "+topic+"\ndata: "+data+"\n\n"+messagesByTopic[topic]), "decode "+topic+" event", openedEvent)
+			checkEvents(t, newBodyClient(t, "event: "+topic+"\ndata: "+data+"\n\n"+messagesByTopic[topic]),
+				"decode "+topic+" event", openedEvent)
 		}
 	}
-	checkEvents(t, newBodyClient(t, "data: "+strings.Repeat("x", 1<<17)+"\n\n"+messagesByTopic["head"]), "at most 65536 bytes", openedEvent)
+	checkEvents(t, newBodyClient(t, "data: "+strings.Repeat("x", 1<<17)+"\n\n"+messagesByTopic["head"]),
+		"at most 65536 bytes", openedEvent)
 }
 
 func TestOtherContentTypeDoesNotOpenTheStream(t *testing.T) {
-	checkEvents(t, newHandlerClient(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") }), `content type is "text/html`)
+	checkEvents(t, newHandlerClient(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") }),
+		`content type is "text/html`)
 }
 
 // Lodestar withholds the headers until the first event, and sends no keep-alive comments.
@@ -110,7 +127,9 @@ func TestOpenStreamHasNoTimeout(t *testing.T) {
 				fmt.Fprint(writer, messagesByTopic["head"])
 				writer.Close()
 			})
-			return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: reader}, nil
+			return &http.Response{
+				StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: reader,
+			}, nil
 		})
 		client := newClient(t, "http://node.test", nil, &http.Client{Transport: transport, Timeout: time.Second})
 		checkEvents(t, client, "server closed", openedEvent, headEvent)
@@ -119,7 +138,8 @@ func TestOpenStreamHasNoTimeout(t *testing.T) {
 
 // Teku sends the stream's headers before it validates the topics.
 func TestTopicRejectedAfterStatus200HasStatus400(t *testing.T) {
-	if _, closed := followEvents(t.Context(), t, newBodyClient(t, `{"code":400,"message":"No enum constant"}`)); closed.StatusCode != http.StatusBadRequest {
+	_, closed := followEvents(t.Context(), t, newBodyClient(t, `{"code":400,"message":"No enum constant"}`))
+	if closed.StatusCode != http.StatusBadRequest {
 		t.Errorf("status is %d with error %v, expected 400", closed.StatusCode, closed.Err)
 	}
 }

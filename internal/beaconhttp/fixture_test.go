@@ -67,7 +67,10 @@ func newHandlerClient(t testing.TB, handler http.HandlerFunc) testClient {
 func newReaderClient(t testing.TB, openBody func() io.Reader) testClient {
 	t.Helper()
 	return newTransportClient(t, func(request *http.Request) (*http.Response, error) {
-		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": request.Header["Accept"]}, Body: io.NopCloser(openBody())}, nil
+		return &http.Response{
+			StatusCode: http.StatusOK, Header: http.Header{"Content-Type": request.Header["Accept"]},
+			Body: io.NopCloser(openBody()),
+		}, nil
 	})
 }
 
@@ -116,7 +119,10 @@ func newDutyRequest(t testing.TB, endpoint dutyset.Endpoint, validatorCount int)
 		rows[index] = dutyset.LookupRow{Index: index, PublicKey: getPublicKey(index), ExitEpoch: duty.FarFutureEpoch}
 	}
 	request := newLookupRequest(t, validatorCount)
-	request.Kind, request.Endpoint, request.Registry = exchange.FetchDuties, endpoint, dutysettest.ApplyLookup(request.Registry, rows)
+	request.Kind, request.Endpoint, request.Registry = exchange.FetchDuties, endpoint, dutysettest.ApplyLookup(
+		request.Registry,
+		rows,
+	)
 	return request
 }
 
@@ -134,13 +140,22 @@ func formatResponse(rows string) string {
 }
 
 func formatAttester(index duty.ValidatorIndex) string {
-	return fmt.Sprintf(`{"pubkey":"%s","validator_index":"%d","committee_index":"3","committee_length":"400","committees_at_slot":"64","validator_committee_index":"17","slot":"%d"}`,
-		getPublicKey(index), index, index%32)
+	return fmt.Sprintf(
+		`{"pubkey":"%s","validator_index":"%d","committee_index":"3","committee_length":"400","committees_at_slot":"64","validator_committee_index":"17","slot":"%d"}`,
+		getPublicKey(index),
+		index,
+		index%32,
+	)
 }
 
 func formatValidator(index duty.ValidatorIndex) string {
-	return fmt.Sprintf(`{"index":"%d","balance":"32001289595","status":"active_exiting","validator":{"pubkey":"%s","withdrawal_credentials":"%s","effective_balance":"32000000000",`+
-		`"slashed":false,"activation_eligibility_epoch":"0","activation_epoch":"2","exit_epoch":"4","withdrawable_epoch":"18446744073709551615"}}`, index, getPublicKey(index), testRoot)
+	return fmt.Sprintf(
+		`{"index":"%d","balance":"32001289595","status":"active_exiting","validator":{"pubkey":"%s","withdrawal_credentials":"%s","effective_balance":"32000000000",`+
+			`"slashed":false,"activation_eligibility_epoch":"0","activation_epoch":"2","exit_epoch":"4","withdrawable_epoch":"18446744073709551615"}}`,
+		index,
+		getPublicKey(index),
+		testRoot,
+	)
 }
 
 // formatProposers assigns slot s to validator s mod 32. The genesis slot has no row, as on Prysm.
@@ -150,14 +165,16 @@ func formatProposers(epoch duty.Epoch) string {
 		indices = indices[1:]
 	}
 	return formatResponse(formatRows(indices, func(index duty.ValidatorIndex) string {
-		return fmt.Sprintf(`{"slot":"%d","validator_index":"%d","pubkey":"%s"}`, testSpec.FirstSlot(epoch)+duty.Slot(index), index, getPublicKey(index))
+		return fmt.Sprintf(`{"slot":"%d","validator_index":"%d","pubkey":"%s"}`,
+			testSpec.FirstSlot(epoch)+duty.Slot(index), index, getPublicKey(index))
 	}))
 }
 
 func decodeRequestBody[T any](t *testing.T, request *http.Request) (body T) {
 	t.Helper()
 	content, err := io.ReadAll(request.Body)
-	if err != nil || int64(len(content)) != request.ContentLength || request.Header.Get("Content-Type") != "application/json" || json.Unmarshal(content, &body) != nil {
+	if err != nil || int64(len(content)) != request.ContentLength ||
+		request.Header.Get("Content-Type") != "application/json" || json.Unmarshal(content, &body) != nil {
 		t.Errorf("invalid request body %.100q with length %d and headers %v", content, request.ContentLength, request.Header)
 	}
 	return body
@@ -171,7 +188,8 @@ func executeRequest(t testing.TB, client testClient, request exchange.Request) e
 		expectedCount = 1
 	}
 	if response.Err != nil || response.RequestID != request.ID || min(callCount, 1) != expectedCount {
-		t.Fatalf("response %d to request %d: error %v, %d calls of onStarted, expected %d", response.RequestID, request.ID, response.Err, callCount, expectedCount)
+		t.Fatalf("response %d to request %d: error %v, %d calls of onStarted, expected %d",
+			response.RequestID, request.ID, response.Err, callCount, expectedCount)
 	}
 	return response
 }

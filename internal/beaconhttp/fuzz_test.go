@@ -11,10 +11,13 @@ import (
 )
 
 func FuzzResponseBody(f *testing.F) {
-	for _, body := range []string{formatResponse(formatAttester(1)), formatResponse(formatValidator(1)), formatSyncResponse(), healthBody} {
+	for _, body := range []string{
+		formatResponse(formatAttester(1)), formatResponse(formatValidator(1)), formatSyncResponse(), healthBody,
+	} {
 		f.Add(body)
 	}
-	requests := append(listRequests(f), newDutyRequest(f, dutyset.SyncEndpoint, 2), newDutyRequest(f, dutyset.PTCEndpoint, 2))
+	requests := append(listRequests(f), newDutyRequest(f, dutyset.SyncEndpoint, 2),
+		newDutyRequest(f, dutyset.PTCEndpoint, 2))
 	f.Fuzz(func(t *testing.T, body string) {
 		var members map[string]json.RawMessage
 		hasData := json.Unmarshal([]byte(body), &members) == nil && len(members) > 0
@@ -38,7 +41,8 @@ func FuzzSpec(f *testing.F) {
 			return
 		}
 		for dutyType := range duty.TypeCount {
-			if spec.SlotsPerEpoch == 0 || spec.EpochsPerSyncCommitteePeriod == 0 || max(spec.Offsets[dutyType], spec.GloasOffsets[dutyType]) >= spec.SlotDuration {
+			if spec.SlotsPerEpoch == 0 || spec.EpochsPerSyncCommitteePeriod == 0 ||
+				max(spec.Offsets[dutyType], spec.GloasOffsets[dutyType]) >= spec.SlotDuration {
 				t.Fatalf("accepted %+v", spec)
 			}
 		}

@@ -13,7 +13,11 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
-var headerMembers = fmt.Sprintf(`"root":"%s","canonical":true,"header":{"message":{"slot":"71","proposer_index":"63","parent_root":"%s"},"signature":"0x00"}`, duty.Root{1}, duty.Root{2})
+var headerMembers = fmt.Sprintf(
+	`"root":"%s","canonical":true,"header":{"message":{"slot":"71","proposer_index":"63","parent_root":"%s"},"signature":"0x00"}`,
+	duty.Root{1},
+	duty.Root{2},
+)
 
 func TestHeadComesFromTheHeaderOrFromTheSyncStatus(t *testing.T) {
 	date := time.Unix(1606824023, 0).UTC()
@@ -28,7 +32,8 @@ func TestHeadComesFromTheHeaderOrFromTheSyncStatus(t *testing.T) {
 		false: {Slot: 71, Block: duty.Root{1}, Parent: duty.Root{2}, IsOptimistic: true, Date: date},
 		true:  {Slot: 71, IsOptimistic: true, Date: date},
 	} {
-		if head := executeRequest(t, client, exchange.Request{Kind: exchange.FetchHead, IsFallback: isFallback}).Head; head != expected {
+		head := executeRequest(t, client, exchange.Request{Kind: exchange.FetchHead, IsFallback: isFallback}).Head
+		if head != expected {
 			t.Errorf("isFallback %t: head = %+v, expected %+v", isFallback, head, expected)
 		}
 	}
@@ -46,11 +51,17 @@ func TestOnlyTheGenesisHeaderCanLackAParent(t *testing.T) {
 func TestFinalityHasTheCurrentJustifiedEpoch(t *testing.T) {
 	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/eth/v1/beacon/states/head/finality_checkpoints" {
-			fmt.Fprintf(w, `{"execution_optimistic":true,"finalized":false,"data":{"previous_justified":{"epoch":"8","root":"%[1]s"},
-				"current_justified":{"epoch":9,"root":"%[1]s"},"finalized":{"epoch":"7","root":"%[1]s"}}}`, testRoot)
+			fmt.Fprintf(
+				w,
+				`{"execution_optimistic":true,"finalized":false,"data":{"previous_justified":{"epoch":"8","root":"%[1]s"},
+				"current_justified":{"epoch":9,"root":"%[1]s"},"finalized":{"epoch":"7","root":"%[1]s"}}}`,
+				testRoot,
+			)
 		}
 	})
-	if finality, expected := executeRequest(t, client, exchange.Request{Kind: exchange.FetchFinality}).Finality, (exchange.Finality{JustifiedEpoch: 9, IsOptimistic: true}); finality != expected {
+	finality, expected := executeRequest(t, client,
+		exchange.Request{Kind: exchange.FetchFinality}).Finality, (exchange.Finality{JustifiedEpoch: 9, IsOptimistic: true})
+	if finality != expected {
 		t.Errorf("finality = %+v, expected %+v", finality, expected)
 	}
 }

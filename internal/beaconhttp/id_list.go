@@ -24,7 +24,11 @@ func newLookupList(prefix, separator, suffix string, ids []upstream.ValidatorID)
 }
 
 func newIndexList(indices []duty.ValidatorIndex) *idList {
-	return &idList{`["`, `","`, `"]`, len(indices), func(position int) upstream.ValidatorID { return upstream.ValidatorID{Index: indices[position]} }}
+	return &idList{
+		`["`, `","`, `"]`, len(indices), func(position int) upstream.ValidatorID {
+			return upstream.ValidatorID{Index: indices[position]}
+		},
+	}
 }
 
 // getLength returns the number of bytes of newReader. Not every proxy accepts a request without Content-Length.
@@ -56,7 +60,8 @@ func (l *idList) appendID(buffer []byte, position int) []byte {
 	return append(buffer, l.separator...)
 }
 
-// release frees the IDs, which the request would keep in memory while its response is decoded. Readers have a copy of l.
+// release frees the IDs, which the request would keep in memory while its response is decoded. Readers have a copy of
+// l.
 func (l *idList) release() { l.getID = nil }
 
 func (l *idList) newReader() io.Reader {

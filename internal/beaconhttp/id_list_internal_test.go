@@ -16,7 +16,8 @@ func TestIDListHasItsAnnouncedLengthAtEveryReadSize(t *testing.T) {
 	for expected, list := range map[string]*idList{
 		`["0"]`: newIndexList([]duty.ValidatorIndex{0}),
 		`["9","10","99","100","18446744073709551615"]`: newIndexList([]duty.ValidatorIndex{9, 10, 99, 100, math.MaxUint64}),
-		"id=0x" + strings.Repeat("0", 94) + "ab&id=7":  newLookupList("id=", "&id=", "", []upstream.ValidatorID{{PublicKey: publicKey}, {Index: 7}}),
+		"id=0x" + strings.Repeat("0", 94) + "ab&id=7": newLookupList("id=", "&id=", "",
+			[]upstream.ValidatorID{{PublicKey: publicKey}, {Index: 7}}),
 	} {
 		require.NoError(t, iotest.TestReader(list.newReader(), []byte(expected)))
 		if length := list.getLength(); length != int64(len(expected)) {

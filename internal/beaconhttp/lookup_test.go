@@ -68,7 +68,9 @@ func TestLookupConfirmsKnownValidators(t *testing.T) {
 		if !slices.Equal(registry.GetIndices(), listIndices(knownCount)) || server.requestCount.Load() != test.requestCount {
 			t.Errorf("%+v: confirmed %d validators in %d requests", test, len(registry.GetIndices()), server.requestCount.Load())
 		}
-		for epoch, expected := range map[duty.Epoch]duty.ValidatorCounts{1: {Pending: knownCount}, 2: {Active: knownCount}, 4: {Exited: knownCount}} {
+		for epoch, expected := range map[duty.Epoch]duty.ValidatorCounts{
+			1: {Pending: knownCount}, 2: {Active: knownCount}, 4: {Exited: knownCount},
+		} {
 			expected.Total, expected.Unknown = test.listedCount, 1
 			if counts := registry.CountValidators(epoch); counts != expected {
 				t.Errorf("%+v: counts in epoch %d = %+v, expected %+v", test, epoch, counts, expected)
@@ -80,7 +82,8 @@ func TestLookupConfirmsKnownValidators(t *testing.T) {
 func TestRecheckUpdatesOnlyItsValidators(t *testing.T) {
 	request := newDutyRequest(t, dutyset.AttesterEndpoint, 2)
 	request.Kind, request.Recheck = exchange.LookUpValidators, []duty.ValidatorIndex{1}
-	registry := executeRequest(t, newHandlerClient(t, (&lookupServer{t: t, validatorCount: 2}).ServeHTTP), request).Registry
+	registry := executeRequest(t, newHandlerClient(t, (&lookupServer{t: t, validatorCount: 2}).ServeHTTP),
+		request).Registry
 	if !registry.IsActive(0, 4) || registry.IsActive(1, 4) {
 		t.Errorf("counts in epoch 4 = %+v, expected validator 0 active and validator 1 exited", registry.CountValidators(4))
 	}
@@ -98,7 +101,8 @@ func TestIndexAboveInt32IsNotRequested(t *testing.T) {
 	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 1<<31 - 1}, {Index: 1 << 31}})
 	require.NoError(t, err)
 	registry = executeRequest(t, client, exchange.Request{Kind: exchange.LookUpValidators, Registry: registry}).Registry
-	if counts, expected := registry.CountValidators(2), (duty.ValidatorCounts{Total: 3, Active: 1, Unknown: 2}); counts != expected {
+	counts, expected := registry.CountValidators(2), (duty.ValidatorCounts{Total: 3, Active: 1, Unknown: 2})
+	if counts != expected {
 		t.Errorf("counts = %+v, expected %+v", counts, expected)
 	}
 }
@@ -123,7 +127,8 @@ func TestLookupThatReadsOnlyTheFirstIDIsRefused(t *testing.T) {
 	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 7}})
 	require.NoError(t, err)
 	request.Registry = registry
-	if registry := executeRequest(t, newHandlerClient(t, server.ServeHTTP), request).Registry; len(registry.GetIndices()) != 1 {
+	if registry := executeRequest(t, newHandlerClient(t, server.ServeHTTP),
+		request).Registry; len(registry.GetIndices()) != 1 {
 		t.Errorf("a server that reads every ID has confirmed %v, expected validator 1", registry.GetIndices())
 	}
 }
@@ -140,7 +145,8 @@ func TestStatus500SkipsOnlyAnIndexAtTheEndOfTheState(t *testing.T) {
 		})
 		registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 2}, {Index: 4}})
 		require.NoError(t, err)
-		response := client.Execute(t.Context(), exchange.Request{Kind: exchange.LookUpValidators, Registry: registry, IsFallback: true}, nil)
+		response := client.Execute(t.Context(),
+			exchange.Request{Kind: exchange.LookUpValidators, Registry: registry, IsFallback: true}, nil)
 		if !isSkipped {
 			checkFailure(t, response, http.StatusInternalServerError, "index out of bounds")
 		} else if response.Err != nil || len(response.Registry.GetIndices()) != 2 {

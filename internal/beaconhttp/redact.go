@@ -37,7 +37,8 @@ func listSecrets(baseURL *url.URL, headers http.Header) secretList {
 	values = slices.DeleteFunc(values, func(value string) bool { return len(value) < minURLSecretBytes })
 	if user := baseURL.User; user != nil {
 		password, _ := user.Password()
-		values = append(values, user.Username(), password, base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
+		values = append(values, user.Username(), password,
+			base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
 	}
 	for _, headerValues := range headers {
 		for _, value := range headerValues {

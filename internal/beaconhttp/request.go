@@ -33,7 +33,9 @@ type httpCall struct {
 func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request {
 	target := c.baseURL.JoinPath(call.path)
 	target.RawQuery = strings.Trim(target.RawQuery+"&"+call.query, "&")
-	request := &http.Request{Method: http.MethodGet, URL: target, Host: c.headers.Get("Host"), Header: http.Header{"User-Agent": {"dutyd"}}}
+	request := &http.Request{
+		Method: http.MethodGet, URL: target, Host: c.headers.Get("Host"), Header: http.Header{"User-Agent": {"dutyd"}},
+	}
 	maps.Copy(request.Header, c.headers)
 	request.Header.Set("Accept", cmp.Or(call.accept, "application/json"))
 	if call.body != nil {
@@ -74,7 +76,8 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	}
 	if call.maxRowCount > 0 {
 		// The status of a rejection is its result, even if the body is invalid.
-		if err := decodeContent(response, getMaxBodySize(call.maxRowCount)); err != nil && response.StatusCode == http.StatusOK {
+		err := decodeContent(response, getMaxBodySize(call.maxRowCount))
+		if err != nil && response.StatusCode == http.StatusOK {
 			return fmt.Errorf("%s: %w: %w", call.path, upstream.ErrInvalidResponse, c.redactError(ctx, err))
 		}
 	}
@@ -86,7 +89,8 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	}
 	err = readResponse(response)
 	if failure, ok := errors.AsType[*upstream.StatusError](err); ok {
-		return fmt.Errorf("%s: %w", call.path, &upstream.StatusError{StatusCode: failure.StatusCode, Message: c.secrets.redactText(failure.Message)})
+		return fmt.Errorf("%s: %w",
+			call.path, &upstream.StatusError{StatusCode: failure.StatusCode, Message: c.secrets.redactText(failure.Message)})
 	} else if errors.Is(err, errStreamClosed) && ctx.Err() == nil {
 		return fmt.Errorf("%s: %w", call.path, errStreamClosed)
 	} else if err != nil {
@@ -96,7 +100,9 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 }
 
 // fetchJSON performs call, and reads the members of its response. The body can have at most maxRowCount rows.
-func (c *Client) fetchJSON(ctx context.Context, call httpCall, maxRowCount int, listMembers func(*responseBody) []member) error {
+func (c *Client) fetchJSON(
+	ctx context.Context, call httpCall, maxRowCount int, listMembers func(*responseBody) []member,
+) error {
 	call.maxRowCount = maxRowCount
 	return c.sendRequest(ctx, call, func(response *http.Response) error {
 		body := &responseBody{reader: response.Body, maxRowCount: maxRowCount}

@@ -68,7 +68,8 @@ func (b *responseBody) readDocument(members []member) error {
 	err := readObject(d, members)
 	if b.byteCount == 0 {
 		err = errors.New("response body is empty")
-	} else if err == nil && d.Skip() != io.EOF { //nolint:errorlint // A wrapped io.EOF ends the body inside a second value.
+	} else if err == nil &&
+		d.Skip() != io.EOF { //nolint:errorlint // A wrapped io.EOF ends the body inside a second value.
 		err = errors.New("response body continues after its JSON value")
 	}
 	return cmp.Or(b.err, err)

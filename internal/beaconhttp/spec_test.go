@@ -42,13 +42,15 @@ func TestSpecIsParsedAndValidated(t *testing.T) {
 	const never = duty.FarFutureEpoch
 	for members, expected := range map[string]duty.ChainSpec{
 		minimalSpec: {
-			SlotDuration: 2 * time.Second, SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 256, AltairForkEpoch: never, FuluForkEpoch: never, GloasForkEpoch: never,
+			SlotDuration: 2 * time.Second, SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 256, AltairForkEpoch: never,
+			FuluForkEpoch: never, GloasForkEpoch: never,
 			Offsets: newOffsets(0, 667, 1333, 667, 1333, 1500), GloasOffsets: newOffsets(0, 500, 1000, 500, 1000, 1500),
 		},
 		// Both duration keys, arrays, a misspelled key and an unscheduled fork.
 		`"SECONDS_PER_SLOT":"6","SLOT_DURATION_MS":"12000","SLOTS_PER_EPOCH":"32","BLOB_SCHEDULE":[{"EPOCH":"1"}],"AGGREGRATE_DUE_BPS":"1",
 		"ALTAIR_FORK_EPOCH":"74240","FULU_FORK_EPOCH":"411392","GLOAS_FORK_EPOCH":"18446744073709551615"`: {
-			SlotDuration: 12 * time.Second, SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 256, AltairForkEpoch: 74240, FuluForkEpoch: 411392, GloasForkEpoch: never,
+			SlotDuration: 12 * time.Second, SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 256, AltairForkEpoch: 74240,
+			FuluForkEpoch: 411392, GloasForkEpoch: never,
 			Offsets: newOffsets(0, 4000, 8000, 4000, 8000, 9000), GloasOffsets: newOffsets(0, 3000, 6000, 3000, 6000, 9000),
 		},
 		`"SLOT_DURATION_MS":"1000","SLOTS_PER_EPOCH":8,"EPOCHS_PER_SYNC_COMMITTEE_PERIOD":"4","ALTAIR_FORK_EPOCH":"0","FULU_FORK_EPOCH":"1","GLOAS_FORK_EPOCH":"2",
@@ -59,7 +61,9 @@ func TestSpecIsParsedAndValidated(t *testing.T) {
 		},
 	} {
 		expected.GenesisTime, expected.GenesisValidatorsRoot = time.Unix(1606824023, 0).UTC(), testRoot
-		if response := fetchSpec(t, members); response.Err != nil || *exchange.CombineSpec(fetchGenesis(t, genesisMembers).Genesis, response.Parameters) != expected {
+		response := fetchSpec(t, members)
+		if response.Err != nil ||
+			*exchange.CombineSpec(fetchGenesis(t, genesisMembers).Genesis, response.Parameters) != expected {
 			t.Errorf("spec = %+v with error %v, expected %+v", response.Parameters, response.Err, expected)
 		}
 	}
@@ -80,14 +84,17 @@ func TestInvalidSpecIsAnError(t *testing.T) {
 	}
 	checkFailure(t, fetchGenesis(t, `"genesis_time":"1"`), 200, `"genesis_validators_root" is missing`)
 	for _, seconds := range []string{"0", "1606824023000"} {
-		checkFailure(t, fetchGenesis(t, strings.Replace(genesisMembers, "1606824023", seconds, 1)), 200, "genesis_time is "+seconds)
+		checkFailure(t, fetchGenesis(t, strings.Replace(genesisMembers, "1606824023", seconds, 1)), 200,
+			"genesis_time is "+seconds)
 	}
 }
 
 func TestSyncStatusStandsInForTheHeader(t *testing.T) {
 	request := exchange.Request{Kind: exchange.FetchHead, IsFallback: true}
 	// is_syncing is ignored, and is_optimistic and el_offline can be absent.
-	for replacement, isOptimistic := range map[string]bool{`false`: false, `true`: false, `false,"is_optimistic":true,"el_offline":false`: true} {
+	for replacement, isOptimistic := range map[string]bool{
+		`false`: false, `true`: false, `false,"is_optimistic":true,"el_offline":false`: true,
+	} {
 		head := executeRequest(t, newBodyClient(t, strings.Replace(healthBody, "false", replacement, 1)), request).Head
 		if expected := (exchange.HeadHeader{Slot: 71, IsOptimistic: isOptimistic}); head != expected {
 			t.Errorf("head = %+v, expected %+v", head, expected)
@@ -122,6 +129,8 @@ func TestScheduledSlotDurationIsParsed(t *testing.T) {
 		longSchedule += fmt.Sprintf(`,"F%d_FORK_EPOCH":"%[1]d","SLOT_DURATION_MS_F%[1]d":"%[1]d00"`, epoch)
 	}
 	checkFailure(t, fetchSpec(t, longSchedule), 200, "changes 6 times, expected at most 5")
-	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[7]`), 200, "SLOT_DURATION_SCHEDULE is not an array of objects")
-	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[{"EPOCH":"7"}]`), 200, "SLOT_DURATION_SCHEDULE.SLOT_DURATION_MS is not an unsigned")
+	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[7]`), 200,
+		"SLOT_DURATION_SCHEDULE is not an array of objects")
+	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[{"EPOCH":"7"}]`), 200,
+		"SLOT_DURATION_SCHEDULE.SLOT_DURATION_MS is not an unsigned")
 }

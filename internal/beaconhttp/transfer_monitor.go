@@ -20,9 +20,9 @@ const (
 	maxBodyReadBytes = 32 << 10
 )
 
-// TransferMonitor reports the progress of a slow request that has no rows yet: its body is being sent, or a host's client reads
-// the whole response first. It samples the kernel's counters, because a write completes when the kernel has buffered it, and a
-// host's client hides its reads.
+// TransferMonitor reports the progress of a slow request that has no rows yet: its body is being sent, or a host's
+// client reads the whole response first. It samples the kernel's counters, because a write completes when the kernel
+// has buffered it, and a host's client hides its reads.
 //
 // Under HTTP/2 those counters include other requests, and outside Linux there are none. It then samples how much of a
 // Client's request body the transport has read, which flow control paces. The zero value is ready for use.
@@ -148,7 +148,8 @@ func (t *transfer) takeSample() (sentCount, receivedCount uint64) {
 }
 
 // partCounter divides one direction of a transfer into parts. The first part ends with the second interval of progress,
-// unless that finishes it. A fast link therefore has none, and nor has a hung peer, whose kernel fills its buffer at once.
+// unless that finishes it. A fast link therefore has none, and nor has a hung peer, whose kernel fills its buffer at
+// once.
 type partCounter struct {
 	partBytes, byteCount uint64
 	// hasAdvanced is true if byteCount has grown at an earlier sample.

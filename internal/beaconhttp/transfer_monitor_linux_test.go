@@ -37,7 +37,8 @@ func TestHungRequestHasNoParts(t *testing.T) {
 			}))
 			defer server.Close()
 			var monitor beaconhttp.TransferMonitor
-			request, err := http.NewRequestWithContext(monitor.TraceRequests(ctx), http.MethodPost, server.URL, bytes.NewReader(make([]byte, 4<<20)))
+			request, err := http.NewRequestWithContext(monitor.TraceRequests(ctx), http.MethodPost, server.URL,
+				bytes.NewReader(make([]byte, 4<<20)))
 			require.NoError(t, err)
 			var workers sync.WaitGroup
 			workers.Go(func() {

@@ -11,8 +11,11 @@ import (
 const validatorsPath = "/eth/v1/beacon/states/head/validators"
 
 // PostValidators implements upstream.Client.
-func (c *Client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
-	return c.fetchValidators(ctx, httpCall{path: validatorsPath, body: newLookupList(`{"ids":["`, `","`, `"]}`, ids)}, len(ids), addRow)
+func (c *Client) PostValidators(
+	ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
+	return c.fetchValidators(ctx, httpCall{path: validatorsPath, body: newLookupList(`{"ids":["`, `","`, `"]}`, ids)},
+		len(ids), addRow)
 }
 
 // PostStateValidators implements upstream.StateLookupProvider.
@@ -25,7 +28,9 @@ func (c *Client) PostStateValidators(
 }
 
 // GetValidators implements upstream.Client. It repeats "id=", since not all servers split at commas.
-func (c *Client) GetValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
+func (c *Client) GetValidators(
+	ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error,
+) error {
 	query, err := io.ReadAll(newLookupList("id=", "&id=", "", ids).newReader())
 	if err != nil {
 		return err
@@ -33,11 +38,14 @@ func (c *Client) GetValidators(ctx context.Context, ids []upstream.ValidatorID, 
 	return c.fetchValidators(ctx, httpCall{path: validatorsPath, query: string(query)}, len(ids), addRow)
 }
 
-func (c *Client) fetchValidators(ctx context.Context, call httpCall, idCount int, addRow func(*upstream.Validator) error) error {
+func (c *Client) fetchValidators(
+	ctx context.Context, call httpCall, idCount int, addRow func(*upstream.Validator) error,
+) error {
 	var row upstream.Validator
 	rowMembers := []member{
 		newTextMember("index", &row.Index),
-		newObjectMember("validator", newTextMember("pubkey", &row.PublicKey), newTextMember("activation_epoch", &row.ActivationEpoch), newTextMember("exit_epoch", &row.ExitEpoch)),
+		newObjectMember("validator", newTextMember("pubkey", &row.PublicKey),
+			newTextMember("activation_epoch", &row.ActivationEpoch), newTextMember("exit_epoch", &row.ExitEpoch)),
 	}
 	return c.fetchJSON(ctx, call, idCount, func(body *responseBody) []member {
 		return []member{body.newRowsMember(rowMembers, func() error { return addRow(&row) })}

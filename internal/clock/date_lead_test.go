@@ -12,8 +12,10 @@ const slowError = -5 * time.Second
 
 // slowStarts has a start on a slow clock for each clock record and store.
 var slowStarts = map[string]func(t *testing.T, upstreamCount int) *fixture{
-	"no commit":       func(t *testing.T, count int) *fixture { return newFixture(t, mainnetSlot, count, slowError) },
-	"a recent commit": func(t *testing.T, count int) *fixture { return newRebootedFixture(t, count, slowError, 10*time.Second) },
+	"no commit": func(t *testing.T, count int) *fixture { return newFixture(t, mainnetSlot, count, slowError) },
+	"a recent commit": func(t *testing.T, count int) *fixture {
+		return newRebootedFixture(t, count, slowError, 10*time.Second)
+	},
 	"an admitted clock": func(t *testing.T, count int) *fixture {
 		f := newRebootedFixture(t, count, slowError, 10*time.Second)
 		f.run(1500 * millisecond)
@@ -43,7 +45,9 @@ func (f *fixture) assertDateVote(expected string) {
 
 func TestFirstLeadingDatePostponesOrHoldsTheFences(t *testing.T) {
 	for name, start := range slowStarts {
-		for upstreamCount, expectedVotes := range map[int][]string{1: {"postponed"}, 2: {"postponed", "pending"}, 3: {"pending", "pending", "pending"}} {
+		for upstreamCount, expectedVotes := range map[int][]string{
+			1: {"postponed"}, 2: {"postponed", "pending"}, 3: {"pending", "pending", "pending"},
+		} {
 			for upstream, expected := range expectedVotes {
 				t.Run(fmt.Sprintf("%s, upstream %d of %d", name, upstream, upstreamCount), func(t *testing.T) {
 					f := start(t, upstreamCount)
@@ -140,7 +144,9 @@ func TestFencesAwaitTheFirstDateAfterAQuickRestartOnAnAdmittedClock(t *testing.T
 }
 
 func TestDateThatIsDelayedInTransitCoversTrueTime(t *testing.T) {
-	for _, endWait := range []func(*fixture){func(f *fixture) { f.run(answerTimeout) }, func(f *fixture) { f.probe(0, 0, 0) }} {
+	for _, endWait := range []func(*fixture){
+		func(f *fixture) { f.run(answerTimeout) }, func(f *fixture) { f.probe(0, 0, 0) },
+	} {
 		f := newFixture(t, mainnetSlot, 1, -10*time.Second)
 		report := clock.HeadReport{SentAt: f.reading.Elapsed, Slot: f.getHead(0), Date: f.trueTime.Truncate(time.Second)}
 		f.run(7 * time.Second)

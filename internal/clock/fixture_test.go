@@ -39,9 +39,18 @@ type fixture struct {
 }
 
 // newFixture starts the first process after a reboot, with an empty store.
-func newFixture(t reporter, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string) *fixture {
-	f := &fixture{t: t, config: clock.Config{MaxDrift: min(maxDrift, slotDuration/4), UpstreamCount: upstreamCount, SourceNames: sourceNames}}
-	f.spec = duty.ChainSpec{GenesisTime: time.Unix(1_600_000_000, 0), SlotDuration: slotDuration, SlotsPerEpoch: 32, GloasForkEpoch: duty.FarFutureEpoch}
+func newFixture(
+	t reporter, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string,
+) *fixture {
+	f := &fixture{
+		t: t, config: clock.Config{
+			MaxDrift: min(maxDrift, slotDuration/4), UpstreamCount: upstreamCount, SourceNames: sourceNames,
+		},
+	}
+	f.spec = duty.ChainSpec{
+		GenesisTime: time.Unix(1_600_000_000, 0), SlotDuration: slotDuration, SlotsPerEpoch: 32,
+		GloasForkEpoch: duty.FarFutureEpoch,
+	}
 	f.spec.Offsets[duty.Aggregator], f.spec.Offsets[duty.PayloadAttester] = slotDuration*2/3, slotDuration*3/4
 	f.trueTime = f.spec.SlotStart(startSlot).Add(slotDuration / 2)
 	f.sample = clock.Sample{Wall: f.trueTime.Add(wallError), Monotonic: time.Second, Counter: clock.Counter(time.Hour)}
@@ -50,7 +59,9 @@ func newFixture(t reporter, slotDuration time.Duration, upstreamCount int, wallE
 }
 
 // newAcceptedFixture starts a process whose clock each upstream's head has accepted.
-func newAcceptedFixture(t reporter, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string) *fixture {
+func newAcceptedFixture(
+	t reporter, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string,
+) *fixture {
 	f := newFixture(t, slotDuration, upstreamCount, wallError, sourceNames...)
 	f.skipVoteDuration()
 	for upstream := range upstreamCount {
@@ -60,7 +71,8 @@ func newAcceptedFixture(t reporter, slotDuration time.Duration, upstreamCount in
 	return f
 }
 
-// skipVoteDuration moves the boot of a new fixture back by voteDuration, so that the first answers can accept its clock.
+// skipVoteDuration moves the boot of a new fixture back by voteDuration, so that the first answers can accept its
+// clock.
 func (f *fixture) skipVoteDuration() {
 	f.sample.Monotonic += voteDuration
 	f.advance(-voteDuration)
@@ -172,7 +184,10 @@ func (f *fixture) measure(sourceErrors ...time.Duration) {
 			sourceTime = sourceTime.Add(sourceErrors[index])
 		}
 		if name != clock.KernelSourceName {
-			f.AddMeasurement(clock.Measurement{Source: index, Sample: f.sample, Earliest: sourceTime.Add(-roundTrip / 2), Latest: sourceTime.Add(roundTrip / 2), Duration: roundTrip})
+			f.AddMeasurement(clock.Measurement{
+				Source: index, Sample: f.sample, Earliest: sourceTime.Add(-roundTrip / 2), Latest: sourceTime.Add(roundTrip / 2),
+				Duration: roundTrip,
+			})
 		}
 	}
 	f.read()
@@ -193,7 +208,8 @@ func (f *fixture) assertState(state string, isConfirmed bool) {
 func (f *fixture) assertSuspect(expectedPart string) {
 	f.t.Helper()
 	status := f.GetStatus()
-	if !strings.Contains(status.Suspect, expectedPart) || (expectedPart == "") != (status.Suspect == "") || !strings.Contains(status.Problem, status.Suspect) {
+	if !strings.Contains(status.Suspect, expectedPart) || (expectedPart == "") != (status.Suspect == "") ||
+		!strings.Contains(status.Problem, status.Suspect) {
 		f.t.Fatalf("suspect %q and problem %q, expected %q", status.Suspect, status.Problem, expectedPart)
 	}
 }
@@ -201,7 +217,8 @@ func (f *fixture) assertSuspect(expectedPart string) {
 func (f *fixture) assertContainsTrueTime() {
 	f.t.Helper()
 	if r := f.reading; !r.Confirmed || r.Earliest.After(f.trueTime) || r.Latest.Before(f.trueTime) {
-		f.t.Fatalf("interval [%s, %s] around true time, confirmed %t", r.Earliest.Sub(f.trueTime), r.Latest.Sub(f.trueTime), r.Confirmed)
+		f.t.Fatalf("interval [%s, %s] around true time, confirmed %t",
+			r.Earliest.Sub(f.trueTime), r.Latest.Sub(f.trueTime), r.Confirmed)
 	}
 }
 

@@ -22,7 +22,8 @@ func TestNoDateOrOldHeadStopsAnAcceptedClock(t *testing.T) {
 func (f *fixture) sendEarlyHeads(upstream int, headCount duty.Slot) {
 	f.t.Helper()
 	for slot := range headCount {
-		if !f.addHead(clock.HeadReport{Upstream: upstream, Slot: f.spec.SlotAt(f.trueTime) + slot + 1}) || !f.NeedsProbe(upstream) {
+		if !f.addHead(clock.HeadReport{Upstream: upstream, Slot: f.spec.SlotAt(f.trueTime) + slot + 1}) ||
+			!f.NeedsProbe(upstream) {
 			f.t.Fatalf("a head that arrived before its slot is not early, or causes no probe")
 		}
 	}
@@ -80,7 +81,8 @@ func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
 	f.assertDateVote("pending")
 	f.probe(2, headDelay, 0)
 	f.assertDateVote("postponed")
-	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second, maxDrift+latency)
+	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second,
+		maxDrift+latency)
 	f.assertAcceptedAfterVote()
 }
 
@@ -155,7 +157,10 @@ func TestTimedProbesReportAnUpstreamClockJustOutsideTheBoundAtEveryPhase(t *test
 		for dateError, expected := range map[time.Duration]struct {
 			suspect       string
 			maxProbeCount int
-		}{0: {"", 1}, time.Second: {"", 4}, -time.Second: {"", 4}, 1200 * time.Millisecond: {"Date", 4}, -1200 * time.Millisecond: {"Date", 4}} {
+		}{
+			0: {"", 1}, time.Second: {"", 4}, -time.Second: {"", 4}, 1200 * time.Millisecond: {"Date", 4},
+			-1200 * time.Millisecond: {"Date", 4},
+		} {
 			f := newFixture(t, mainnetSlot, 1, 0)
 			f.run(phase)
 			if probeCount := f.serveProbes(5*time.Second, dateError); probeCount > expected.maxProbeCount {

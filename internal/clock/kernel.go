@@ -41,12 +41,16 @@ func (s *sourceSet) observeKernel(sample Sample, wallOffset time.Duration) {
 		return
 	}
 	age := sample.Monotonic - member.update.Monotonic
-	if member.update.Kernel == nil || (sample.Kernel.MaxError-member.update.Kernel.MaxError-scaleDuration(age, kernelErrorRate)).Abs() > kernelErrorTolerance {
+	if member.update.Kernel == nil ||
+		(sample.Kernel.MaxError-member.update.Kernel.MaxError-scaleDuration(age,
+			kernelErrorRate)).Abs() > kernelErrorTolerance {
 		member.update, age = sample, 0
 	}
 	// A pending correction widens one end only: a clock that is behind already delays a proposal by that much.
 	corrected := newInterval(wallOffset, 0).span(newInterval(wallOffset+sample.Kernel.PendingCorrection, 0))
-	member.combined = timedBounds{corrected.widen(member.update.Kernel.MaxError + scaleDuration(age, maxRateWander)), sample.Counter}
+	member.combined = timedBounds{
+		corrected.widen(member.update.Kernel.MaxError + scaleDuration(age, maxRateWander)), sample.Counter,
+	}
 	// After another program's step, NTPsec can report its old root distance again without having corrected the
 	// clock. A bound that lies after the one from before the step would then make proposals early.
 	if !member.beforeStep.isEmpty() && sample.Counter.Sub(member.beforeStep.measuredAt) <= maxMeasurementAge &&

@@ -40,7 +40,9 @@ func (f *fixture) pollSource(t *rapid.T) {
 	}
 	f.advance(roundTrip)
 	f.read()
-	f.AddMeasurement(clock.Measurement{Source: source, Sample: sample, Earliest: sourceTime.Add(-roundTrip), Latest: sourceTime, Duration: roundTrip})
+	f.AddMeasurement(clock.Measurement{
+		Source: source, Sample: sample, Earliest: sourceTime.Add(-roundTrip), Latest: sourceTime, Duration: roundTrip,
+	})
 	f.read()
 }
 

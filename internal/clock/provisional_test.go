@@ -21,7 +21,9 @@ func newRebootedFixture(t *testing.T, upstreamCount int, wallError, downtime tim
 
 func TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock(t *testing.T) {
 	// With a block of its own clock's slot, the minority looks like a healthy upstream beside two that hang.
-	for headDelay, maxAnswerDelay := range map[time.Duration]time.Duration{0: 1400 * millisecond, -fastError: 400 * millisecond} {
+	for headDelay, maxAnswerDelay := range map[time.Duration]time.Duration{
+		0: 1400 * millisecond, -fastError: 400 * millisecond,
+	} {
 		f := newRebootedFixture(t, 3, fastError, time.Second)
 		f.probe(2, headDelay, fastError)
 		for upstream := range 2 {
@@ -163,7 +165,9 @@ func TestTimeSourceOutweighsASlowDateAfterAReboot(t *testing.T) {
 }
 
 func TestOneHealthyUpstreamConfirmsARightClockAgainstTwoWrongOnes(t *testing.T) {
-	for _, dateError := range []time.Duration{-4 * time.Hour, -time.Minute, -2 * time.Second, 2 * time.Second, time.Minute} {
+	for _, dateError := range []time.Duration{
+		-4 * time.Hour, -time.Minute, -2 * time.Second, 2 * time.Second, time.Minute,
+	} {
 		for _, formerError := range []time.Duration{0, -time.Minute} {
 			f := newFixture(t, mainnetSlot, 3, formerError)
 			if formerError != 0 {
@@ -379,7 +383,11 @@ var spanInterruptions = map[string]func(*fixture){
 	"a forward step": func(f *fixture) { f.stepWall(2 * time.Second) },
 	"a partial step": func(f *fixture) { f.stepWall(-1500 * millisecond) },
 	"an undone step": func(f *fixture) { f.stepWall(time.Minute); f.stepWall(-time.Minute) },
-	"a partial slew": func(f *fixture) { f.slew = -83333e-6; f.run(15*time.Second, f.assertExcludesNoTrueTime); f.slew = 0 },
+	"a partial slew": func(f *fixture) {
+		f.slew = -83333e-6
+		f.run(15*time.Second, f.assertExcludesNoTrueTime)
+		f.slew = 0
+	},
 	"a restart after a step": func(f *fixture) {
 		f.stepWall(2 * time.Second)
 		f.restart(f.reading.Record, startSlot, f.reading.Earliest)

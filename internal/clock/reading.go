@@ -53,8 +53,8 @@ type Reading struct {
 type AcceptedClock struct {
 	ID               ID
 	Earliest, Latest time.Time
-	// DateLead is how far true time can be after Latest by the Date headers, up to GetMaxHeadAge. It is zero unless most of
-	// them show that the clock is slow. Until DatesPendingUntil, the outstanding answers count among them.
+	// DateLead is how far true time can be after Latest by the Date headers, up to GetMaxHeadAge. It is zero unless most
+	// of them show that the clock is slow. Until DatesPendingUntil, the outstanding answers count among them.
 	DateLead time.Duration
 }
 
@@ -84,8 +84,8 @@ func (r Reading) GetDeadline(slotEnd time.Time) time.Time {
 	return slotEnd.Add(r.Wall.Sub(r.Latest))
 }
 
-// GetLatestAt returns the latest time at an earlier value of this boot's counter, on the accepted clock or on a former one
-// that was ahead of it: duties can have fired on either.
+// GetLatestAt returns the latest time at an earlier value of this boot's counter, on the accepted clock or on a former
+// one that was ahead of it: duties can have fired on either.
 func (r Reading) GetLatestAt(earlier Counter) time.Time {
 	latest := r.Accepted.Latest.Add(-max(r.Counter.Sub(earlier), 0))
 	return latest.Add(max(r.Record.Former.getLatestAt(earlier).Sub(latest), 0))

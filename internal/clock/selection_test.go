@@ -175,7 +175,8 @@ func TestFenceTimeCoversTheClockThatABackwardStepReplaced(t *testing.T) {
 
 	f.run(answerTimeout)
 	f.restart(f.reading.Record, 0, time.Time{})
-	f.assertNear("the latest time at the next start", f.reading.GetLatestAt(f.reading.Counter).Sub(expected), 0, latency+millisecond)
+	f.assertNear("the latest time at the next start", f.reading.GetLatestAt(f.reading.Counter).Sub(expected), 0,
+		latency+millisecond)
 	f.run(time.Minute)
 	f.assertNear("the latest time a minute later", f.reading.GetLatestAt(f.reading.Counter).Sub(f.reading.Latest), 0, 0)
 }
@@ -213,7 +214,8 @@ func TestCorrectionThatTheFirstDateConfirmsIsUsedAtOnce(t *testing.T) {
 	}
 }
 
-// The node observes the same as after the correction of a clock that was 1 s fast, beside an upstream that is 0.5 s fast.
+// The node observes the same as after the correction of a clock that was 1 s fast, beside an upstream that is 0.5 s
+// fast.
 func TestSmallWrongStepThatNoDateShowsIsNotAccepted(t *testing.T) {
 	knownbug.ExpectFailure(t, "small-clock-error-is-accepted", `interval \[-1\.7s, -700ms\] around true time`)
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
@@ -286,7 +288,8 @@ func TestCorrectionOfOver8SecondsThatTheSourcesConfirmStaysInTheInterval(t *test
 	f.assertContainsTrueTime()
 }
 
-// The node has seen one head before the step. It observes the same after one early block and a right correction of both hosts' clocks.
+// The node has seen one head before the step. It observes the same after one early block and a right correction of both
+// hosts' clocks.
 func TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt(t *testing.T) {
 	knownbug.ExpectFailure(t, "upstreams-share-a-wrong-step", `interval \[-1m0\.5s, -59\.5s\] around true time`)
 	const lag = 5 * mainnetSlot

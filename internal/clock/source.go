@@ -11,7 +11,8 @@ const MaxSourceCount = 16
 const (
 	// maxRateWander bounds the change of an oscillator's rate between measurements (PHI in RFC 5905).
 	maxRateWander = 15e-6
-	// maxContradictedRate exceeds the error of any oscillator. At 1, Earliest would stand still, and a timer for it would spin.
+	// maxContradictedRate exceeds the error of any oscillator. At 1, Earliest would stand still, and a timer for it would
+	// spin.
 	maxContradictedRate = 0.5
 	// minLeapStep is a second, less what a time daemon can slew between two readings.
 	minLeapStep = 900 * time.Millisecond
@@ -68,9 +69,9 @@ func (s *source) getBounds(now Counter) interval {
 	return s.combined.extrapolate(now, s.minRate, s.maxRate)
 }
 
-// getBoundsOnBothClocks lowers the source's bounds to those that the monotonic clock and contradictedRate extrapolate. The
-// counter's rate error can exceed maxRateError, and a time daemon then corrects only the monotonic clock's. These bounds must
-// not decide which sources agree: those of a source that has stepped would soon overlap any other's.
+// getBoundsOnBothClocks lowers the source's bounds to those that the monotonic clock and contradictedRate extrapolate.
+// The counter's rate error can exceed maxRateError, and a time daemon then corrects only the monotonic clock's. These
+// bounds must not decide which sources agree: those of a source that has stepped would soon overlap any other's.
 func (s *source) getBoundsOnBothClocks(now Sample) interval {
 	bounds := s.getBounds(now.Counter)
 	if !bounds.isEmpty() && s.name != KernelSourceName {
@@ -80,8 +81,8 @@ func (s *source) getBoundsOnBothClocks(now Sample) interval {
 	return bounds
 }
 
-// addBounds appends a measurement. One that contradicts the history replaces it. Either the source has stepped or the rate
-// is outside its bounds.
+// addBounds appends a measurement. One that contradicts the history replaces it. Either the source has stepped or the
+// rate is outside its bounds.
 func (s *source) addBounds(bounds timedBounds) {
 	s.history = slices.DeleteFunc(s.history, func(earlier timedBounds) bool {
 		age := bounds.measuredAt.Sub(earlier.measuredAt)
@@ -101,7 +102,8 @@ func (s *source) addBounds(bounds timedBounds) {
 	}
 	if len(s.history) > 1 && (s.minRate > s.maxRate || s.combined.isEmpty()) {
 		previous := s.history[len(s.history)-2]
-		rate := float64(bounds.span(previous.interval).getWidth())/float64(bounds.measuredAt.Sub(previous.measuredAt)) + maxRateWander
+		rate := float64(bounds.span(previous.interval).getWidth())/float64(bounds.measuredAt.Sub(previous.measuredAt)) +
+			maxRateWander
 		s.history, s.combined, s.contradictedRate = append(s.history[:0], bounds), bounds, min(rate, maxContradictedRate)
 		s.minRate, s.maxRate = -maxRateError, maxRateError
 	}

@@ -20,18 +20,24 @@ func TestStrictMajorityOfTheSourcesNarrowsTheInterval(t *testing.T) {
 		expectedError time.Duration
 		problem       string
 	}{
-		"all right":                 {nil, 0, ""},
-		"one wrong":                 {[]time.Duration{100 * millisecond}, 0, ""},
-		"no majority":               {[]time.Duration{100 * millisecond, -100 * millisecond}, 400 * millisecond, "no majority"},
-		"a majority beyond the max": {[]time.Duration{time.Second, time.Second}, 400 * millisecond, "differ from the wall clock"},
+		"all right": {nil, 0, ""},
+		"one wrong": {[]time.Duration{100 * millisecond}, 0, ""},
+		"no majority": {
+			[]time.Duration{100 * millisecond, -100 * millisecond}, 400 * millisecond, "no majority",
+		},
+		"a majority beyond the max": {
+			[]time.Duration{time.Second, time.Second}, 400 * millisecond, "differ from the wall clock",
+		},
 	} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, 400*millisecond, threeSources...)
 		f.measure(test.sourceErrors...)
 		f.assertContainsTrueTime()
 		f.assertNear(name, f.getError(), test.expectedError, millisecond)
 		status := f.GetStatus()
-		if status.Synchronized != (test.problem == "") || status.Synchronized != (status.Problem == "") || !strings.Contains(status.Problem, test.problem) ||
-			status.Synchronized != (status.UncertaintySeconds < 0.001) || (status.Sources[0].State == duty.TimeSourceSelected) != (test.sourceErrors == nil) {
+		if status.Synchronized != (test.problem == "") || status.Synchronized != (status.Problem == "") ||
+			!strings.Contains(status.Problem, test.problem) ||
+			status.Synchronized != (status.UncertaintySeconds < 0.001) ||
+			(status.Sources[0].State == duty.TimeSourceSelected) != (test.sourceErrors == nil) {
 			t.Errorf("%s: status %+v", name, status)
 		}
 	}
@@ -39,9 +45,13 @@ func TestStrictMajorityOfTheSourcesNarrowsTheInterval(t *testing.T) {
 
 func TestSilentSourceCountsForEveryOffset(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
-	f.AddMeasurement(clock.Measurement{Source: 0, Sample: f.sample, Earliest: f.trueTime.Add(-millisecond), Latest: f.trueTime.Add(90 * millisecond)})
+	f.AddMeasurement(clock.Measurement{
+		Source: 0, Sample: f.sample, Earliest: f.trueTime.Add(-millisecond), Latest: f.trueTime.Add(90 * millisecond),
+	})
 	f.assertNear("the margin with one of three", f.read().Estimate.Sub(f.reading.Earliest), maxDrift, 0)
-	f.AddMeasurement(clock.Measurement{Source: 1, Sample: f.sample, Earliest: f.trueTime.Add(80 * millisecond), Latest: f.trueTime.Add(81 * millisecond)})
+	f.AddMeasurement(clock.Measurement{
+		Source: 1, Sample: f.sample, Earliest: f.trueTime.Add(80 * millisecond), Latest: f.trueTime.Add(81 * millisecond),
+	})
 	f.assertNear("Earliest", f.read().Earliest.Sub(f.trueTime), -millisecond, 0)
 }
 
@@ -104,7 +114,9 @@ func TestSourceThatHasSteppedDoesNotComeToAgreeWithAnother(t *testing.T) {
 			f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
 			for _, errors := range sourceErrors {
 				f.measure(errors...)
-				f.run(time.Minute, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
+				f.run(time.Minute, f.assertContainsTrueTime, func() {
+					f.assertNear("the estimate's error", f.getError(), 0, millisecond)
+				})
 			}
 		})
 	}
@@ -127,7 +139,9 @@ func TestSlewOfTheWallClockDoesNotMoveTheSourcesEstimate(t *testing.T) {
 		f := newAcceptedFixture(t, mainnetSlot, 1, wallError, threeSources...)
 		f.measure()
 		f.slew = -wallError.Seconds() / 4.8
-		f.run(4800*millisecond, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
+		f.run(4800*millisecond, f.assertContainsTrueTime, func() {
+			f.assertNear("the estimate's error", f.getError(), 0, millisecond)
+		})
 	}
 }
 
@@ -165,7 +179,9 @@ func TestSmallStepMovesTheDeadlineButNotTheEstimateOfTheSources(t *testing.T) {
 	f.measure()
 	f.stepWall(300 * millisecond)
 	f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), 800*millisecond, 0)
-	f.run(5*time.Second, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
+	f.run(5*time.Second, f.assertContainsTrueTime, func() {
+		f.assertNear("the estimate's error", f.getError(), 0, millisecond)
+	})
 }
 
 func TestSourcesEndNoHoldover(t *testing.T) {
@@ -193,22 +209,27 @@ func TestKernelMarginIsTheAgedRootDistancePlusThePendingCorrection(t *testing.T)
 		for age := range time.Duration(1024) {
 			f.advance(time.Second)
 			setKernel(clock.KernelState{MaxError: rootDistance + age*500*time.Microsecond, PendingCorrection: -2 * millisecond})
-			f.assertNear("the margin", f.trueTime.Sub(f.reading.Earliest), min(rootDistance+age*15*time.Microsecond+2*millisecond, maxDrift), time.Microsecond)
+			f.assertNear("the margin", f.trueTime.Sub(f.reading.Earliest),
+				min(rootDistance+age*15*time.Microsecond+2*millisecond, maxDrift), time.Microsecond)
 		}
 	}
-	if status := f.GetStatus(); !status.Synchronized || status.MarginSeconds != f.getMargin().Seconds() || status.Sources[0].AgeSeconds != 1023 {
+	if status := f.GetStatus(); !status.Synchronized || status.MarginSeconds != f.getMargin().Seconds() ||
+		status.Sources[0].AgeSeconds != 1023 {
 		t.Errorf("status %+v", status)
 	}
 	setKernel(clock.KernelState{Err: errors.New("unsynchronized")})
 	f.assertNear("the margin of an unsynchronized host", f.getMargin(), maxDrift, 0)
-	if status := f.GetStatus(); status.Synchronized || status.Sources[0].Error != "unsynchronized" || status.Suspect != "" {
+	status := f.GetStatus()
+	if status.Synchronized || status.Sources[0].Error != "unsynchronized" || status.Suspect != "" {
 		t.Errorf("status %+v", status)
 	}
 }
 
 func TestPendingCorrectionDelaysAProposalOnlyByTheClocksError(t *testing.T) {
 	const rootDistance = 10 * millisecond
-	for wallError, expectedDelay := range map[time.Duration]time.Duration{50 * millisecond: rootDistance, -50 * millisecond: rootDistance + 50*millisecond} {
+	for wallError, expectedDelay := range map[time.Duration]time.Duration{
+		50 * millisecond: rootDistance, -50 * millisecond: rootDistance + 50*millisecond,
+	} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, wallError, clock.KernelSourceName)
 		f.sample.Kernel = &clock.KernelState{MaxError: rootDistance, PendingCorrection: -wallError}
 		f.assertNear("the delay", f.trueTime.Sub(f.read().Earliest), expectedDelay, 0)
@@ -224,7 +245,9 @@ func TestUpdateOfTheTimeDaemonIsReadBeforeTheKernelRaisesItsError(t *testing.T) 
 		f.run(updatedAt.Sub(f.trueTime))
 		for range 3 {
 			f.advance(f.NextDeadline().Sub(f.reading.Elapsed))
-			f.sample.Kernel = &clock.KernelState{MaxError: rootDistance + time.Duration(f.trueTime.Unix()-updatedAt.Unix())*500*time.Microsecond}
+			f.sample.Kernel = &clock.KernelState{
+				MaxError: rootDistance + time.Duration(f.trueTime.Unix()-updatedAt.Unix())*500*time.Microsecond,
+			}
 			f.read()
 		}
 		f.assertNear("the margin", f.getMargin(), rootDistance, 50*time.Microsecond)

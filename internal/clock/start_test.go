@@ -39,7 +39,9 @@ func TestFirstProbeAfterARebootDecidesWhetherTheClockIsUsed(t *testing.T) {
 }
 
 func TestStoreBoundsTheClockOfARebootDuringAnOutage(t *testing.T) {
-	for wallError, isConfirmed := range map[time.Duration]bool{0: true, -9 * time.Second: true, -12 * time.Second: false, 12 * time.Minute: true, 13 * time.Minute: false} {
+	for wallError, isConfirmed := range map[time.Duration]bool{
+		0: true, -9 * time.Second: true, -12 * time.Second: false, 12 * time.Minute: true, 13 * time.Minute: false,
+	} {
 		f := newFixture(t, mainnetSlot, 1, wallError)
 		f.restart(clock.Record{}, startSlot-1, f.trueTime.Add(-10*time.Second))
 		f.assertState("provisional", false)
@@ -153,7 +155,9 @@ func TestAnotherChainDiscardsTheHeads(t *testing.T) {
 func TestAbsurdHeadsAndDatesAreEarlyAndAcceptNothing(t *testing.T) {
 	for _, slot := range []duty.Slot{math.MaxUint64, 1 << 63, 1<<55 + startSlot} {
 		f := newFixture(t, 512*time.Millisecond, 1, 0)
-		if !f.addHead(clock.HeadReport{Slot: slot, SentAt: f.reading.Elapsed, Date: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}) {
+		if !f.addHead(clock.HeadReport{
+			Slot: slot, SentAt: f.reading.Elapsed, Date: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
+		}) {
 			t.Errorf("slot %d is not early", slot)
 		}
 		f.assertState("provisional", false)

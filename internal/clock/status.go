@@ -38,14 +38,19 @@ func (e *Estimator) GetStatus() duty.ClockStatus {
 		Suspect: e.describeSuspicion(),
 	}
 	if status.Synchronized {
-		status.UncertaintySeconds = max(r.Estimate.Sub(r.Earliest), min(r.Latest.Sub(r.Estimate), e.getTime(agreed.upper).Sub(r.Estimate))).Seconds()
+		status.UncertaintySeconds = max(r.Estimate.Sub(r.Earliest),
+			min(r.Latest.Sub(r.Estimate), e.getTime(agreed.upper).Sub(r.Estimate))).Seconds()
 	}
 	for index := range e.sources.members {
 		status.Sources = append(status.Sources, e.getSourceStatus(&e.sources.members[index], agreed))
 	}
 	isPending := func(source duty.TimeSourceStatus) bool { return source.State == duty.TimeSourcePending }
 	if len(status.Sources) > 0 && !status.Synchronized && !slices.ContainsFunc(status.Sources, isPending) {
-		status.Problem = fmt.Sprintf("no majority of the %d time sources answers and agrees; using the wall clock with max-drift %s", len(status.Sources), e.config.MaxDrift)
+		status.Problem = fmt.Sprintf(
+			"no majority of the %d time sources answers and agrees; using the wall clock with max-drift %s",
+			len(status.Sources),
+			e.config.MaxDrift,
+		)
 	}
 	status.Problem = cmp.Or(status.Suspect, status.Problem)
 	return status
@@ -63,7 +68,9 @@ func (e *Estimator) getSourceStatus(s *source, agreed interval) duty.TimeSourceS
 	if status.State = duty.TimeSourceRejected; bounds.overlaps(agreed) {
 		status.State = duty.TimeSourceSelected
 	}
-	status.OffsetSeconds, status.UncertaintySeconds = (bounds.getMidpoint() - e.wallOffset).Seconds(), bounds.getWidth().Seconds()/2
+	status.OffsetSeconds, status.UncertaintySeconds = (bounds.getMidpoint() - e.wallOffset).Seconds(), bounds.getWidth().
+		Seconds()/
+		2
 	if status.AgeSeconds = e.reading.Counter.Sub(s.combined.measuredAt).Seconds(); s.update.Kernel != nil {
 		status.AgeSeconds = e.reading.Counter.Sub(s.update.Counter).Seconds()
 	}

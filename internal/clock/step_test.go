@@ -21,7 +21,8 @@ func TestClockThatStaysWithinTheDriftBoundIsAlwaysFollowed(t *testing.T) {
 			f.stepWall(f.trueTime.Add(time.Duration(random.IntN(3)-1) * (maxDrift - time.Microsecond)).Sub(f.sample.Wall))
 			f.advance(time.Duration(random.ExpFloat64() * float64(10*time.Second)))
 			f.read()
-			if f.reading.Earliest.After(f.trueTime) || f.reading.Latest.Before(f.trueTime) || f.reading.Accepted.ID != id || f.NeedsProbe(0) {
+			if f.reading.Earliest.After(f.trueTime) || f.reading.Latest.Before(f.trueTime) || f.reading.Accepted.ID != id ||
+				f.NeedsProbe(0) {
 				t.Fatalf("seed %d: reading %+v at %s", seed, f.reading, f.trueTime)
 			}
 			f.assertState("accepted", true)
@@ -45,7 +46,10 @@ func TestLatestFollowsAShortPauseOfTheCounterAtOnce(t *testing.T) {
 
 func TestProbeRejectsALargeStepUntilTheWallClockIsCorrected(t *testing.T) {
 	for _, slotDuration := range []time.Duration{2 * time.Second, mainnetSlot} {
-		for _, step := range []time.Duration{slotDuration/3 + 4100*time.Millisecond, -5 * time.Second, -9 * time.Second, 5 * time.Minute, 4 * time.Hour, -4 * time.Hour} {
+		for _, step := range []time.Duration{
+			slotDuration/3 + 4100*time.Millisecond, -5 * time.Second, -9 * time.Second, 5 * time.Minute, 4 * time.Hour,
+			-4 * time.Hour,
+		} {
 			f := newAcceptedFixture(t, slotDuration, 1, 0)
 			id, sentBeforeStep := f.reading.Accepted.ID, f.reading.Elapsed
 			f.run(latency)
@@ -58,7 +62,8 @@ func TestProbeRejectsALargeStepUntilTheWallClockIsCorrected(t *testing.T) {
 			}
 			f.probe(0, 0, 0)
 			f.run(time.Minute, f.assertHoldover)
-			f.assertNear("the width", f.reading.Latest.Sub(f.reading.Earliest), step.Abs()+2*maxDrift+12*millisecond, millisecond/10)
+			f.assertNear("the width", f.reading.Latest.Sub(f.reading.Earliest), step.Abs()+2*maxDrift+12*millisecond,
+				millisecond/10)
 			f.stepWall(-step + 400*time.Millisecond)
 			f.assertState("accepted", true)
 			if f.reading.Accepted.ID != id {
@@ -112,8 +117,8 @@ func TestSingleNewerHeadOutlivesItsUpstream(t *testing.T) {
 	assertHoldoverOutlivesTheRightUpstream(t, 0)
 }
 
-// assertHoldoverOutlivesTheRightUpstream steps the clocks of the host and of a lagging upstream back. The other upstream
-// answers one probe and announces blockCount blocks before it is removed.
+// assertHoldoverOutlivesTheRightUpstream steps the clocks of the host and of a lagging upstream back. The other
+// upstream answers one probe and announces blockCount blocks before it is removed.
 func assertHoldoverOutlivesTheRightUpstream(t *testing.T, blockCount int) {
 	const step = 5 * time.Minute
 	f := newAcceptedFixture(t, mainnetSlot, 2, 0)

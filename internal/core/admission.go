@@ -39,7 +39,9 @@ func (m *Machine) admitInput(input heldInput) bool {
 	input.receivedAt = m.now.Elapsed
 	m.heldInputs = append(m.heldInputs, input)
 	m.releaseHeldInputs()
-	return !slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.receivedAt == m.now.Elapsed && h.check == input.check })
+	return !slices.ContainsFunc(m.heldInputs, func(h heldInput) bool {
+		return h.receivedAt == m.now.Elapsed && h.check == input.check
+	})
 }
 
 // releaseHeldInputs applies, in order, the held inputs that are ready, and drops those of another chain or that have
@@ -55,11 +57,13 @@ func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 		}
 		switch {
 		case h.isReady != nil && h.attempt != nil && h.attempt.SentAt < m.upstreams[h.upstream].chainUnverifiedUntil:
-		case h.isRootless && (m.hasLostVote(h.upstream) || h.attempt.GetStartTime() < m.upstreams[h.upstream].otherChainAt || m.voidResponse(h.attempt)):
+		case h.isRootless && (m.hasLostVote(h.upstream) || h.attempt.GetStartTime() < m.upstreams[h.upstream].otherChainAt ||
+			m.voidResponse(h.attempt)):
 		case m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()):
 			h.apply()
 			hasApplied = true
-		case m.identity.GetState(h.upstream) != identity.Foreign && (m.now.Elapsed < h.receivedAt.Add(exchange.RequestTimeout) || m.awaitsSyncRepetition(&h)):
+		case m.identity.GetState(h.upstream) != identity.Foreign &&
+			(m.now.Elapsed < h.receivedAt.Add(exchange.RequestTimeout) || m.awaitsSyncRepetition(&h)):
 			remaining = append(remaining, h)
 		}
 	}
@@ -67,17 +71,20 @@ func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 	return hasApplied
 }
 
-// awaitsSyncRepetition reports whether h is a sync committee of an epoch that has not ended, and its second response is outstanding.
-// A request in many batches can outlast exchange.RequestTimeout.
+// awaitsSyncRepetition reports whether h is a sync committee of an epoch that has not ended, and its second response is
+// outstanding. A request in many batches can outlast exchange.RequestTimeout.
 func (m *Machine) awaitsSyncRepetition(h *heldInput) bool {
-	return h.check != nil && h.check.questions[0].request.Kind == exchange.FetchDuties && !h.check.hasPassed() && !h.check.hasFailed && h.attempt.Epoch >= m.getEpoch()
+	return h.check != nil && h.check.questions[0].request.Kind == exchange.FetchDuties && !h.check.hasPassed() &&
+		!h.check.hasFailed && h.attempt.Epoch >= m.getEpoch()
 }
 
 // admitEvent admits an event of the connection that opened at openedAt. All events of a connection come from one node,
 // so one proof after openedAt covers them.
 func (m *Machine) admitEvent(event *exchange.Event, openedAt clock.Instant) {
 	upstream, receivedAt := event.Upstream, m.now.Elapsed
-	if !m.admitInput(heldInput{upstream: upstream, since: openedAt, isEvent: true, apply: func() { m.applyHeadEvent(event, receivedAt) }}) && m.views != nil {
+	if !m.admitInput(heldInput{
+		upstream: upstream, since: openedAt, isEvent: true, apply: func() { m.applyHeadEvent(event, receivedAt) },
+	}) && m.views != nil {
 		m.views.ApplyHeldEvent(event)
 	}
 }
@@ -87,8 +94,9 @@ func (m *Machine) dropHeldEvents(upstream int) {
 	m.heldInputs = slices.DeleteFunc(m.heldInputs, func(h heldInput) bool { return h.upstream == upstream && h.isEvent })
 }
 
-// getGenesisRecheckTime returns the time from which a genesis request would release the upstream's oldest held input, or zero.
-// The proof that follows a change of the stream is requested at once, so that the next probe and event need not wait.
+// getGenesisRecheckTime returns the time from which a genesis request would release the upstream's oldest held input,
+// or zero. The proof that follows a change of the stream is requested at once, so that the next probe and event need
+// not wait.
 func (m *Machine) getGenesisRecheckTime(upstream int) clock.Instant {
 	for index := range m.heldInputs {
 		if h := &m.heldInputs[index]; h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) {
@@ -113,7 +121,9 @@ func (m *Machine) excludeHeldSources(need *dispatch.Need) clock.Instant {
 		h := &m.heldInputs[index]
 		if h.attempt != nil && h.attempt.Satisfies(need) {
 			exclusiveUntil := h.receivedAt.Add(chainview.AnswerTimeout)
-			need.Sources = slices.DeleteFunc(need.Sources, func(upstream int) bool { return upstream == h.upstream || m.now.Elapsed < exclusiveUntil })
+			need.Sources = slices.DeleteFunc(need.Sources, func(upstream int) bool {
+				return upstream == h.upstream || m.now.Elapsed < exclusiveUntil
+			})
 			next = next.GetNext(m.now.Elapsed, exclusiveUntil)
 		}
 	}

@@ -128,9 +128,10 @@ func (m *Machine) resolveLink(
 	})
 }
 
-// isBlockElected reports whether block, which upstream has named as R(boundary), wins the vote. A balancer that routes by
-// request passes every branch check, so only other upstreams can contradict it. Before the boundary, the heads of the
-// voters that hold the previous root vote, also while a rival has ended their leases, and a tie goes to the earliest.
+// isBlockElected reports whether block, which upstream has named as R(boundary), wins the vote. A balancer that routes
+// by request passes every branch check, so only other upstreams can contradict it. Before the boundary, the heads of
+// the voters that hold the previous root vote, also while a rival has ended their leases, and a tie goes to the
+// earliest.
 func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.Root) bool {
 	if v := m.findVote(boundary); v != nil {
 		return v.choice.Root == block || (v.choice.Root.IsZero() && len(m.upstreams) == 1)
@@ -141,7 +142,8 @@ func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.R
 		vote := 0
 		if head := m.views.GetHead(index).Block; index == upstream || head == block {
 			vote = 1
-		} else if previous.choice.Voters.Contains(index) && previous.election.Reports[index].Root == previous.choice.Root && !head.IsZero() {
+		} else if previous.choice.Voters.Contains(index) && previous.election.Reports[index].Root == previous.choice.Root &&
+			!head.IsZero() {
 			vote = -1
 		}
 		balance, firstVote = balance+vote, cmp.Or(firstVote, vote)
@@ -149,9 +151,9 @@ func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.R
 	return cmp.Or(balance, firstVote) > 0
 }
 
-// admitForkPTCSet admits the PTC set of the Gloas fork epoch e, which depends on R(e). Where the server has named R(e-1),
-// a branch check must show that it has the R(e) for which the request was sent while it repeats the set. The set alone
-// can be of a branch on which epoch e-1 is empty.
+// admitForkPTCSet admits the PTC set of the Gloas fork epoch e, which depends on R(e). Where the server has named
+// R(e-1), a branch check must show that it has the R(e) for which the request was sent while it repeats the set. The
+// set alone can be of a branch on which epoch e-1 is empty.
 func (m *Machine) admitForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	earlierRoot := m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1).Root
 	switch {
@@ -180,8 +182,8 @@ type rootLink struct {
 	ancestor, descendant duty.Root
 }
 
-// linkRootsInUse finds out whether the two roots in use are of one branch, if half an epoch has passed without an event that
-// names both. Queries for this epoch rely on that link once its boundary has no vote any more.
+// linkRootsInUse finds out whether the two roots in use are of one branch, if half an epoch has passed without an event
+// that names both. Queries for this epoch rely on that link once its boundary has no vote any more.
 func (m *Machine) linkRootsInUse(upstream int) {
 	if s := &m.upstreams[upstream].stream; s.state == streamOpen && s.silentSince == 0 {
 		return // The next block's event will do.
@@ -225,7 +227,8 @@ func (m *Machine) endBranchCheck(upstream int, check *branchCheck) bool {
 func (c *branchCheck) listNeeds(upstream int, yield func(need dispatch.Need, question *checkQuestion, bit uint64)) {
 	for index := range c.questions {
 		question := &c.questions[index]
-		for remaining, count := question.unanswered, 0; remaining != 0 && count < checkWidth; remaining, count = remaining&(remaining-1), count+1 {
+		for remaining, count := question.unanswered, 0; remaining != 0 &&
+			count < checkWidth; remaining, count = remaining&(remaining-1), count+1 {
 			repetition := bits.TrailingZeros64(remaining)
 			// Each repetition has its own scope, so that the dispatcher sends them together.
 			need := newUpstreamNeed(upstream, question.request, c.since+clock.Instant(2*repetition+index), c.dueAt, true)
@@ -265,7 +268,8 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 			}
 		})
 	}
-	if v := m.findVote(attempt.Epoch - 1); !isConsumed && attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root {
+	v := m.findVote(attempt.Epoch - 1)
+	if !isConsumed && attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root {
 		m.linkRootsInUse(attempt.Upstream) // A probe has a random phase, and shows that no event has named the head.
 	}
 	return isConsumed

@@ -25,7 +25,9 @@ func (m *Machine) startIdentity() {
 		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
 		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
 		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot, LastFiring: m.config.Start.LastFiring,
-		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool { return set.Endpoint == dutyset.ProposerEndpoint }),
+		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool {
+			return set.Endpoint == dutyset.ProposerEndpoint
+		}),
 	}, m.now.Elapsed)
 }
 
@@ -35,7 +37,8 @@ func (m *Machine) wasStoreBound() bool { return m.config.Start.Chain != (record.
 // updateChain brings the spec, the views and the schedule to the present.
 func (m *Machine) updateChain() {
 	wasBound := m.identity.IsBound()
-	if m.identity.SelectChain(&m.now, len(m.votes) > 0 && m.schedule.FindSet(dutyset.ProposerEndpoint, m.getEpoch()) != nil) {
+	if m.identity.SelectChain(&m.now,
+		len(m.votes) > 0 && m.schedule.FindSet(dutyset.ProposerEndpoint, m.getEpoch()) != nil) {
 		m.replaceChain(wasBound)
 	}
 	if len(m.votes) > 0 || m.identity.IsBound() && m.savedState.HeadSlot > 0 {
@@ -85,7 +88,8 @@ func (m *Machine) updateParameters() {
 	})
 }
 
-// observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec or branch.
+// observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec or
+// branch.
 func (m *Machine) observeEvent(event *exchange.Event) {
 	m.upstreams[event.Upstream].head.announcedRoot = event.Block
 	switch {
@@ -165,13 +169,14 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 	}
 }
 
-// isStoredRootSuperseded reports whether a stored set of a later epoch decides the root of the boundary of set. The store keeps an
-// ended epoch's sets for its missed records, and no reorg updates them.
+// isStoredRootSuperseded reports whether a stored set of a later epoch decides the root of the boundary of set. The
+// store keeps an ended epoch's sets for its missed records, and no reorg updates them.
 func (m *Machine) isStoredRootSuperseded(set stored.Set) bool {
 	boundary := dutytable.GetDependency(m.spec, set.Endpoint, set.Epoch).Boundary
 	return slices.ContainsFunc(m.savedState.Sets, func(later stored.Set) bool {
 		dependency := dutytable.GetDependency(m.spec, later.Endpoint, later.Epoch)
-		return later.Epoch > set.Epoch && !dependency.IsRootless && dependency.Boundary == boundary && (!later.IsOrphaned || set.Epoch < m.getEpoch())
+		return later.Epoch > set.Epoch && !dependency.IsRootless && dependency.Boundary == boundary &&
+			(!later.IsOrphaned || set.Epoch < m.getEpoch())
 	})
 }
 
@@ -195,7 +200,8 @@ func (m *Machine) saveState() {
 	next.HasRefutedClaim = m.hasRefutedClaim()
 	hasNewEvidence := next.HasRefutedClaim != m.savedState.HasRefutedClaim ||
 		!slices.Equal(m.views.GetStalledBranches(), m.savedState.StalledBranches)
-	if hasNewSpec || hasNewHeadEpoch || hasNewEvidence || next.LookupDate != m.savedState.LookupDate || !slices.Equal(sets, m.savedState.Sets) {
+	if hasNewSpec || hasNewHeadEpoch || hasNewEvidence || next.LookupDate != m.savedState.LookupDate ||
+		!slices.Equal(sets, m.savedState.Sets) {
 		next.Sets, next.StalledBranches = append([]stored.Set(nil), sets...), slices.Clone(m.views.GetStalledBranches())
 		m.savedState, m.effects.State = next, new(next)
 	}
@@ -203,8 +209,10 @@ func (m *Machine) saveState() {
 
 // findFatalError returns why the configuration cannot work, or nil.
 func (m *Machine) findFatalError() error {
-	if network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot; !network.IsZero() && !bound.IsZero() && network != bound {
-		return fmt.Errorf("data-dir %w: it has genesis validators root %s, but network is %s", duty.ErrWrongChain, bound, m.config.Network)
+	network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot
+	if !network.IsZero() && !bound.IsZero() && network != bound {
+		return fmt.Errorf("data-dir %w: it has genesis validators root %s, but network is %s",
+			duty.ErrWrongChain, bound, m.config.Network)
 	}
 	// Only a declared first start has an operator who waits for the result. Any other waits for the upstreams' correction.
 	if !m.wasStoreBound() && m.config.Start.HistoryLoss == "" {
@@ -213,13 +221,18 @@ func (m *Machine) findFatalError() error {
 		}
 	}
 	if served, isFound := m.identity.FindOverrulingChain(&m.now); isFound {
-		return fmt.Errorf("data-dir %w: its first start had no majority and took %s, but most beacon nodes serve %s; set network, and use a new data-dir if the majority is right",
-			duty.ErrWrongChain, identity.NewChain(m.spec), served)
+		return fmt.Errorf(
+			"data-dir %w: its first start had no majority and took %s, but most beacon nodes serve %s; set network, and use a new data-dir if the majority is right",
+			duty.ErrWrongChain,
+			identity.NewChain(m.spec),
+			served,
+		)
 	}
 	return m.identity.GetError()
 }
 
-// findChainConflict returns an error if no spec is in use and every upstream serves another chain than the required one.
+// findChainConflict returns an error if no spec is in use and every upstream serves another chain than the required
+// one.
 func (m *Machine) findChainConflict() error {
 	required, served, hasConflict := m.identity.FindConflict()
 	if !hasConflict {

@@ -14,11 +14,12 @@ func (m *Machine) admitParameters(attempt *dispatch.Attempt, parameters *exchang
 		m.identity.ApplyParameters(upstream, parameters, attempt.SentAt)
 		return
 	}
-	m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt, isReady: func() bool { return true }, apply: func() {
-		if !m.precedesSwitchProof(attempt) {
-			m.identity.ApplyParameters(upstream, parameters, attempt.SentAt)
-		}
-	}})
+	m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt,
+		isReady: func() bool { return true }, apply: func() {
+			if !m.precedesSwitchProof(attempt) {
+				m.identity.ApplyParameters(upstream, parameters, attempt.SentAt)
+			}
+		}})
 }
 
 // admitHeader admits a probe's first response. Its block is used as a root only if it is known, so any proof will do.
@@ -31,7 +32,10 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 		m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {}})
 	}
 	m.admitInput(heldInput{upstream: upstream, attempt: attempt, apply: func() {
-		if m.reportHeadToClock(clock.HeadReport{Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date, HoldDuration: m.now.Counter.Sub(receivedAt)}) {
+		if m.reportHeadToClock(clock.HeadReport{
+			Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date,
+			HoldDuration: m.now.Counter.Sub(receivedAt),
+		}) {
 			m.views.MarkProbeFailed(upstream)
 			return
 		}
@@ -49,7 +53,8 @@ func (m *Machine) admitRoot(c *rootClaim) {
 	// From a head before both boundaries, one response replaces a root, and no final root contradicts another chain's.
 	// So an unknown one is voided like a lookup, and also by each later close of the stream.
 	isUnknown := !m.isRootKnown(root)
-	isVoidable := isUnknown && m.views.HasHead(upstream) && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(m.getAttesterBoundary())
+	isVoidable := isUnknown && m.views.HasHead(upstream) &&
+		m.views.GetHead(upstream).Slot < m.spec.FirstSlot(m.getAttesterBoundary())
 	isReplacement := isUnknown && m.views.GetUpstreamRoot(upstream, boundary).IsFinal
 	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
 		if c.verdict == blocktree.Refuted || (isReplacement && m.voidRoot(attempt)) {
@@ -78,11 +83,13 @@ func (m *Machine) admitRoot(c *rootClaim) {
 	}
 }
 
-// voidRoot reports whether the stream has closed since attempt was sent, so that its root and the proof can be of different nodes.
-// One close per exchange.RequestTimeout counts, or a stream that keeps closing would starve a slow probe.
+// voidRoot reports whether the stream has closed since attempt was sent, so that its root and the proof can be of
+// different nodes. One close per exchange.RequestTimeout counts, or a stream that keeps closing would starve a slow
+// probe.
 func (m *Machine) voidRoot(attempt *dispatch.Attempt) bool {
 	u := &m.upstreams[attempt.Upstream]
-	if attempt.SentAt < u.streamClosedAt && (u.rootsVoidedAt == 0 || u.streamClosedAt >= u.rootsVoidedAt.Add(exchange.RequestTimeout)) {
+	if attempt.SentAt < u.streamClosedAt &&
+		(u.rootsVoidedAt == 0 || u.streamClosedAt >= u.rootsVoidedAt.Add(exchange.RequestTimeout)) {
 		u.rootsVoidedAt = u.streamClosedAt
 	}
 	return attempt.SentAt < u.rootsVoidedAt

@@ -146,7 +146,9 @@ func (h *host) startProcess(options []string) {
 	for _, option := range options {
 		switch key, value, _ := strings.Cut(option, "="); key {
 		case "stored":
-			config.Registry, config.Start.State, config.Start.Chain = h.snapshot.Registry, h.state, record.NewChainID(h.state.Spec)
+			config.Registry, config.Start.State, config.Start.Chain = h.snapshot.Registry, h.state, record.NewChainID(
+				h.state.Spec,
+			)
 		case "wiped":
 			config.Start.HistoryLoss = "the disk was wiped"
 		case "rebooted":
@@ -177,7 +179,9 @@ func (h *host) importBlocks(lastSlot duty.Slot, groups []string) {
 
 // answerCall answers the first or the last held request that term selects, as its node would with options.
 func (h *host) answerCall(term string, options []string, isLast bool) {
-	calls := slices.DeleteFunc(slices.Clone(h.inFlight), func(c *call) bool { return c.response != nil || !selector{term}.matches(&c.Request) })
+	calls := slices.DeleteFunc(slices.Clone(h.inFlight), func(c *call) bool {
+		return c.response != nil || !selector{term}.matches(&c.Request)
+	})
 	if len(calls) == 0 {
 		panic("no such request is held")
 	}

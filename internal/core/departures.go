@@ -11,7 +11,8 @@ import (
 func (m *Machine) addDepartureNeeds() {
 	for index := range m.votes {
 		v := &m.votes[index]
-		for upstream := 0; upstream < len(m.upstreams) && (v.choice.Supporters == 0 || v.choice.State == quorum.Suspended); upstream++ {
+		for upstream := 0; upstream < len(m.upstreams) &&
+			(v.choice.Supporters == 0 || v.choice.State == quorum.Suspended); upstream++ {
 			requests := m.views.UpdateDepartureCheck(upstream, v.boundary, m.getFinalRoot(v.boundary))
 			m.requestHeader(upstream, requests.Ancestor)
 			if !requests.Block.IsZero() {
@@ -26,7 +27,8 @@ func (m *Machine) addDepartureNeeds() {
 	}
 }
 
-// applyDepartureResponse applies any response to a request for a header by root. Failures other than a refusal are retried.
+// applyDepartureResponse applies any response to a request for a header by root. Failures other than a refusal are
+// retried.
 func (m *Machine) applyDepartureResponse(attempt *dispatch.Attempt, response *exchange.Response) {
 	if m.views != nil && (response.Err == nil || response.IsUnsupported()) {
 		m.views.ApplyHeaderByRoot(attempt.Upstream, attempt.BlockRoot, response.Err == nil)

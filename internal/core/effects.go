@@ -19,7 +19,8 @@ type Input any
 // Wakeup says that time may have passed. It can arrive early, late or without cause.
 type Wakeup struct{}
 
-// Cancel is the last input. Its effects can hold one operation for each lane of the store, to run after the one in flight.
+// Cancel is the last input. Its effects can hold one operation for each lane of the store, to run after the one in
+// flight.
 type Cancel struct{}
 
 // ReplaceValidators installs a new validator list.

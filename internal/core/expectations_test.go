@@ -32,7 +32,8 @@ func (h *host) checkExpectation(name string, arguments []string) {
 		assertAnswer(arguments[3], h.queryDuties(arguments[1], arguments[2], arguments[0]))
 	case "expect-validator":
 		validator := duty.Validator{Index: duty.ValidatorIndex(parseInt(arguments[0]))}
-		result := h.snapshot.QueryDuty(h.getElapsed(), duty.Attester, h.spec.FirstSlot(duty.Epoch(parseInt(arguments[1]))), validator)
+		result := h.snapshot.QueryDuty(h.getElapsed(), duty.Attester, h.spec.FirstSlot(duty.Epoch(parseInt(arguments[1]))),
+			validator)
 		assertAnswer(arguments[2], []string{fmt.Sprint(result.Status), string(result.Reason)})
 	case "expect-lookup":
 		assertAnswer(arguments[1], h.describeLookup(duty.ValidatorIndex(parseInt(arguments[0]))))
@@ -59,12 +60,15 @@ func (h *host) checkExpectation(name string, arguments []string) {
 	case "expect-closed-streams":
 		assertAnswer(arguments[0], []string{fmt.Sprint(h.closedStreamCount)})
 	case "expect-status", "expect-no-status":
-		if status := h.formatStatus(); regexp.MustCompile(strings.Join(arguments, " ")).MatchString(status) != (name == "expect-status") {
+		status := h.formatStatus()
+		if regexp.MustCompile(strings.Join(arguments, " ")).MatchString(status) != (name == "expect-status") {
 			panic("the status is\n" + status)
 		}
 	case "expect-new-incarnation":
-		if len(h.published) == 0 || h.previousIncarnation == 0 || h.published[0].Header.ID.Incarnation <= h.previousIncarnation {
-			panic(fmt.Sprintf("the previous process had incarnation %d, and this one has published %+v", h.previousIncarnation, h.published))
+		if len(h.published) == 0 || h.previousIncarnation == 0 ||
+			h.published[0].Header.ID.Incarnation <= h.previousIncarnation {
+			panic(fmt.Sprintf("the previous process had incarnation %d, and this one has published %+v",
+				h.previousIncarnation, h.published))
 		}
 	case "expect-fatal":
 		if !strings.Contains(fmt.Sprint(h.fatal), strings.Join(arguments, " ")) {
@@ -78,12 +82,15 @@ func (h *host) checkExpectation(name string, arguments []string) {
 
 // assertAnswer requires one of the alternatives in expected to be one of the answer's descriptions.
 func assertAnswer(expected string, descriptions []string) {
-	if !slices.ContainsFunc(strings.Split(expected, "|"), func(alternative string) bool { return slices.Contains(descriptions, alternative) }) {
+	if !slices.ContainsFunc(strings.Split(expected, "|"), func(alternative string) bool {
+		return slices.Contains(descriptions, alternative)
+	}) {
 		panic(fmt.Sprintf("got %v, expected %s", descriptions, expected))
 	}
 }
 
-// queryDuties describes the answer for the first slot of an epoch: its status, and its reason, root or committee's branch.
+// queryDuties describes the answer for the first slot of an epoch: its status, and its reason, root or committee's
+// branch.
 func (h *host) queryDuties(typeName, epoch, cluster string) []string {
 	dutyType := mustGetValue(duty.ParseType(typeName))
 	result := h.snapshot.QueryDuties(h.getElapsed(), dutyType, h.spec.FirstSlot(duty.Epoch(parseInt(epoch))), cluster)
@@ -130,11 +137,14 @@ func describeOrigin(root duty.Root, validator duty.ValidatorIndex) string {
 func (h *host) assertRecords(status duty.Status, typeName string, arguments []string) {
 	var actual, expected []string
 	for _, r := range h.published {
-		if r.Header.Status == status && r.Header.Type == mustGetValue(duty.ParseType(typeName)) && r.Header.Kind == duty.DutyEvent {
+		if r.Header.Status == status && r.Header.Type == mustGetValue(duty.ParseType(typeName)) &&
+			r.Header.Kind == duty.DutyEvent {
 			actual = append(actual, describeRecord(&r))
 		}
 	}
-	for _, argument := range slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool { return argument == "none" }) {
+	for _, argument := range slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool {
+		return argument == "none"
+	}) {
 		slots, pattern, _ := strings.Cut(argument, "=")
 		for first, last := parseRange(slots); first <= last; first++ {
 			expected = append(expected, fmt.Sprintf("%d=%s", first, pattern))
@@ -190,7 +200,8 @@ func (h *host) formatStatus() string {
 	status := h.machine.GetStatus()
 	text := fmt.Sprintf("ready=%t %s\n", status.Ready, strings.Join(status.NotReadyReasons, "; "))
 	if spec := status.Chain; spec != nil {
-		text += fmt.Sprintf("chain genesis=%d slot-duration=%s altair=%d fulu=%d gloas=%d aggregator-offset=%s\n", spec.GenesisValidatorsRoot[0],
+		text += fmt.Sprintf("chain genesis=%d slot-duration=%s altair=%d fulu=%d gloas=%d aggregator-offset=%s\n",
+			spec.GenesisValidatorsRoot[0],
 			spec.SlotDuration, spec.AltairForkEpoch, spec.FuluForkEpoch, spec.GloasForkEpoch, spec.Offsets[duty.Aggregator])
 	}
 	for _, u := range status.Upstreams {

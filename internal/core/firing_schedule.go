@@ -39,8 +39,10 @@ func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Dut
 	endpoint := dutytable.GetEndpoint(dutyType)
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
 	return firing.Duties{
-		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set), IsVerified: entry.Reason == "",
-		IsDisputed: entry.Choice != nil && entry.Choice.State == quorum.Disputed, IsSuspended: entry.Choice != nil && entry.Choice.State == quorum.Suspended,
+		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set),
+		IsVerified:  entry.Reason == "",
+		IsDisputed:  entry.Choice != nil && entry.Choice.State == quorum.Disputed,
+		IsSuspended: entry.Choice != nil && entry.Choice.State == quorum.Suspended,
 	}
 }
 
@@ -107,5 +109,6 @@ func (m *Machine) GetVerifiedSet(endpoint dutyset.Endpoint, epoch duty.Epoch) *d
 // coversAllValidators reports whether set, which can be nil, determines the duties of every managed validator.
 func (m *Machine) coversAllValidators(set *dutyset.Set) bool {
 	registry := m.schedule.GetRegistry()
-	return m.schedule.IsLookupCurrent() && (len(registry.GetIndices()) == 0 || (set != nil && set.CoversRegistry(registry)))
+	return m.schedule.IsLookupCurrent() &&
+		(len(registry.GetIndices()) == 0 || (set != nil && set.CoversRegistry(registry)))
 }

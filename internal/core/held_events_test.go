@@ -7,7 +7,8 @@ import (
 
 func TestStreamIsClosedWhenTooManyEventsAwaitTheProofOfTheChain(t *testing.T) {
 	s := &script{}
-	for text := range strings.Lines("init 1\nhold all\nclose-stream 0\nadvance 1s\nreset\n" + strings.Repeat("send-head 0 x340\n", 256) +
+	for text := range strings.Lines("init 1\nhold all\nclose-stream 0\nadvance 1s\nreset\n" +
+		strings.Repeat("send-head 0 x340\n", 256) +
 		"expect-closed-streams 0\nsend-head 0 x340\nexpect-closed-streams 1\n") {
 		s.lines = append(s.lines, scriptLine{text: text})
 	}

@@ -98,7 +98,9 @@ func (h *host) drainInputs() {
 		if h.stepCount++; h.stepCount > maxStepCount {
 			panic(fmt.Sprintf("the machine has taken over %d steps", maxStepCount))
 		}
-		sample := clock.Sample{Wall: h.now.Add(h.wallError), Monotonic: h.uptime, Counter: clock.Counter(h.uptime + h.suspendedTime)}
+		sample := clock.Sample{
+			Wall: h.now.Add(h.wallError), Monotonic: h.uptime, Counter: clock.Counter(h.uptime + h.suspendedTime),
+		}
 		if response, ok := h.inputs[0].(exchange.Response); ok {
 			h.addTrace("response %d, error %v", response.RequestID, response.Err)
 		}
@@ -158,7 +160,8 @@ func (h *host) applyEffects(effects *core.Effects) {
 // checkRows fails if the duties of one branch are served under the root of another.
 func checkRows(dutyType duty.Type, root duty.Root, validator duty.ValidatorIndex) {
 	if (dutyType == duty.Proposer || dutyType == duty.PayloadAttester) && validator != getBranchValidator(root[0]) {
-		panic(fmt.Sprintf("%s duties of branch %c are used under root %s", dutyType, branchNames[validator-1], formatRoot(root)))
+		panic(fmt.Sprintf("%s duties of branch %c are used under root %s",
+			dutyType, branchNames[validator-1], formatRoot(root)))
 	}
 }
 

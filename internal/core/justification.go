@@ -8,7 +8,8 @@ import (
 )
 
 // justification finds out whether the epoch before epoch is justified on the branch of root, on which the epoch's
-// attestations depend. The answer does not name root, so it counts only from an upstream whose head is known to have it.
+// attestations depend. The answer does not name root, so it counts only from an upstream whose head is known to have
+// it.
 type justification struct {
 	epoch       duty.Epoch
 	root        duty.Root
@@ -26,8 +27,11 @@ type finalityRetry struct {
 
 // updateJustification starts again for each epoch and root.
 func (m *Machine) updateJustification() {
-	if j := &m.justification; len(m.votes) > 0 && (j.retries == nil || j.epoch != m.getEpoch() || j.root != m.votes[0].choice.Root) {
-		*j = justification{epoch: m.getEpoch(), root: m.votes[0].choice.Root, retries: make([]finalityRetry, len(m.upstreams))}
+	j := &m.justification
+	if len(m.votes) > 0 && (j.retries == nil || j.epoch != m.getEpoch() || j.root != m.votes[0].choice.Root) {
+		*j = justification{
+			epoch: m.getEpoch(), root: m.votes[0].choice.Root, retries: make([]finalityRetry, len(m.upstreams)),
+		}
 	}
 	for upstream := range m.justification.retries {
 		m.resolveCheckpoint(upstream)
@@ -64,11 +68,12 @@ func (m *Machine) postponeFinalityRequest(upstream int) {
 	j.retries[upstream].headSlot = 2*max(m.views.GetHead(upstream).Slot, firstSlot) - firstSlot + 1
 }
 
-// canShowJustification reports whether the upstream's head is in the epoch and has the root in use. A node that has just
-// left a fork or caught up still has a lease on its old root, but answers for its new head.
+// canShowJustification reports whether the upstream's head is in the epoch and has the root in use. A node that has
+// just left a fork or caught up still has a lease on its old root, but answers for its new head.
 func (m *Machine) canShowJustification(upstream int) bool {
 	report := m.getAttesterRoot(upstream)
-	return report.IsOfHead && report.Root == m.justification.root && report.HeadSlot >= m.spec.FirstSlot(m.justification.epoch)
+	return report.IsOfHead && report.Root == m.justification.root &&
+		report.HeadSlot >= m.spec.FirstSlot(m.justification.epoch)
 }
 
 func (m *Machine) addFinalityNeed() {
@@ -99,8 +104,8 @@ func (m *Machine) addFinalityNeed() {
 }
 
 // applyFinality records an answer, or the lack of the endpoint. A node's state endpoints can lag behind its head event,
-// so a negative answer is repeated at doubling distances from the epoch's start. Some nodes set the optimistic flag for a
-// moment after each block, so that answer is repeated after a time, not after a block.
+// so a negative answer is repeated at doubling distances from the epoch's start. Some nodes set the optimistic flag for
+// a moment after each block, so that answer is repeated after a time, not after a block.
 func (m *Machine) applyFinality(attempt *dispatch.Attempt, response *exchange.Response) {
 	j := &m.justification
 	if attempt.Epoch != j.epoch || j.retries == nil || !m.canShowJustification(attempt.Upstream) {

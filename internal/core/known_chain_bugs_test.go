@@ -9,13 +9,15 @@ import (
 // The node observes the same as when a wrong URL replaces a right one, which must not rebind its store.
 func TestWrongChainOfAFirstStartEndsWhenTheUpstreamIsCorrected(t *testing.T) {
 	knownbug.ExpectFailure(t, "first-start-binds-a-wrong-chain", "node0 other_chain")
-	(&host{}).runLines("nodes 1 genesis=2 head=x340", "start", "advance 341+2s", "set 0 genesis=1 head=a340", "start stored", "advance 343+2s", "expect-status node0 voting")
+	(&host{}).runLines("nodes 1 genesis=2 head=x340", "start", "advance 341+2s", "set 0 genesis=1 head=a340",
+		"start stored", "advance 343+2s", "expect-status node0 voting")
 }
 
 // The first upstream's spec and heads are those of a chain that has postponed the fork and has empty slots.
 func TestForkThatTheFirstOfTwoUpstreamsMissesStartsOnTime(t *testing.T) {
 	knownbug.ExpectFailure(t, "first-upstream-misses-a-fork", `gloas=18446744073709551615`)
-	(&host{}).runLines("nodes 2", "set 1 gloas=11", "start", "import 351 0,1:a", "import 353 1:a", "expect-status chain .* gloas=11")
+	(&host{}).runLines("nodes 2", "set 1 gloas=11", "start", "import 351 0,1:a", "import 353 1:a",
+		"expect-status chain .* gloas=11")
 }
 
 // The responses equal those of a healthy first upstream beside a faulty second one.

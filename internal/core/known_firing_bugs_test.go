@@ -20,8 +20,11 @@ func runCommands(lines ...string) *host {
 }
 
 func TestValidatorThatIsAddedJustBeforeTheDeadlineHasAMiss(t *testing.T) {
-	h := runCommands("init 1", "validators 1,2,3,4,5,9:main", "advance 341+11s", "reset", "hold validators", "validators 1,2,3,4,5,6,9:main", "advance 342+0s")
-	if !slices.ContainsFunc(h.published, func(r record.Record) bool { return r.Header.Slot == 341 && r.Header.Status == duty.Missed }) {
+	h := runCommands("init 1", "validators 1,2,3,4,5,9:main", "advance 341+11s", "reset", "hold validators",
+		"validators 1,2,3,4,5,6,9:main", "advance 342+0s")
+	if !slices.ContainsFunc(h.published, func(r record.Record) bool {
+		return r.Header.Slot == 341 && r.Header.Status == duty.Missed
+	}) {
 		t.Error("slot 341 has no missed event")
 	}
 }

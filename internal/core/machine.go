@@ -44,8 +44,9 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// PauseThreshold is the wake-up delay from which the process counts as having been paused. A step that drift explains is
-// not counted: if it ends a pause of the virtual machine, that equals a network delay of its length, and it ages the leases.
+// PauseThreshold is the wake-up delay from which the process counts as having been paused. A step that drift explains
+// is not counted: if it ends a pause of the virtual machine, that equals a network delay of its length, and it ages the
+// leases.
 const PauseThreshold = 500 * time.Millisecond
 
 // Config holds the settings, and the state that a process starts with.
@@ -120,7 +121,10 @@ func New(config Config) *Machine {
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
 	m.schedule.ResetUpstreams(len(m.upstreams))
 	m.schedule.RestoreLookupDate(config.Start.LookupDate)
-	m.clock = clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams), Record: config.ClockRecord})
+	m.clock = clock.NewEstimator(clock.Config{
+		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams),
+		Record: config.ClockRecord,
+	})
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
 	m.firer = firing.New(config.Firing, firingSchedule{m})
 	return m
@@ -243,7 +247,8 @@ func (m *Machine) getAttesterBoundary() duty.Epoch { return dutytable.GetPreviou
 
 func (m *Machine) getNextDeadline() clock.Instant {
 	next := min(m.clock.NextDeadline(), m.firer.NextDeadline(), m.dispatcher.NextDeadline())
-	next = next.GetNext(m.now.Elapsed, m.identity.NextDeadline(), m.needs.deadline, m.syncVoteDeadline, m.getStreamDeadline())
+	next = next.GetNext(m.now.Elapsed, m.identity.NextDeadline(), m.needs.deadline, m.syncVoteDeadline,
+		m.getStreamDeadline())
 	if m.views != nil {
 		next = min(next, m.views.NextDeadline())
 	}
@@ -255,7 +260,8 @@ func (m *Machine) CheckInvariants() error {
 	if m.isStopped {
 		return nil
 	}
-	err := errors.Join(m.clock.CheckInvariants(), m.identity.CheckInvariants(), m.dispatcher.CheckInvariants(), m.schedule.CheckInvariants(), m.firer.CheckInvariants())
+	err := errors.Join(m.clock.CheckInvariants(), m.identity.CheckInvariants(), m.dispatcher.CheckInvariants(),
+		m.schedule.CheckInvariants(), m.firer.CheckInvariants())
 	for index := range m.votes {
 		err = cmp.Or(err, m.views.CheckInvariants(), m.votes[index].election.CheckInvariants(&m.votes[index].choice))
 	}

@@ -57,8 +57,8 @@ func (m *Machine) listNeeds() []dispatch.Need {
 // queue that further requests would lengthen.
 const maxAnticipatedLatency = time.Second
 
-// findHeldLookup returns the result of the first lookup that awaits the vote, and is of an upstream of this chain, or nil.
-// A sole upstream's lookup awaits no vote.
+// findHeldLookup returns the result of the first lookup that awaits the vote, and is of an upstream of this chain, or
+// nil. A sole upstream's lookup awaits no vote.
 func (m *Machine) findHeldLookup() *dutyset.Registry {
 	if len(m.upstreams) == 1 {
 		return nil
@@ -103,7 +103,8 @@ func (m *Machine) addProbeNeeds(upstream int) {
 	probe, isPolled := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}, false
 	if m.views != nil {
 		isRedundantFallback := m.isRedundantFallback(upstream)
-		probe, isPolled = m.views.GetProbe(upstream, isRedundantFallback), m.needsFlagProbe(upstream) || (!isRedundantFallback && m.views.NeedsStallProbe(upstream))
+		probe, isPolled = m.views.GetProbe(upstream, isRedundantFallback), m.needsFlagProbe(upstream) ||
+			(!isRedundantFallback && m.views.NeedsStallProbe(upstream))
 		// A polled header would outdate the one-index requests of a probe in progress.
 		isPolled = isPolled || (!probe.IsNeeded && m.isStallDecisive(upstream))
 		if isPolled || m.clock.NeedsProbe(upstream) {
@@ -113,10 +114,12 @@ func (m *Machine) addProbeNeeds(upstream int) {
 	if !probe.IsNeeded {
 		return
 	}
-	header := newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.InvalidatedAt, probe.DueAt, probe.IsHeaderNeeded)
+	header := newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.InvalidatedAt, probe.DueAt,
+		probe.IsHeaderNeeded)
 	header.IsPolled = isPolled
 	m.addNeed(header)
-	for repetition := 1; m.hasLeftRootOptimistically(upstream) && repetition < m.views.CountFlagProbes(upstream); repetition++ {
+	for repetition := 1; m.hasLeftRootOptimistically(upstream) &&
+		repetition < m.views.CountFlagProbes(upstream); repetition++ {
 		header = newUpstreamNeed(upstream, header.Request, probe.InvalidatedAt+clock.Instant(repetition), 0, true)
 		header.IsPolled = true
 		m.addNeed(header)
@@ -131,13 +134,15 @@ func (m *Machine) addProbeNeeds(upstream int) {
 			requestCount = checkWidth + probe.ExtraRequestCount
 		}
 		for repetition := range clock.Instant(requestCount) { // Each repetition has its own scope.
-			m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderReceivedAt-repetition, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
+			m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderReceivedAt-repetition, probe.DueAt,
+				startAt <= m.now.Elapsed || boundary == 0))
 		}
 	}
 }
 
-// isRedundantFallback reports whether upstream is the second of two, and the first confirms every root in use. A fallback is
-// often shared by many processes, and its vote cannot change the outcome then. It can while a root is suspended, which the lapse of its lease would end.
+// isRedundantFallback reports whether upstream is the second of two, and the first confirms every root in use. A
+// fallback is often shared by many processes, and its vote cannot change the outcome then. It can while a root is
+// suspended, which the lapse of its lease would end.
 func (m *Machine) isRedundantFallback(upstream int) bool {
 	for index := range m.votes {
 		if choice := &m.votes[index].choice; !choice.Supporters.Contains(0) || choice.State == quorum.Suspended {
@@ -150,7 +155,8 @@ func (m *Machine) isRedundantFallback(upstream int) bool {
 // isStallDecisive reports whether the upstream is stalled, and a tie depends on whether it has caught up.
 func (m *Machine) isStallDecisive(upstream int) bool {
 	for index := range m.votes {
-		if v := &m.votes[index]; v.choice.DependsOnStall && v.choice.Voters.Contains(upstream) && v.election.Reports[upstream].IsStalled {
+		v := &m.votes[index]
+		if v.choice.DependsOnStall && v.choice.Voters.Contains(upstream) && v.election.Reports[upstream].IsStalled {
 			return true
 		}
 	}
@@ -173,7 +179,9 @@ func (m *Machine) hasLeftRootOptimistically(upstream int) bool {
 
 // addFetchNeed asks the upstreams that confirm the root of the data, or while none does, those that may.
 func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
-	need := dispatch.Need{Request: fetch.Request, Scope: dispatch.Scope{Upstream: fetch.Upstream, Since: fetch.Since}, DueAt: fetch.DueAt}
+	need := dispatch.Need{
+		Request: fetch.Request, Scope: dispatch.Scope{Upstream: fetch.Upstream, Since: fetch.Since}, DueAt: fetch.DueAt,
+	}
 	var v *rootVote
 	if len(m.votes) > 0 {
 		v = &m.votes[0]
@@ -187,11 +195,14 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	}
 	// No vote can correct a response that names no root, so a later upstream must not overtake a healthy earlier one.
 	// A validator's first lookup may. admitLookup then waits for the vote, and doubts its omissions.
-	isFirstLookup := fetch.Request.Kind == exchange.LookUpValidators && fetch.Request.Registry.IsLookupPending() && !m.schedule.IsRenewal(fetch.Request.Registry)
+	isFirstLookup := fetch.Request.Kind == exchange.LookUpValidators && fetch.Request.Registry.IsLookupPending() &&
+		!m.schedule.IsRenewal(fetch.Request.Registry)
 	need.IsOrdered = isRootless && !isFirstLookup
 	fetch.Answered |= m.listEmptyCommitteeSources(&fetch.Request)
 	for upstream := range m.upstreams {
-		if fetch.Answered.Contains(upstream) || (isRootless && fetch.Request.Kind == exchange.FetchDuties && m.hasLostVote(upstream)) { // admitSyncSet would drop its response.
+		if fetch.Answered.Contains(upstream) ||
+			(isRootless && fetch.Request.Kind == exchange.FetchDuties &&
+				m.hasLostVote(upstream)) { // admitSyncSet would drop its response.
 			continue
 		}
 		if m.canFetchFrom(upstream, v) {
@@ -209,8 +220,10 @@ func (m *Machine) canFetchFrom(upstream int, v *rootVote) bool {
 		return m.identity.GetState(upstream) != identity.Foreign
 	}
 	if report := &v.election.Reports[upstream]; v.choice.Supporters == 0 || report.LeaseState != chainview.Leased {
-		isCandidate := report.Root == v.choice.Root || (v.choice.Supporters == 0 && (report.Root.IsZero() || v.choice.Root.IsZero()))
-		return isCandidate && m.identity.GetState(upstream) == identity.Matching && !m.identity.IsOnOtherFork(upstream, m.getEpoch())
+		isCandidate := report.Root == v.choice.Root ||
+			(v.choice.Supporters == 0 && (report.Root.IsZero() || v.choice.Root.IsZero()))
+		return isCandidate && m.identity.GetState(upstream) == identity.Matching &&
+			!m.identity.IsOnOtherFork(upstream, m.getEpoch())
 	}
 	return v.choice.Supporters.Contains(upstream)
 }

@@ -90,7 +90,8 @@ type node struct {
 	head *block
 	// dutyHead is the head from which the duty endpoints answer, or nil for head.
 	dutyHead *block
-	// routedHead, unless nil, answers the one-index and attester requests for routedEpoch, as a load balancer's other backend does.
+	// routedHead, unless nil, answers the one-index and attester requests for routedEpoch, as a load balancer's other
+	// backend does.
 	routedHead  *block
 	routedEpoch duty.Epoch
 	// clockError is added to true time.
@@ -103,7 +104,8 @@ type node struct {
 	justifiedLag duty.Epoch
 
 	isOptimistic, knowsPending, lacksProposerV2, lacksHeader, namesAttesterRootInPTC, namesEarlierRoots bool
-	// flagsEvents sets the optimistic flag in every event. namesEarlierProbeRoots is namesEarlierRoots for one-index requests.
+	// flagsEvents sets the optimistic flag in every event. namesEarlierProbeRoots is namesEarlierRoots for one-index
+	// requests.
 	flagsEvents, namesEarlierProbeRoots bool
 	// omitsAttester leaves the last active validator out of the attester duties.
 	omitsAttester bool
@@ -136,9 +138,11 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		return duty.Epoch(parseInt(value))
 	}
 	flags := map[string]*bool{
-		"optimistic": &n.isOptimistic, "knows-pending": &n.knowsPending, "no-proposer-v2": &n.lacksProposerV2, "no-header": &n.lacksHeader,
+		"optimistic": &n.isOptimistic, "knows-pending": &n.knowsPending, "no-proposer-v2": &n.lacksProposerV2,
+		"no-header":            &n.lacksHeader,
 		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
-		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots, "omits-attester": &n.omitsAttester,
+		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots,
+		"omits-attester":   &n.omitsAttester,
 		"names-head-in-v1": &n.namesHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
 		"keeps-blocks":     &n.keepsBlocks,
 		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
@@ -217,7 +221,8 @@ func (n *node) buildHeaderResponse(root duty.Root) exchange.Response {
 	return newFailure(exchange.StatusNotFound)
 }
 
-// hasState reports whether the node serves the state of an ancestor of its head. A block's root stands for that of its state.
+// hasState reports whether the node serves the state of an ancestor of its head. A block's root stands for that of its
+// state.
 func (n *node) hasState(root duty.Root) bool {
 	for b := n.head; b != nil; b = b.parent {
 		if b.getRoot() == root {
@@ -270,12 +275,15 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 	if n.dutyHead != nil {
 		dutyHead = n.dutyHead
 	}
-	if isAttesterRoute := request.Kind == exchange.ProbeRoot || request.Endpoint == dutyset.AttesterEndpoint; n.routedHead != nil && isAttesterRoute && request.Epoch == n.routedEpoch {
+	isAttesterRoute := request.Kind == exchange.ProbeRoot || request.Endpoint == dutyset.AttesterEndpoint
+	if n.routedHead != nil && isAttesterRoute && request.Epoch == n.routedEpoch {
 		dutyHead = n.routedHead
 	}
 	switch kind := request.Kind; {
 	case kind == exchange.FetchGenesis:
-		return exchange.Response{Genesis: exchange.Genesis{Time: n.spec.GenesisTime, ValidatorsRoot: n.spec.GenesisValidatorsRoot}}
+		return exchange.Response{
+			Genesis: exchange.Genesis{Time: n.spec.GenesisTime, ValidatorsRoot: n.spec.GenesisValidatorsRoot},
+		}
 	case kind == exchange.FetchSpec:
 		parameters := exchange.Parameters(n.spec)
 		parameters.GenesisTime, parameters.GenesisValidatorsRoot = time.Time{}, duty.Root{}
@@ -297,7 +305,9 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		epoch := n.spec.EpochOf(n.head.slot)
 		epoch -= min(n.justifiedLag, epoch)
 		checkpoint := n.head.findLastBefore(n.spec.FirstSlot(epoch) + 1)
-		return exchange.Response{Root: checkpoint.getRoot(), Finality: exchange.Finality{JustifiedEpoch: epoch, IsOptimistic: n.isOptimistic}}
+		return exchange.Response{
+			Root: checkpoint.getRoot(), Finality: exchange.Finality{JustifiedEpoch: epoch, IsOptimistic: n.isOptimistic},
+		}
 	case kind == exchange.LookUpInState && n.lacksStateLookup:
 		return newFailure(exchange.StatusBadRequest)
 	case kind == exchange.LookUpInState && !n.hasState(request.StateRoot):
@@ -331,7 +341,10 @@ func getPublicKey(index duty.ValidatorIndex, isSwapped bool) duty.PublicKey {
 func (n *node) buildLookupResponse(request *exchange.Request) exchange.Response {
 	builder := dutyset.NewLookupBuilder(request.Registry)
 	for validator := range request.Registry.GetLookupIDs(request.Recheck) {
-		row := dutyset.LookupRow{Index: validator.Index, PublicKey: getPublicKey(validator.Index, n.swapsKeys || n.swapsLookupKeys), ExitEpoch: duty.FarFutureEpoch}
+		row := dutyset.LookupRow{
+			Index: validator.Index, PublicKey: getPublicKey(validator.Index, n.swapsKeys || n.swapsLookupKeys),
+			ExitEpoch: duty.FarFutureEpoch,
+		}
 		if row.Index == n.exitedIndex {
 			row.ExitEpoch = 1
 		}
@@ -393,7 +406,9 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 	builder := dutyset.NewBuilder(&n.spec, registry, request.Endpoint, request.Epoch)
 	if request.Endpoint == dutyset.SyncEndpoint && n.rejectedSyncIndex != 0 {
 		builder.ExcludeValidators([]duty.ValidatorIndex{n.rejectedSyncIndex})
-		validators = slices.DeleteFunc(validators, func(index duty.ValidatorIndex) bool { return index == n.rejectedSyncIndex })
+		validators = slices.DeleteFunc(validators, func(index duty.ValidatorIndex) bool {
+			return index == n.rejectedSyncIndex
+		})
 	}
 	for offset := range slotCount {
 		for _, index := range validators {

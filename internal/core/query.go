@@ -10,7 +10,9 @@ import (
 )
 
 // QueryDuty answers for one validator. elapsed is the current time on the Elapsed clock. It does not allocate.
-func (s *Snapshot) QueryDuty(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+func (s *Snapshot) QueryDuty(
+	elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
+) duty.Result {
 	index, isConfirmed := s.Registry.FindIndex(validator)
 	if !isConfirmed && s.isUnmanaged(validator) {
 		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
@@ -33,7 +35,9 @@ func (s *Snapshot) QueryDuty(elapsed clock.Instant, dutyType duty.Type, slot dut
 }
 
 // QueryDuties answers for all validators, or for one cluster's if clusterID is not empty.
-func (s *Snapshot) QueryDuties(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+func (s *Snapshot) QueryDuties(
+	elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, clusterID string,
+) duty.SetResult {
 	entry := s.findEntry(elapsed, dutyType, slot)
 	switch {
 	case entry.reason != "":
@@ -52,7 +56,9 @@ func (s *Snapshot) QueryDuties(elapsed clock.Instant, dutyType duty.Type, slot d
 	if view.Len() == 0 {
 		return duty.SetResult{Status: duty.NotAssigned, DependentRoot: entry.set.DependentRoot}
 	}
-	return duty.SetResult{Status: duty.Assigned, DependentRoot: entry.set.DependentRoot, Definitions: duty.NewDefinitionList(view)}
+	return duty.SetResult{
+		Status: duty.Assigned, DependentRoot: entry.set.DependentRoot, Definitions: duty.NewDefinitionList(view),
+	}
 }
 
 // findView returns the duties in slot of a cluster, or of all validators for key 0. It is nil while any is unknown.

@@ -22,13 +22,14 @@ type upstreamState struct {
 	lastFailure failure
 	// isDisconnected is true if the last request had no response, and hasFailedHead if the last one for the head failed.
 	isDisconnected, hasFailedHead bool
-	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been on
-	// that chain while it answered an earlier request, and be back for the proof.
+	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been
+	// on that chain while it answered an earlier request, and be back for the proof.
 	chainUnverifiedUntil clock.Instant
-	// otherChainAt is when the upstream last showed another chain. The saved batches of earlier attempts can be of that chain.
+	// otherChainAt is when the upstream last showed another chain. The saved batches of earlier attempts can be of that
+	// chain.
 	otherChainAt clock.Instant
-	// streamClosedAt is when an open stream last closed, and switchedAt when the first of that series did. switchProvenAt is when
-	// the upstream next showed this chain, or clock.Never until then.
+	// streamClosedAt is when an open stream last closed, and switchedAt when the first of that series did. switchProvenAt
+	// is when the upstream next showed this chain, or clock.Never until then.
 	streamClosedAt, switchedAt, switchProvenAt clock.Instant
 	// voidedResponses holds, for each kind of request, the last response that such a closed stream has voided.
 	voidedResponses [exchange.RequestKindCount]struct{ switchProvenAt, voidedAt clock.Instant }
@@ -122,9 +123,12 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	}
 }
 
-// getPrematureRetryTime reports whether the response is explained by an upstream whose clock had not reached the request's
-// boundary: a refusal, or proposers that were predicted from the previous boundary. readyAt is when it may have.
-func (m *Machine) getPrematureRetryTime(attempt *dispatch.Attempt, response *exchange.Response) (readyAt clock.Instant, isPremature bool) {
+// getPrematureRetryTime reports whether the response is explained by an upstream whose clock had not reached the
+// request's boundary: a refusal, or proposers that were predicted from the previous boundary. readyAt is when it may
+// have.
+func (m *Machine) getPrematureRetryTime(
+	attempt *dispatch.Attempt, response *exchange.Response,
+) (readyAt clock.Instant, isPremature bool) {
 	isRateLimit := response.StatusCode == exchange.StatusTooManyRequests || response.RetryAfter != 0
 	isRefusal := response.Err != nil && response.StatusCode != 0 && !isRateLimit
 	if m.spec == nil || (!isRefusal && !m.isPredictedProposerSet(attempt, response.Set)) {
@@ -134,7 +138,8 @@ func (m *Machine) getPrematureRetryTime(attempt *dispatch.Attempt, response *exc
 	// Earliest precedes every boundary while the wall clock is hours slow, and no refusal would back off.
 	earliest := m.now.Latest.Add(-min(m.now.Latest.Sub(m.now.Earliest), m.spec.SlotDuration))
 	earliestAtSending := earliest.Add(attempt.SentAt.Sub(m.now.Elapsed))
-	return m.now.GetInstant(m.now.Latest, start).Add(-m.config.MaxDrift), earliestAtSending.Add(-m.config.MaxDrift).Before(start)
+	return m.now.GetInstant(m.now.Latest,
+		start).Add(-m.config.MaxDrift), earliestAtSending.Add(-m.config.MaxDrift).Before(start)
 }
 
 // getRequestBoundary returns the epoch that must have started for an upstream to answer request.
@@ -149,15 +154,16 @@ func (m *Machine) getRequestBoundary(request *exchange.Request) duty.Epoch {
 	}
 }
 
-// recordRequestOutcome keeps the upstream's last failure for the status. A node that was disconnected has probably restarted.
-// Behind a proxy, that shows only as an error status for its head.
+// recordRequestOutcome keeps the upstream's last failure for the status. A node that was disconnected has probably
+// restarted. Behind a proxy, that shows only as an error status for its head.
 func (m *Machine) recordRequestOutcome(attempt *dispatch.Attempt, response *exchange.Response, advice exchange.Advice) {
 	u := &m.upstreams[attempt.Upstream]
 	if u.isDisconnected && response.Err == nil {
 		u.stream.backoff = dispatch.Backoff{}
 		m.identity.RequestSpec(attempt.Upstream, m.now.Elapsed)
 	}
-	if attempt.Kind == exchange.FetchHead && response.StatusCode != exchange.StatusTooManyRequests && advice != exchange.Continue {
+	if attempt.Kind == exchange.FetchHead && response.StatusCode != exchange.StatusTooManyRequests &&
+		advice != exchange.Continue {
 		if u.hasFailedHead && response.Err == nil {
 			m.identity.RequestSpec(attempt.Upstream, m.now.Elapsed)
 		}

@@ -23,7 +23,9 @@ func TestResumedLookupIsRepeatedAfterAPossibleSwitch(t *testing.T) {
 	}{
 		"no switch":     {[]string{"advance 20s"}, false},
 		"closed stream": {[]string{"close-stream 0", "advance 20s"}, true},
-		"other genesis": {[]string{"set 0 genesis=2 head=x340", "advance 20s", "set 0 genesis=1 head=a342", "advance 20s"}, true},
+		"other genesis": {
+			[]string{"set 0 genesis=2 head=x340", "advance 20s", "set 0 genesis=1 head=a342", "advance 20s"}, true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := &host{}
@@ -32,11 +34,14 @@ func TestResumedLookupIsRepeatedAfterAPossibleSwitch(t *testing.T) {
 			h.runLines("reject 429 validators", "release")
 			h.runLines(test.lines...)
 			h.runLines("reset", "accept", "advance 20s", "expect-lookup 6 active,6")
-			lookups := slices.DeleteFunc(h.requests, func(r exchange.Request) bool { return r.Kind != exchange.LookUpValidators })
+			lookups := slices.DeleteFunc(h.requests, func(r exchange.Request) bool {
+				return r.Kind != exchange.LookUpValidators
+			})
 			if len(lookups) == 0 || lookups[0].Progress == nil {
 				t.Fatalf("the lookups are %+v, expected one that resumes the first batch", lookups)
 			}
-			if isRepeated := slices.ContainsFunc(lookups, func(r exchange.Request) bool { return r.Progress == nil }); isRepeated != test.isRepeated {
+			isRepeated := slices.ContainsFunc(lookups, func(r exchange.Request) bool { return r.Progress == nil })
+			if isRepeated != test.isRepeated {
 				t.Errorf("the repetition of the first batch is %t, expected %t", isRepeated, test.isRepeated)
 			}
 		})

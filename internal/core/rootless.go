@@ -12,8 +12,8 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// A lookup and a sync committee name no root. They count as being of their upstream's branch, so they follow the vote on
-// the root of the current epoch's attestations.
+// A lookup and a sync committee name no root. They count as being of their upstream's branch, so they follow the vote
+// on the root of the current epoch's attestations.
 
 // admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered, and the
 // upstream wins the vote. Its omissions also wait for an omissionCheck.
@@ -97,11 +97,13 @@ func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Reque
 	}
 }
 
-// admitSyncSet admits a sync committee once its upstream has shown the chain and wins the vote. That proof does not cover
-// one request that a proxy has sent to another chain, so the upstream must also repeat a committee that is not in use yet.
+// admitSyncSet admits a sync committee once its upstream has shown the chain and wins the vote. That proof does not
+// cover one request that a proxy has sent to another chain, so the upstream must also repeat a committee that is not in
+// use yet.
 func (m *Machine) admitSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	upstream, since := attempt.Upstream, m.now.Elapsed
-	if held := m.schedule.FindSet(attempt.Endpoint, attempt.Epoch); m.coversAllValidators(held) && held != nil && held.HasSameSyncCommittee(set) {
+	held := m.schedule.FindSet(attempt.Endpoint, attempt.Epoch)
+	if m.coversAllValidators(held) && held != nil && held.HasSameSyncCommittee(set) {
 		since = 0 // It only confirms the committee in use.
 	}
 	check := &branchCheck{since: m.now.Elapsed, dueAt: attempt.GetDueTime()}
@@ -122,8 +124,8 @@ func (m *Machine) admitSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	m.admitInput(input)
 }
 
-// canChangeSyncCommittee reports whether event is a reorg of that depth. A committee is fixed one period before its first epoch,
-// and is fetched one epoch ahead.
+// canChangeSyncCommittee reports whether event is a reorg of that depth. A committee is fixed one period before its
+// first epoch, and is fetched one epoch ahead.
 func (m *Machine) canChangeSyncCommittee(event *exchange.Event) bool {
 	if event.Kind != exchange.ChainReorg || m.spec == nil {
 		return false
@@ -132,8 +134,9 @@ func (m *Machine) canChangeSyncCommittee(event *exchange.Event) bool {
 	return uint64(ancestorEpoch)+m.spec.EpochsPerSyncCommitteePeriod <= uint64(m.spec.EpochOf(m.getSlot()))
 }
 
-// noteClosedStream voids the rootless requests that are sent to upstream until it has shown the chain again. The address can lead
-// to another chain for less time than a proof takes. A stream that keeps closing must not starve a slow response.
+// noteClosedStream voids the rootless requests that are sent to upstream until it has shown the chain again. The
+// address can lead to another chain for less time than a proof takes. A stream that keeps closing must not starve a
+// slow response.
 func (m *Machine) noteClosedStream(upstream int) {
 	u := &m.upstreams[upstream]
 	if u.streamClosedAt == 0 || m.now.Elapsed >= u.streamClosedAt.Add(exchange.RequestTimeout) {
@@ -142,18 +145,20 @@ func (m *Machine) noteClosedStream(upstream int) {
 	u.streamClosedAt = m.now.Elapsed
 }
 
-// precedesSwitchProof reports whether the first batch of attempt was requested before its upstream showed the chain after a closed stream.
+// precedesSwitchProof reports whether the first batch of attempt was requested before its upstream showed the chain
+// after a closed stream.
 func (m *Machine) precedesSwitchProof(attempt *dispatch.Attempt) bool {
 	provenAt := m.upstreams[attempt.Upstream].switchProvenAt
 	return provenAt != clock.Never && attempt.GetStartTime() < provenAt
 }
 
-// voidResponse reports whether the response to attempt is dropped for preceding that proof, and records it. The repetition
-// of a voided request is kept: a lookup in many batches can outlast every connection of the stream.
+// voidResponse reports whether the response to attempt is dropped for preceding that proof, and records it. The
+// repetition of a voided request is kept: a lookup in many batches can outlast every connection of the stream.
 func (m *Machine) voidResponse(attempt *dispatch.Attempt) bool {
 	u := &m.upstreams[attempt.Upstream]
 	last := &u.voidedResponses[attempt.Kind]
-	isRepetition := last.voidedAt != 0 && last.switchProvenAt <= attempt.GetStartTime() && attempt.GetStartTime() < last.voidedAt.Add(exchange.RequestTimeout)
+	isRepetition := last.voidedAt != 0 && last.switchProvenAt <= attempt.GetStartTime() &&
+		attempt.GetStartTime() < last.voidedAt.Add(exchange.RequestTimeout)
 	if isRepetition || !m.precedesSwitchProof(attempt) {
 		return false
 	}
@@ -172,7 +177,8 @@ func (m *Machine) updateSwitchProofs() {
 
 // reviewRootlessData applies the last vote to the lookup and the sync committees.
 func (m *Machine) reviewRootlessData() {
-	for upstream := 0; len(m.votes) > 0 && m.votes[0].replacedAt == m.now.Elapsed && upstream < len(m.upstreams); upstream++ {
+	for upstream := 0; len(m.votes) > 0 && m.votes[0].replacedAt == m.now.Elapsed &&
+		upstream < len(m.upstreams); upstream++ {
 		if s := &m.upstreams[upstream].stream; s.state != streamOpen || s.silentSince != 0 {
 			m.schedule.RepeatSyncVotes(upstream, m.now.Elapsed) // No event tells the depth of this reorg.
 		}
@@ -187,14 +193,17 @@ func (m *Machine) hasLostVote(upstream int) bool {
 		return false
 	}
 	choice, state := &m.votes[0].choice, m.votes[0].election.Reports[upstream].LeaseState
-	return choice.IsDecided && !choice.Supporters.Contains(upstream) && (state == chainview.Leased || state == chainview.Absent)
+	return choice.IsDecided && !choice.Supporters.Contains(upstream) &&
+		(state == chainview.Leased || state == chainview.Absent)
 }
 
-// getOutvotedUpstreams returns the upstreams that have lost the vote with another final root, and so are not merely behind.
+// getOutvotedUpstreams returns the upstreams that have lost the vote with another final root, and so are not merely
+// behind.
 func (m *Machine) getOutvotedUpstreams() (upstreams quorum.UpstreamSet) {
 	for upstream := 0; len(m.votes) > 0 && upstream < len(m.upstreams); upstream++ {
 		report := &m.votes[0].election.Reports[upstream]
-		if m.hasLostVote(upstream) && report.LeaseState == chainview.Leased && report.IsFinal && report.Root != m.votes[0].choice.Root {
+		if m.hasLostVote(upstream) && report.LeaseState == chainview.Leased && report.IsFinal &&
+			report.Root != m.votes[0].choice.Root {
 			upstreams |= 1 << upstream
 		}
 	}

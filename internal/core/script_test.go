@@ -16,7 +16,8 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-var seedCount = flag.Uint64("seeds", 4, "number of seeds with which each script runs, so that no expectation depends on one draw of jitter")
+var seedCount = flag.Uint64("seeds", 4,
+	"number of seeds with which each script runs, so that no expectation depends on one draw of jitter")
 
 // script is a section of a file in testdata. testdata/README.md describes the format.
 type script struct {
@@ -54,7 +55,8 @@ func readScripts(path string) (scripts []*script) {
 			scripts = append(scripts, &script{name: fields[1], cases: [][]string{nil}})
 		case fields[0] == "case":
 			s := scripts[len(scripts)-1]
-			s.cases = append(slices.DeleteFunc(s.cases, func(variables []string) bool { return variables == nil }), strings.Split(text[len("case"):], ";"))
+			s.cases = append(slices.DeleteFunc(s.cases, func(variables []string) bool { return variables == nil }),
+				strings.Split(text[len("case"):], ";"))
 		default:
 			s := scripts[len(scripts)-1]
 			s.lines = append(s.lines, scriptLine{fmt.Sprintf("%s:%d", path, index+1), text})
@@ -75,7 +77,9 @@ func runScript(t *testing.T, s *script, variables []string, seed uint64) (hasPas
 		}
 	}()
 	for _, line = range s.lines {
-		fields := strings.Fields(os.Expand(line.text, func(name string) string { return strings.TrimSpace(variables[parseInt(name)-1]) }))
+		fields := strings.Fields(os.Expand(line.text, func(name string) string {
+			return strings.TrimSpace(variables[parseInt(name)-1])
+		}))
 		if len(fields) == 0 {
 			continue
 		}
@@ -150,7 +154,9 @@ func parseValidators(arguments []string) (validators []duty.Validator) {
 // selector holds terms of the form [!][NODES:]KIND[/EPOCH]. The last term that matches a request decides.
 type selector []string
 
-var termPattern = regexp.MustCompile(`^(!?)(?:([\d,]+):)?(all|genesis|spec|head|header_by_root|state_lookup|probe|validators|finality|duties|proposer|attester|sync|ptc)(?:/(\d+))?$`)
+var termPattern = regexp.MustCompile(
+	`^(!?)(?:([\d,]+):)?(all|genesis|spec|head|header_by_root|state_lookup|probe|validators|finality|duties|proposer|attester|sync|ptc)(?:/(\d+))?$`,
+)
 
 func (s selector) matches(request *exchange.Request) (isSelected bool) {
 	for _, term := range s {
@@ -159,8 +165,10 @@ func (s selector) matches(request *exchange.Request) (isSelected bool) {
 			panic("invalid selector " + term)
 		}
 		nodes, kind, epoch := parts[2], parts[3], parts[4]
-		isKind := kind == "all" || kind == request.Kind.String() || (request.Kind == exchange.FetchDuties && kind == request.Endpoint.String())
-		if isKind && (nodes == "" || slices.Contains(parseIntList(nodes), request.Upstream)) && (epoch == "" || duty.Epoch(parseInt(epoch)) == request.Epoch) {
+		isKind := kind == "all" || kind == request.Kind.String() ||
+			(request.Kind == exchange.FetchDuties && kind == request.Endpoint.String())
+		if isKind && (nodes == "" || slices.Contains(parseIntList(nodes), request.Upstream)) &&
+			(epoch == "" || duty.Epoch(parseInt(epoch)) == request.Epoch) {
 			isSelected = parts[1] == ""
 		}
 	}

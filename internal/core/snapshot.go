@@ -60,7 +60,8 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 	return &Snapshot{content: content{Registry: registry}}
 }
 
-// getForkLeaseEnd returns the last end of a lease among the supporters whose spec is current, or zero. It requires a vote.
+// getForkLeaseEnd returns the last end of a lease among the supporters whose spec is current, or zero. It requires a
+// vote.
 func (m *Machine) getForkLeaseEnd() (leaseEnd clock.Instant) {
 	for upstream := range m.upstreams {
 		if m.getSupporters().Contains(upstream) && m.identity.IsSpecCurrent(upstream) {
@@ -72,7 +73,10 @@ func (m *Machine) getForkLeaseEnd() (leaseEnd clock.Instant) {
 
 // updateSnapshot emits a new snapshot if the step changed it.
 func (m *Machine) updateSnapshot() {
-	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0}}
+	next := Snapshot{
+		Version: m.snapshot.Version,
+		content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0},
+	}
 	if m.spec != nil {
 		next.ReportedSpec, _ = m.identity.GetReportedSpec()
 	}

@@ -70,7 +70,9 @@ func (m *Machine) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) 
 
 func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 	u := &m.upstreams[index]
-	status := duty.UpstreamStatus{Name: m.config.UpstreamNames[index], State: m.getUpstreamState(index), StreamOpen: u.stream.state == streamOpen}
+	status := duty.UpstreamStatus{
+		Name: m.config.UpstreamNames[index], State: m.getUpstreamState(index), StreamOpen: u.stream.state == streamOpen,
+	}
 	if m.views != nil {
 		status.HeadSlot, status.DependentRoot = m.views.GetHead(index).Slot, m.getAttesterRoot(index).Root
 	}
@@ -87,8 +89,13 @@ func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 			spec.SlotSchedule.ListStartedChanges(duty.FarFutureEpoch),
 			m.spec.SlotSchedule.ListStartedChanges(duty.FarFutureEpoch))
 	case spec.FuluForkEpoch != m.spec.FuluForkEpoch || spec.GloasForkEpoch != m.spec.GloasForkEpoch:
-		status.LastError = fmt.Sprintf("FULU_FORK_EPOCH is %d and GLOAS_FORK_EPOCH is %d, but the beacon nodes' vote gives %d and %d",
-			spec.FuluForkEpoch, spec.GloasForkEpoch, m.spec.FuluForkEpoch, m.spec.GloasForkEpoch)
+		status.LastError = fmt.Sprintf(
+			"FULU_FORK_EPOCH is %d and GLOAS_FORK_EPOCH is %d, but the beacon nodes' vote gives %d and %d",
+			spec.FuluForkEpoch,
+			spec.GloasForkEpoch,
+			m.spec.FuluForkEpoch,
+			m.spec.GloasForkEpoch,
+		)
 	}
 	return status
 }
@@ -97,13 +104,15 @@ func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
 	u, report := &m.upstreams[index], m.getAttesterRoot(index)
 	isLeased := report.LeaseState == chainview.Leased
 	switch {
-	case m.identity.GetState(index) == identity.Foreign || (len(m.votes) > 0 && m.identity.IsOnOtherFork(index, m.getEpoch())):
+	case m.identity.GetState(index) == identity.Foreign ||
+		(len(m.votes) > 0 && m.identity.IsOnOtherFork(index, m.getEpoch())):
 		return duty.UpstreamOtherChain
 	case !isLeased && (u.isDisconnected || (u.lastFailure.err != nil && (report.Root.IsZero() || report.IsFailing))):
 		return duty.UpstreamUnreachable
 	case report.Root.IsZero():
 		return duty.UpstreamConnecting
-	case report.LeaseState == chainview.Absent || (!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.InvalidatedAt).Add(chainview.AnswerTimeout)):
+	case report.LeaseState == chainview.Absent ||
+		(!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.InvalidatedAt).Add(chainview.AnswerTimeout)):
 		return duty.UpstreamSlow
 	case report.Optimism == chainview.Optimistic:
 		return duty.UpstreamSyncing
@@ -119,18 +128,23 @@ func (m *Machine) appendUpstreamWarnings(warnings []duty.Warning) []duty.Warning
 		warnings = append(warnings, duty.Warning{Kind: duty.WarningSplit, Message: split})
 	}
 	if age := m.getHeadAge(); age >= quorum.LagLimit {
-		warnings = append(warnings, duty.Warning{Kind: duty.WarningOldHead, Message: fmt.Sprintf("the head of the chain in use is %d slots old", age)})
+		warnings = append(warnings,
+			duty.Warning{Kind: duty.WarningOldHead, Message: fmt.Sprintf("the head of the chain in use is %d slots old", age)})
 	}
 	for index, name := range m.config.UpstreamNames {
 		s := &m.upstreams[index].stream
 		// Without a stream a lease lapses briefly, as at each epoch boundary, so the warning cannot depend on it.
-		if state := m.getUpstreamState(index); state == duty.UpstreamConnecting || state == duty.UpstreamUnreachable || state == duty.UpstreamOtherChain {
+		state := m.getUpstreamState(index)
+		if state == duty.UpstreamConnecting || state == duty.UpstreamUnreachable || state == duty.UpstreamOtherChain {
 			continue
 		}
 		if s.silentSince != 0 && m.now.Elapsed >= s.silentSince.Add(m.spec.SlotDuration) {
-			warnings = append(warnings, duty.Warning{Kind: duty.WarningStreamClosed, Message: name + ": the event stream does not announce new blocks"})
+			warnings = append(warnings,
+				duty.Warning{Kind: duty.WarningStreamClosed, Message: name + ": the event stream does not announce new blocks"})
 		} else if s.err != nil {
-			warnings = append(warnings, duty.Warning{Kind: duty.WarningStreamClosed, Message: fmt.Sprintf("%s: no event since the stream closed: %v", name, s.err)})
+			warnings = append(warnings, duty.Warning{
+				Kind: duty.WarningStreamClosed, Message: fmt.Sprintf("%s: no event since the stream closed: %v", name, s.err),
+			})
 		}
 	}
 	return warnings
@@ -154,7 +168,8 @@ func (m *Machine) describeSplit() string {
 				roots = append(roots, fmt.Sprintf("%s has %s", m.config.UpstreamNames[upstream], report.Root))
 			}
 		}
-		return fmt.Sprintf("the last block before epoch %d is taken to be %s; %s", v.boundary, v.choice.Root, strings.Join(roots, ", "))
+		return fmt.Sprintf("the last block before epoch %d is taken to be %s; %s",
+			v.boundary, v.choice.Root, strings.Join(roots, ", "))
 	}
 	return ""
 }
@@ -209,10 +224,13 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 		reasons = append(reasons, "clock: "+cmp.Or(m.clock.GetStatus().Suspect, waiting))
 	}
 	if !m.identity.IsBound() || !m.identity.IsSlotDurationProven() {
-		reasons = append(reasons, fmt.Sprintf("starting: no beacon node has shown a recent head that fits its slot duration of %s", m.spec.SlotDuration))
+		reasons = append(reasons,
+			fmt.Sprintf("starting: no beacon node has shown a recent head that fits its slot duration of %s",
+				m.spec.SlotDuration))
 	}
 	if age := m.getHeadAge(); uint64(age) > m.spec.SlotsPerEpoch {
-		reasons = append(reasons, fmt.Sprintf("old_head: the head of the chain in use is %d slots old, so the duties may not be the chain's", age))
+		reasons = append(reasons,
+			fmt.Sprintf("old_head: the head of the chain in use is %d slots old, so the duties may not be the chain's", age))
 	}
 	if len(m.schedule.GetRegistry().GetIndices()) == 0 && !m.schedule.IsLookupCurrent() {
 		reasons = append(reasons, "validators: the lookup has not finished")
@@ -220,26 +238,30 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 	return reasons
 }
 
-// listUnresolvedEndpoints names the sets of the current epoch for which firing lacks a duty. A set that is only unverified
-// fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once its fence has ended,
-// or has barred only attestations for the time of a lease.
+// listUnresolvedEndpoints names the sets of the current epoch for which firing lacks a duty. A set that is only
+// unverified fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once
+// its fence has ended, or has barred only attestations for the time of a lease.
 func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
 	if len(m.votes) == 0 || len(m.schedule.GetRegistry().GetIndices()) == 0 {
 		return nil
 	}
 	status, epoch := m.firer.GetStatus(), m.getEpoch()
-	hasAddedValidators := status.PrecedesHandover || slices.ContainsFunc(status.Fences, func(fence firing.FenceStatus) bool {
-		return !fence.IsGlobal && m.now.Estimate.Before(fence.ProposalEnd.Add(m.views.GetLeaseDuration()))
-	})
+	hasAddedValidators := status.PrecedesHandover ||
+		slices.ContainsFunc(status.Fences, func(fence firing.FenceStatus) bool {
+			return !fence.IsGlobal && m.now.Estimate.Before(fence.ProposalEnd.Add(m.views.GetLeaseDuration()))
+		})
 	for endpoint := range dutyset.EndpointCount {
 		// A set that depends on the epoch's own boundary cannot be fetched before the epoch, and is not due until then.
 		dependency := dutytable.GetDependency(m.spec, endpoint, epoch)
-		if !dependency.Exists || dependency.Boundary == epoch && epoch > 0 && m.now.Earliest.Before(m.spec.EpochStart(epoch)) {
+		if !dependency.Exists ||
+			dependency.Boundary == epoch && epoch > 0 && m.now.Earliest.Before(m.spec.EpochStart(epoch)) {
 			continue
 		}
 		entry := m.schedule.FindEntry(endpoint, epoch)
-		awaitsUpstreams := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout || entry.Choice != nil && entry.Choice.State == quorum.Suspended
-		if entry.Set == nil || awaitsUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0 || !hasAddedValidators && !m.coversAllValidators(entry.Set) {
+		awaitsUpstreams := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout ||
+			entry.Choice != nil && entry.Choice.State == quorum.Suspended
+		if entry.Set == nil || awaitsUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0 ||
+			!hasAddedValidators && !m.coversAllValidators(entry.Set) {
 			endpoints = append(endpoints, endpoint)
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// The actor stores the sets of an ended epoch after those of the machine. Before Fulu, the proposers of epoch 10 and the attesters
-// of epoch 11 depend on one root.
+// The actor stores the sets of an ended epoch after those of the machine. Before Fulu, the proposers of epoch 10 and
+// the attesters of epoch 11 depend on one root.
 func TestSetOfAnEndedEpochRestoresNoReplacedRoot(t *testing.T) {
 	for name, test := range map[string]struct{ command, expected string }{
 		"refetched":     {"release", "352=b319"},

@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// A root is opaque, so a duty response cannot show that it names the root of the right boundary. A root is tested once a
-// header, a head event or the store does.
+// A root is opaque, so a duty response cannot show that it names the root of the right boundary. A root is tested once
+// a header, a head event or the store does.
 //
 // Invariant: an untested root is usable only while no evidence is against it, and no test is expected.
 

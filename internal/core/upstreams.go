@@ -29,7 +29,10 @@ func (m *Machine) replaceUpstreams(names []string) {
 	for index, old := range m.votes {
 		m.votes[index] = newVote(old.boundary, len(names))
 		if old.choice.State != quorum.Suspended { // The evidence against a suspended root is lost with the views.
-			m.votes[index].choice = quorum.Choice{Root: old.choice.Root, IsFinal: old.choice.IsFinal, IsRestored: old.choice.IsRestored, Ancestor: old.choice.Ancestor}
+			m.votes[index].choice = quorum.Choice{
+				Root: old.choice.Root, IsFinal: old.choice.IsFinal, IsRestored: old.choice.IsRestored,
+				Ancestor: old.choice.Ancestor,
+			}
 		}
 	}
 	if len(m.votes) > 0 {

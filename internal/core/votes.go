@@ -109,22 +109,24 @@ func (m *Machine) getAttesterRoot(upstream int) chainview.UpstreamRoot {
 	return m.views.GetUpstreamRoot(upstream, m.getAttesterBoundary())
 }
 
-// updateReturningUpstreams must precede hasVoteOnParameters. An upstream's fork schedule can exclude all others from the vote on
-// the roots, so after an absence it counts only once that upstream can confirm each root itself.
+// updateReturningUpstreams must precede hasVoteOnParameters. An upstream's fork schedule can exclude all others from
+// the vote on the roots, so after an absence it counts only once that upstream can confirm each root itself.
 func (m *Machine) updateReturningUpstreams() {
 	for upstream := range m.upstreams {
 		u, earlier, later := &m.upstreams[upstream], m.getAttesterRoot(upstream).LeaseState, chainview.Leased
 		if u.isReturning {
 			later = m.views.GetUpstreamRoot(upstream, m.getEpoch()).LeaseState
 		}
-		u.isReturning = earlier == chainview.Absent || (u.isReturning && (earlier != chainview.Leased || later != chainview.Leased))
+		u.isReturning = earlier == chainview.Absent ||
+			(u.isReturning && (earlier != chainview.Leased || later != chainview.Leased))
 	}
 }
 
 // hasVoteOnParameters reports whether the upstream answers and keeps up, whichever fork schedule it follows.
 func (m *Machine) hasVoteOnParameters(upstream int) bool {
 	report := m.getAttesterRoot(upstream)
-	isLagging := report.LeaseState == chainview.Leased && report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
+	isLagging := report.LeaseState == chainview.Leased &&
+		report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
 	return !m.upstreams[upstream].isReturning && report.Optimism != chainview.Optimistic && !isLagging
 }
 
@@ -152,7 +154,8 @@ func (m *Machine) getAgreeingUpstreams() quorum.UpstreamSet {
 // newest boundary.
 func (m *Machine) getNewestHead(upstreams quorum.UpstreamSet) (newest duty.Block) {
 	for upstream := range m.upstreams {
-		if head := m.views.GetHead(upstream); upstreams.Contains(upstream) && head.Slot > newest.Slot && !m.isOutvoted(upstream) {
+		head := m.views.GetHead(upstream)
+		if upstreams.Contains(upstream) && head.Slot > newest.Slot && !m.isOutvoted(upstream) {
 			newest = duty.Block{Slot: head.Slot, Root: head.Block}
 		}
 	}

@@ -63,7 +63,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, d.api)) })
 	group.Go(func() error { return d.runScheduler(groupContext, signals) })
-	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval, d.reloader.credentials.reloadFiles)
+	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval,
+		d.reloader.credentials.reloadFiles)
 	if d.beaconListener != nil {
 		group.Go(func() error { return d.serveBeaconAPI(groupContext) })
 	}
@@ -136,7 +137,8 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	if err := runUntilCancelled(ctx, d.createScheduler); err != nil || ctx.Err() != nil {
 		return err
 	}
-	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url", d.reloader.credentials.formatURL(d.listener),
+	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url",
+		d.reloader.credentials.formatURL(d.listener),
 		"data_dir", d.options.Scheduler.DataDir)
 	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloads.requestReload(ctx) }) // The result is logged.
 	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)
@@ -152,7 +154,8 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	case <-current.Started():
 	default:
 		// No upstream has been asked yet, so a wrong chain is a conflict between --network and --data-dir.
-		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) || (err != nil && d.options.checkDirectories() != nil) {
+		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) ||
+			(err != nil && d.options.checkDirectories() != nil) {
 			return err
 		}
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 // With thousands of streams, a garbage collection takes about as long as the delivery of one event to all of them, and
-// one that overlaps a delivery sets the tail of the lag. So a collection that is near runs before each due time instead.
-// See journal/peak-load.md.
+// one that overlaps a delivery sets the tail of the lag. So a collection that is near runs before each due time
+// instead. See journal/peak-load.md.
 const (
 	// minEarlyCollectionStreamCount streams make a collection take about 10 ms.
 	minEarlyCollectionStreamCount = 2000
@@ -73,7 +73,9 @@ func sleepUntil(ctx context.Context, instant time.Time) bool {
 
 // collectIfNear collects if a third of the heap's headroom is used. The runtime would start at 70% or later.
 func collectIfNear() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+	}
 	metrics.Read(samples)
 	liveBytes, goalBytes, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 	if heapBytes > liveBytes+(max(goalBytes, liveBytes)-liveBytes)/3 {

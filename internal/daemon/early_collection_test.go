@@ -24,7 +24,9 @@ func TestCollectionsPrecedeEachGroupOfDueTimesOnlyWithManyStreams(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const slotCount, offsetLead = 5, 100 * millisecond
-				spec := &duty.ChainSpec{GenesisTime: time.Now(), SlotDuration: test.slotDuration, SlotsPerEpoch: 32, GloasForkEpoch: duty.FarFutureEpoch}
+				spec := &duty.ChainSpec{
+					GenesisTime: time.Now(), SlotDuration: test.slotDuration, SlotsPerEpoch: 32, GloasForkEpoch: duty.FarFutureEpoch,
+				}
 				spec.Offsets[duty.Attester] = test.slotDuration/3 - offsetLead
 				spec.Offsets[duty.Aggregator] = 2*test.slotDuration/3 - offsetLead
 				getStatus := func() duty.NodeStatus {
@@ -36,7 +38,9 @@ func TestCollectionsPrecedeEachGroupOfDueTimesOnlyWithManyStreams(t *testing.T) 
 				ctx, cancel := context.WithTimeout(t.Context(), slotCount*test.slotDuration)
 				defer cancel()
 				var offsets []time.Duration
-				collectBeforeDueTimes(ctx, getStatus, func() { offsets = append(offsets, time.Since(spec.GenesisTime)%test.slotDuration) })
+				collectBeforeDueTimes(ctx, getStatus, func() {
+					offsets = append(offsets, time.Since(spec.GenesisTime)%test.slotDuration)
+				})
 				if !slices.Equal(offsets, slices.Repeat(test.expected, slotCount)) {
 					t.Errorf("collections at the offsets %v, expected %v in each of %d slots", offsets, test.expected, slotCount)
 				}

@@ -64,7 +64,9 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 		"url", d.reloader.credentials.formatURL(d.listener))
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, api)) })
 	group.Go(func() error { return markTransient(d.gateway.Run(groupContext)) })
-	go handleSignals(groupContext, signals.validators, func() { _, _ = reloads.requestReload(ctx) }) // The result is logged.
+	go handleSignals(groupContext, signals.validators, func() {
+		_, _ = reloads.requestReload(ctx)
+	}) // The result is logged.
 	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval, d.reloadCredentials)
 	go handleSignals(groupContext, signals.faults, func() { d.reloader.logFaultReload(d.gateway.ReloadFaults()) })
 	if err := notifyReady(); err != nil {

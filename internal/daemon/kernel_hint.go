@@ -11,9 +11,11 @@ import (
 )
 
 // logKernelSourceHint says what the kernel time source would gain, if there is no source and the host is synchronized.
-// processStatusPath is /proc/self/status. A seccomp filter, such as systemd's SystemCallFilter=@system-service, can kill
-// a process for the adjtimex call in readKernelState, so it is made only if that file shows no filter.
-func logKernelSourceHint(logger *slog.Logger, config *scheduler.Config, processStatusPath string, readKernelState func() clock.KernelState) {
+// processStatusPath is /proc/self/status. A seccomp filter, such as systemd's SystemCallFilter=@system-service, can
+// kill a process for the adjtimex call in readKernelState, so it is made only if that file shows no filter.
+func logKernelSourceHint(
+	logger *slog.Logger, config *scheduler.Config, processStatusPath string, readKernelState func() clock.KernelState,
+) {
 	processStatus, _ := os.ReadFile(processStatusPath) // Without the file, a filter cannot be excluded.
 	if len(config.TimeSources) > 0 || !bytes.Contains(processStatus, []byte("Seccomp:\t0\n")) {
 		return

@@ -26,12 +26,15 @@ func TestStartWithoutTimeSourcesOnASynchronizedHostLogsTheGain(t *testing.T) {
 	} {
 		var output strings.Builder
 		statusPath := harness.WriteFile(t, t.TempDir(), "status", "Name:\tdutyd\nSeccomp:\t"+test.seccompMode+"\n")
-		logKernelSourceHint(slog.New(slog.NewTextHandler(&output, nil)), &scheduler.Config{TimeSources: test.sources}, statusPath, func() clock.KernelState {
-			if test.seccompMode != "0" {
-				t.Errorf("%s: adjtimex was called", name)
-			}
-			return clock.KernelState{MaxError: 10 * time.Millisecond, PendingCorrection: -2 * time.Millisecond, Err: test.kernelErr}
-		})
+		logKernelSourceHint(slog.New(slog.NewTextHandler(&output, nil)), &scheduler.Config{TimeSources: test.sources},
+			statusPath, func() clock.KernelState {
+				if test.seccompMode != "0" {
+					t.Errorf("%s: adjtimex was called", name)
+				}
+				return clock.KernelState{
+					MaxError: 10 * time.Millisecond, PendingCorrection: -2 * time.Millisecond, Err: test.kernelErr,
+				}
+			})
 		if !strings.Contains(output.String(), test.expected) || (test.expected == "") != (output.Len() == 0) {
 			t.Errorf("%s: log %q, expected %q", name, &output, test.expected)
 		}

@@ -37,8 +37,10 @@ func TestBlockedLogOutputDropsLinesAndBoundsShutdown(t *testing.T) {
 				synctest.Wait()
 			}
 			writer.flushAndStop()
-			if elapsed, dropCount := time.Since(start), writer.droppedCount.Load(); elapsed > logFlushTimeout || dropCount != expectedDropCount {
-				t.Errorf("%d lines took %s and dropped %d, expected at most %s and %d", lineCount, elapsed, dropCount, logFlushTimeout, expectedDropCount)
+			elapsed, dropCount := time.Since(start), writer.droppedCount.Load()
+			if elapsed > logFlushTimeout || dropCount != expectedDropCount {
+				t.Errorf("%d lines took %s and dropped %d, expected at most %s and %d",
+					lineCount, elapsed, dropCount, logFlushTimeout, expectedDropCount)
 			}
 		})
 	}

@@ -50,7 +50,9 @@ func TestManualListsEveryMetric(t *testing.T) {
 	})
 	observer := telemetry.New(slog.New(slog.DiscardHandler), func() duty.NodeStatus {
 		return duty.NodeStatus{
-			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{{Type: duty.Attester, DependentRoot: duty.Root{1}}, {Type: duty.Proposer, DependentRoot: duty.Root{2}}},
+			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{
+				{Type: duty.Attester, DependentRoot: duty.Root{1}}, {Type: duty.Proposer, DependentRoot: duty.Root{2}},
+			},
 			Clock: duty.ClockStatus{Sources: []duty.TimeSourceStatus{{State: duty.TimeSourceSelected}}},
 		}
 	})

@@ -37,7 +37,10 @@ func (w *gaugeWriter) writeSample(labelName, labelValue string, value int) {
 
 // writeMetrics gives a token with clusters only their series, and the two that say whether those are current.
 func (r *quorumReport) writeMetrics(output io.Writer, grant *access.Grant) error {
-	w := &gaugeWriter{Writer: bufio.NewWriterSize(output, metricsBufferBytes), escaper: strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)}
+	w := &gaugeWriter{
+		Writer:  bufio.NewWriterSize(output, metricsBufferBytes),
+		escaper: strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`),
+	}
 	w.startGauge("complete", "0 if the report can lack a cluster or its margin. The log says why.")
 	fmt.Fprintln(w, w.name, convertBoolToGauge(r.isComplete))
 	w.startGauge("report_age_seconds", "Time since the requests of the report began.")
@@ -60,7 +63,8 @@ func (r *quorumReport) writeMetrics(output io.Writer, grant *access.Grant) error
 	writeClusters(func(c *inspect.Cluster) (int, bool) { return c.Margin, hasMargin(c) })
 	w.startGauge("dissenting_operators", "Operators of the cluster that are not on its most common chain and root.")
 	writeClusters(func(c *inspect.Cluster) (int, bool) { return len(c.Dissenting), hasMargin(c) })
-	w.startGauge("operators_without_signer", "Operators of the cluster at which no signer receives some of its duties. Absent if there is none.")
+	w.startGauge("operators_without_signer",
+		"Operators of the cluster at which no signer receives some of its duties. Absent if there is none.")
 	writeClusters(func(c *inspect.Cluster) (int, bool) { return len(c.WithoutSigner), len(c.WithoutSigner) > 0 })
 	return w.Flush()
 }

@@ -64,7 +64,8 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 		r.logger.Error("reload failed, the previous validator list stays in use", "error", err)
 		return changes, fmt.Errorf("%w; the previous validator list stays in use", err)
 	}
-	r.logger.Info("validators reloaded", "total", current.GetStatus().Validators.Total, "added", len(changes.Added), "removed", len(changes.Removed), "pending", len(changes.Pending))
+	r.logger.Info("validators reloaded", "total", current.GetStatus().Validators.Total, "added", len(changes.Added),
+		"removed", len(changes.Removed), "pending", len(changes.Pending))
 	changes.RestartRequired = r.reloaded.Load().listRestartSettings(r.options)
 	if len(changes.RestartRequired) > 0 {
 		r.logger.Warn("changed settings are not in use until a restart", "settings", changes.RestartRequired)

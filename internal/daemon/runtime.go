@@ -25,7 +25,8 @@ const (
 	minHeadroomBytes = 24 << 20
 )
 
-// tuneGarbageCollector changes a process-wide setting, which the library leaves to its host. See journal/daemon-footprint.md.
+// tuneGarbageCollector changes a process-wide setting, which the library leaves to its host. See
+// journal/daemon-footprint.md.
 func tuneGarbageCollector() {
 	if os.Getenv("GOGC") == "" {
 		updateHeadroom(struct{}{})

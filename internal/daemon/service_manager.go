@@ -42,7 +42,8 @@ func markTransient(err error) error {
 
 // invalidPathErrors show that a setting names a wrong path.
 var invalidPathErrors = []syscall.Errno{
-	syscall.ENOENT, syscall.EEXIST, syscall.EACCES, syscall.EPERM, syscall.EISDIR, syscall.ENOTDIR, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EINVAL,
+	syscall.ENOENT, syscall.EEXIST, syscall.EACCES, syscall.EPERM, syscall.EISDIR, syscall.ENOTDIR, syscall.ELOOP,
+	syscall.ENAMETOOLONG, syscall.EINVAL,
 }
 
 // isFileSystemFault reports whether err is a fault of the host, which can end, and not of a path or a file's content.
@@ -54,7 +55,8 @@ func isFileSystemFault(err error) bool {
 // GetExitStatus returns the exit status for an error of a command. It is 1, except that a service of Type=notify
 // tells systemd not to restart it with the same invalid settings.
 func GetExitStatus(err error) int {
-	if _, isTransient := errors.AsType[transientError](err); isTransient || isFileSystemFault(err) || os.Getenv(notifySocketVariable) == "" {
+	_, isTransient := errors.AsType[transientError](err)
+	if isTransient || isFileSystemFault(err) || os.Getenv(notifySocketVariable) == "" {
 		return 1
 	}
 	return exitInvalidSettings

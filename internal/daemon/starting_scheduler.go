@@ -74,7 +74,9 @@ func (s *startingScheduler) QueryFilteredDuty(
 	return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 }
 
-func (s *startingScheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult {
+func (s *startingScheduler) QueryFilteredDuties(
+	dutyType duty.Type, slot duty.Slot, clusterIDs []string,
+) duty.SetResult {
 	if current := s.current.Load(); current != nil {
 		return current.QueryFilteredDuties(dutyType, slot, clusterIDs)
 	}
@@ -91,7 +93,9 @@ func (s *startingScheduler) GetStatus() duty.NodeStatus {
 		}
 		return status
 	}
-	return duty.NodeStatus{NotReadyReasons: []string{"starting: the validator list is being read"}, Subscribers: []duty.SubscriberStatus{}}
+	return duty.NodeStatus{
+		NotReadyReasons: []string{"starting: the validator list is being read"}, Subscribers: []duty.SubscriberStatus{},
+	}
 }
 
 // ListValidators waits until the list is loaded, because an empty result would be wrong.

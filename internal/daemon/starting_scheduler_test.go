@@ -16,7 +16,8 @@ func TestQueriesAreUnresolvedUntilTheListIsRead(t *testing.T) {
 	s := &startingScheduler{ctx: t.Context(), created: make(chan struct{})}
 	for _, status := range []duty.Status{
 		s.QueryFilteredDuty(duty.Attester, 1, duty.Validator{Index: 1}, nil).Status,
-		s.QueryFilteredDuties(duty.Attester, 1, nil).Status, s.QueryFilteredDuties(duty.Attester, 1, []string{"alpha"}).Status,
+		s.QueryFilteredDuties(duty.Attester, 1, nil).Status,
+		s.QueryFilteredDuties(duty.Attester, 1, []string{"alpha"}).Status,
 	} {
 		if status != duty.Unresolved {
 			t.Errorf("status is %s, expected unresolved", status)
@@ -55,7 +56,8 @@ func TestSubscribeWaitsForTheSchedulerOrACancellation(t *testing.T) {
 func TestCancelledStartDoesNotWaitForTheList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const parseDuration, timeout = time.Second, 100 * time.Millisecond
-		created, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://beacon.test"}, DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
+		created, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://beacon.test"}, DataDir: t.TempDir(),
+			RuntimeDir: t.TempDir(),
 			LoadValidators: func([32]byte) ([]duty.Validator, [32]byte, error) {
 				time.Sleep(parseDuration)
 				return nil, [32]byte{}, nil

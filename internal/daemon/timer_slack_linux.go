@@ -22,7 +22,8 @@ func increaseMonitorTimerSlack() {
 	originalSlack, _, _ := syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_GET_TIMERSLACK, 0, 0)
 	// An unprivileged thread can set only its own slack, and only this call runs on the monitor thread. A build with
 	// cgo returns ENOTSUP and keeps the original slack, which is correct but uses more CPU.
-	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(monitorTimerSlack), 0); errno != 0 {
+	_, _, errno := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(monitorTimerSlack), 0)
+	if errno != 0 {
 		return
 	}
 	restoreSlack := func() { _, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, originalSlack, 0) }

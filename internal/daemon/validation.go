@@ -44,9 +44,9 @@ func (o *Options) checkDirectories() error {
 	return store.CheckPaths(store.Options{DataDir: o.Scheduler.DataDir, RuntimeDir: o.Scheduler.RuntimeDir})
 }
 
-// checkNextStart returns an error for settings that a start would refuse. running and chain, which can be nil, are those of
-// this process. chain has its own offsets. A directory that is already in use is not checked,
-// so that a failing disk fails no reload.
+// checkNextStart returns an error for settings that a start would refuse. running and chain, which can be nil, are
+// those of this process. chain has its own offsets. A directory that is already in use is not checked, so that a
+// failing disk fails no reload.
 func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error {
 	if o.ValidatorsPath == "" {
 		return errors.New("validators is not set")
@@ -66,7 +66,8 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 			return err
 		}
 	}
-	hasSameUpstreams := o.Scheduler.Network == running.Scheduler.Network && slices.Equal(o.Scheduler.BeaconNodes, running.Scheduler.BeaconNodes)
+	hasSameUpstreams := o.Scheduler.Network == running.Scheduler.Network &&
+		slices.Equal(o.Scheduler.BeaconNodes, running.Scheduler.BeaconNodes)
 	if chain == nil || (!hasSameStore && !hasSameUpstreams) {
 		return nil
 	}
@@ -76,7 +77,8 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 func checkChainSettings(next *scheduler.Config, spec duty.ChainSpec) error {
 	network, err := identity.ParseNetwork(next.Network)
 	if root := network.GenesisValidatorsRoot; err != nil || (!root.IsZero() && root != spec.GenesisValidatorsRoot) {
-		return errors.Join(err, fmt.Errorf("network is %q, but the data directory is of %s", next.Network, identity.NewChain(&spec)))
+		return errors.Join(err,
+			fmt.Errorf("network is %q, but the data directory is of %s", next.Network, identity.NewChain(&spec)))
 	}
 	_, err = dutytable.ApplyOffsets(spec, next.DutyOffsets, next.MaxDrift)
 	return err

@@ -17,7 +17,9 @@ import (
 func TestUnresolvedListenHostPermitsARestart(t *testing.T) {
 	t.Setenv(notifySocketVariable, "unused")
 	// The resolver refuses an empty label without sending a query.
-	for address, expected := range map[string]int{"dutyd..test:3700": 1, "127.0.0.1": exitInvalidSettings, "127.0.0.1:3700/": exitInvalidSettings} {
+	for address, expected := range map[string]int{
+		"dutyd..test:3700": 1, "127.0.0.1": exitInvalidSettings, "127.0.0.1:3700/": exitInvalidSettings,
+	} {
 		if err := (&Options{ListenAddress: address}).checkListeners(); err == nil || GetExitStatus(err) != expected {
 			t.Errorf("listen %q: error %v has exit status %d, expected %d", address, err, GetExitStatus(err), expected)
 		}
@@ -25,7 +27,8 @@ func TestUnresolvedListenHostPermitsARestart(t *testing.T) {
 }
 
 func TestErrorOmitsThePathOfAURLInListen(t *testing.T) {
-	if err := (&Options{ListenAddress: "https://127.0.0.1/secret"}).checkListeners(); err == nil || strings.Contains(err.Error(), "secret") {
+	err := (&Options{ListenAddress: "https://127.0.0.1/secret"}).checkListeners()
+	if err == nil || strings.Contains(err.Error(), "secret") {
 		t.Errorf("error %v, expected one without the URL's path", err)
 	}
 }
@@ -33,10 +36,12 @@ func TestErrorOmitsThePathOfAURLInListen(t *testing.T) {
 // newRunningOptions returns valid options and their chain, which has 2 s slots.
 func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
 	directory := t.TempDir()
-	options := Options{ValidatorSource: ValidatorSource{ValidatorsPath: "validators.txt"}, ListenAddress: "127.0.0.1:3700", Scheduler: scheduler.Config{
-		BeaconNodes: []string{"http://127.0.0.1:5052"}, DataDir: filepath.Join(directory, "data"), RuntimeDir: filepath.Join(directory, "runtime"),
-		MaxDrift: 700 * time.Millisecond, DutyOffsets: map[duty.Type]time.Duration{duty.Aggregator: time.Second},
-	}}
+	options := Options{ValidatorSource: ValidatorSource{ValidatorsPath: "validators.txt"}, ListenAddress: "127.0.0.1:3700",
+		Scheduler: scheduler.Config{
+			BeaconNodes: []string{"http://127.0.0.1:5052"}, DataDir: filepath.Join(directory, "data"),
+			RuntimeDir: filepath.Join(directory, "runtime"),
+			MaxDrift:   700 * time.Millisecond, DutyOffsets: map[duty.Type]time.Duration{duty.Aggregator: time.Second},
+		}}
 	options.AuthTokenFile = filepath.Join(directory, "token")
 	require.NoError(t, os.WriteFile(options.AuthTokenFile, []byte("token"), 0o600))
 	chain := &duty.ChainSpec{SlotDuration: 2 * time.Second, SlotsPerEpoch: 32}
@@ -57,7 +62,9 @@ func TestReloadKeepsTheTokenOfANonLoopbackListener(t *testing.T) {
 func TestReloadChecksTheWindowsOfANewDirectoryOnTheSameUpstreams(t *testing.T) {
 	running, chain := newRunningOptions(t)
 	next := running
-	next.Scheduler.DataDir, next.Scheduler.DutyOffsets = t.TempDir(), map[duty.Type]time.Duration{duty.Attester: 3 * time.Second}
+	next.Scheduler.DataDir, next.Scheduler.DutyOffsets = t.TempDir(), map[duty.Type]time.Duration{
+		duty.Attester: 3 * time.Second,
+	}
 	if next.checkNextStart(&running, chain) == nil {
 		t.Error("an offset outside the slot was accepted")
 	}

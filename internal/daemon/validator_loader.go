@@ -54,7 +54,9 @@ func newValidatorLoader(getSource func() *ValidatorSource, release string, polls
 }
 
 // loadValidators implements scheduler.ValidatorLoader.
-func (l *validatorLoader) loadValidators(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error) {
+func (l *validatorLoader) loadValidators(
+	storedDigest [32]byte,
+) (validators []duty.Validator, digest [32]byte, err error) {
 	source := l.getSource()
 	digest, isStart := <-l.firstDigest
 	if isStart {
@@ -74,7 +76,9 @@ func (l *validatorLoader) loadValidators(storedDigest [32]byte) (validators []du
 
 // loadAtStart treats the start of a node that polls as a poll: a list that cannot be used leaves the stored one, unless
 // that can be outdated.
-func (l *validatorLoader) loadAtStart(source *ValidatorSource, digest, storedDigest [32]byte) ([]duty.Validator, [32]byte, error) {
+func (l *validatorLoader) loadAtStart(
+	source *ValidatorSource, digest, storedDigest [32]byte,
+) ([]duty.Validator, [32]byte, error) {
 	hasStoredList := storedDigest != [32]byte{}
 	if hasStoredList && digest == storedDigest {
 		l.logger.Info("validators loaded", "path", source.getName(), "unchanged", true)

@@ -73,13 +73,15 @@ func TestPollAppliesOnlyFilesThatAreCompleteAndStable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
 		path := harness.WriteFile(t, directory, "list", "1\n2\n3\n")
-		f, err := startPollFixture(t, ValidatorSource{ValidatorsPath: directory, ValidatorsPollInterval: time.Minute}, [32]byte{})
+		f, err := startPollFixture(t, ValidatorSource{ValidatorsPath: directory, ValidatorsPollInterval: time.Minute},
+			[32]byte{})
 		require.NoError(t, err)
 		if f.expectPoll(3, ""); f.applyCount > 0 {
 			t.Error("an unchanged list was applied")
 		}
 		for content, messagePart := range map[string]string{
-			"": "empty", "# none\n": "no validator", "[]": "no validator", "1\n0x12\n": "list:2", `["0x12`: "ends inside a value",
+			"": "empty", "# none\n": "no validator", "[]": "no validator", "1\n0x12\n": "list:2",
+			`["0x12`: "ends inside a value",
 		} {
 			harness.WriteFile(t, directory, "list", content)
 			f.expectPoll(3, messagePart)
@@ -119,7 +121,9 @@ func formatKeys(documentFormat, keyFormat string, indices ...duty.ValidatorIndex
 func TestPollAppliesOnlyACompleteResponseOfASigner(t *testing.T) {
 	var handler atomic.Pointer[http.HandlerFunc]
 	respondWith := func(body string) {
-		handler.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, body) })))
+		handler.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, body)
+		})))
 	}
 	url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Authorization") != "Bearer api-token" {

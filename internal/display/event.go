@@ -17,7 +17,8 @@ func FormatEvent(event duty.Event) string {
 	if event.Kind == duty.DutyEvent {
 		name, details = event.Type.String(), strings.Join(listDutyDetails(&event), " ")
 	}
-	line := fmt.Sprintf("%s  %d  %-17s  %-7s  %s", formatTime(event.SlotStart), event.Slot, name, formatOutcome(event.Status, event.Reason), details)
+	line := fmt.Sprintf("%s  %d  %-17s  %-7s  %s",
+		formatTime(event.SlotStart), event.Slot, name, formatOutcome(event.Status, event.Reason), details)
 	return strings.TrimRight(line, " ") + "\n"
 }
 
@@ -33,7 +34,8 @@ func listDutyDetails(event *duty.Event) []string {
 	appendIf(!event.FiredAt.IsZero(), "fired="+formatOffset(event.FiredAt))
 	appendIf(event.Status != duty.Fired && !event.Deadline.IsZero(), "deadline="+formatOffset(event.Deadline))
 	appendIf(event.SyncDuration > 0, "sync="+formatDuration(event.SyncDuration))
-	appendIf(!event.ClockEarliest.IsZero(), "clock=["+formatOffset(event.ClockEarliest)+","+formatOffset(event.ClockLatest)+"]")
+	appendIf(!event.ClockEarliest.IsZero(),
+		"clock=["+formatOffset(event.ClockEarliest)+","+formatOffset(event.ClockLatest)+"]")
 	appendIf(!event.DependentRoot.IsZero(), "root="+abbreviateRoot(event.DependentRoot))
 	appendIf(event.Late, "late")
 	appendIf(event.Status == duty.Fired && !event.Verified, "unverified")

@@ -18,7 +18,8 @@ func FormatResult(result duty.Result) string {
 
 // FormatSetResult returns the answer to a query for a slot's duties.
 func FormatSetResult(result duty.SetResult) string {
-	return formatAnswer(formatOutcome(result.Status, result.Reason), result.DependentRoot, slices.Collect(result.Definitions.Values()))
+	return formatAnswer(formatOutcome(result.Status, result.Reason), result.DependentRoot,
+		slices.Collect(result.Definitions.Values()))
 }
 
 func formatAnswer(outcome string, root duty.Root, definitions []duty.Definition) string {
@@ -30,7 +31,8 @@ func formatAnswer(outcome string, root duty.Root, definitions []duty.Definition)
 	}
 	rows := [][]string{{"VALIDATOR", "ASSIGNMENT", "PUBLIC KEY"}}
 	for _, definition := range definitions {
-		rows = append(rows, []string{fmt.Sprint(definition.ValidatorIndex), describeAssignment(&definition), definition.PublicKey.String()})
+		rows = append(rows,
+			[]string{fmt.Sprint(definition.ValidatorIndex), describeAssignment(&definition), definition.PublicKey.String()})
 	}
 	return outcome + "\n" + formatTable(rows)
 }
@@ -40,7 +42,8 @@ func describeAssignment(definition *duty.Definition) string {
 	case len(definition.SyncCommitteeIndices) > 0:
 		return fmt.Sprintf("sync committee indices %v", definition.SyncCommitteeIndices)
 	case definition.CommitteeLength > 0:
-		return fmt.Sprintf("committee %d, index %d of %d", definition.CommitteeIndex, definition.ValidatorCommitteeIndex, definition.CommitteeLength)
+		return fmt.Sprintf("committee %d, index %d of %d",
+			definition.CommitteeIndex, definition.ValidatorCommitteeIndex, definition.CommitteeLength)
 	default:
 		return fmt.Sprintf("slot %d", definition.Slot)
 	}

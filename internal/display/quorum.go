@@ -15,7 +15,8 @@ const maxQuorumRows = 10
 
 // clusterStates is ordered from worst to best.
 var clusterStates = []inspect.ClusterState{
-	inspect.ClusterQuorumLost, inspect.ClusterNoMargin, inspect.ClusterUnknown, inspect.ClusterHealthy, inspect.ClusterIdle,
+	inspect.ClusterQuorumLost, inspect.ClusterNoMargin, inspect.ClusterUnknown, inspect.ClusterHealthy,
+	inspect.ClusterIdle,
 }
 
 // FormatQuorum returns the totals, the worst clusters, the operators and the newest duties without a quorum.
@@ -46,7 +47,9 @@ func listTotalRows(quorum *inspect.Quorum) [][]string {
 }
 
 // listFirstRows returns the header and the first maxQuorumRows of count rows, in the order of compare.
-func listFirstRows(header []string, count int, compare func(a, b int) int, formatRow func(index int) []string) [][]string {
+func listFirstRows(
+	header []string, count int, compare func(a, b int) int, formatRow func(index int) []string,
+) [][]string {
 	indices := make([]int, count)
 	for index := range indices {
 		indices[index] = index

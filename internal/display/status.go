@@ -33,7 +33,10 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		{"Ready", readiness},
 		{"Slot", slot},
 		{"Clock", describeClock(&status.Clock)},
-		{"Validators", fmt.Sprintf("%d: %d active, %d pending, %d exited, %d unknown", counts.Total, counts.Active, counts.Pending, counts.Exited, counts.Unknown)},
+		{
+			"Validators", fmt.Sprintf("%d: %d active, %d pending, %d exited, %d unknown",
+				counts.Total, counts.Active, counts.Pending, counts.Exited, counts.Unknown),
+		},
 		{"Subscribers", strconv.Itoa(len(status.Subscribers))},
 	}
 	if len(status.Clusters) > 0 { // The status of such a token has no counts and no store.
@@ -42,17 +45,20 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		rows = append(rows, []string{"Store", describeStore(&status.Store)})
 		rows = append(rows, []string{"Reboot", describeReboot(&status.Store)})
 	}
-	if count := len(status.ReadyTypes); !status.Ready && count > 0 && count+len(status.DisabledTypes) < int(duty.TypeCount) {
+	count := len(status.ReadyTypes)
+	if !status.Ready && count > 0 && count+len(status.DisabledTypes) < int(duty.TypeCount) {
 		rows = slices.Insert(rows, 1, []string{"Ready for", fmt.Sprintf("only %v", status.ReadyTypes)})
 	}
 	if len(status.DisabledTypes) > 0 {
-		rows = append(rows, []string{"Disabled", fmt.Sprintf("%v: offset and max-drift leave no window", status.DisabledTypes)})
+		rows = append(rows,
+			[]string{"Disabled", fmt.Sprintf("%v: offset and max-drift leave no window", status.DisabledTypes)})
 	}
 	for _, warning := range status.Warnings {
 		rows = append(rows, []string{"Warning", fmt.Sprintf("%s: %s", warning.Kind, warning.Message)})
 	}
 	if status.Ready && counts.Unknown > 0 {
-		rows = append(rows, []string{"Note", fmt.Sprintf("the chain does not know %d validators: %s", counts.Unknown, unknownValidatorHint)})
+		rows = append(rows,
+			[]string{"Note", fmt.Sprintf("the chain does not know %d validators: %s", counts.Unknown, unknownValidatorHint)})
 	}
 	if status.FaultInjection {
 		rows = append(rows, []string{"Warning", "fault injection is enabled"})
@@ -63,7 +69,8 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 func describeClock(clock *duty.ClockStatus) string {
 	text := fmt.Sprintf("%s ± %s", formatTime(clock.Estimate), formatSeconds(clock.UncertaintySeconds))
 	if clock.Synchronized {
-		text += ", corrected by " + formatSeconds(clock.OffsetSeconds) + ", proposals wait " + formatSeconds(clock.MarginSeconds)
+		text += ", corrected by " + formatSeconds(clock.OffsetSeconds) + ", proposals wait " +
+			formatSeconds(clock.MarginSeconds)
 	}
 	if !clock.Confirmed {
 		text += ", not in use"
@@ -121,7 +128,10 @@ func listUpstreamRows(upstreams []duty.UpstreamStatus) [][]string {
 		if upstream.StreamOpen {
 			stream = "open"
 		}
-		rows = append(rows, []string{upstream.Name, string(upstream.State), stream, fmt.Sprint(upstream.HeadSlot), abbreviateRoot(upstream.DependentRoot), upstream.LastError})
+		rows = append(rows, []string{
+			upstream.Name, string(upstream.State), stream, fmt.Sprint(upstream.HeadSlot), abbreviateRoot(upstream.DependentRoot),
+			upstream.LastError,
+		})
 	}
 	return rows
 }
@@ -129,7 +139,10 @@ func listUpstreamRows(upstreams []duty.UpstreamStatus) [][]string {
 func listTimeSourceRows(sources []duty.TimeSourceStatus) [][]string {
 	rows := [][]string{{"TIME SOURCE", "STATE", "OFFSET", "UNCERTAINTY", "ERROR"}}
 	for _, source := range sources {
-		rows = append(rows, []string{source.Name, string(source.State), formatSeconds(source.OffsetSeconds), formatSeconds(source.UncertaintySeconds), source.Error})
+		rows = append(rows, []string{
+			source.Name, string(source.State), formatSeconds(source.OffsetSeconds), formatSeconds(source.UncertaintySeconds),
+			source.Error,
+		})
 	}
 	return rows
 }
@@ -143,7 +156,8 @@ func listEpochRows(epochs []duty.EpochStatus, hasCounts bool) [][]string {
 		} else if epoch.Resolved {
 			duties = "resolved"
 		}
-		rows = append(rows, []string{fmt.Sprint(epoch.Epoch), epoch.Type.String(), duties, abbreviateRoot(epoch.DependentRoot)})
+		rows = append(rows,
+			[]string{fmt.Sprint(epoch.Epoch), epoch.Type.String(), duties, abbreviateRoot(epoch.DependentRoot)})
 	}
 	return rows
 }
@@ -154,7 +168,8 @@ func listSubscriberRows(subscribers []duty.SubscriberStatus) [][]string {
 	})
 	var rows [][]string
 	for _, subscriber := range sorted {
-		rows = append(rows, []string{cmp.Or(subscriber.Name, "-"), fmt.Sprint(subscriber.Slot), fmt.Sprint(subscriber.LagSlots)})
+		rows = append(rows,
+			[]string{cmp.Or(subscriber.Name, "-"), fmt.Sprint(subscriber.Slot), fmt.Sprint(subscriber.LagSlots)})
 	}
 	return append([][]string{{"SUBSCRIBER", "SLOT", "LAG IN SLOTS"}}, limitRows(rows, maxSubscriberRows)...)
 }

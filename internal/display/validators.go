@@ -25,7 +25,8 @@ var validatorHeader = [...]string{"INDEX", "STATE", "CLUSTER", "ACTIVATION EPOCH
 // 1 GiB for a million. The zero value is empty.
 type ValidatorList struct{ blocks [][]validatorRow }
 
-// validatorRow is a duty.ValidatorStatus without allocations of its own. An epoch that is absent is duty.FarFutureEpoch.
+// validatorRow is a duty.ValidatorStatus without allocations of its own. An epoch that is absent is
+// duty.FarFutureEpoch.
 type validatorRow struct {
 	publicKey                  duty.PublicKey
 	cluster                    string

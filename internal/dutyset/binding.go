@@ -56,7 +56,10 @@ func (s *Set) getBinding(registry *Registry) *binding {
 
 func (s *Set) newBinding(registry *Registry) *binding {
 	omitted := registry.selectActive(s.omitted, s.Epoch)
-	b := &binding{registryToken: registry.token, omitted: omitted, uncovered: slices.Clone(omitted), slots: make([]boundSlot, len(s.slots))}
+	b := &binding{
+		registryToken: registry.token, omitted: omitted, uncovered: slices.Clone(omitted),
+		slots: make([]boundSlot, len(s.slots)),
+	}
 	b.omittedExits = s.findOmittedExits(registry)
 	for position := range registry.findPositionsNotIn(s.members) {
 		// A validator has no duty before its activation. A sync committee also serves the epoch after its own.
@@ -138,7 +141,8 @@ func (s *Set) GetClusterView(registry *Registry, slot duty.Slot, cluster record.
 	bound.indexOnce.Do(func() { bound.index = record.NewClusterIndex(bound.view.clusters) })
 	selected := &View{set: bound.view.set, slot: bound.view.slot}
 	for rowIndex := range bound.index.FindRows(cluster) {
-		selected.rows, selected.clusters = append(selected.rows, bound.view.rows[rowIndex]), append(selected.clusters, cluster)
+		selected.rows, selected.clusters = append(selected.rows, bound.view.rows[rowIndex]), append(selected.clusters,
+			cluster)
 	}
 	return selected
 }
@@ -156,7 +160,8 @@ func (v *View) bindRows(registry *Registry) *View {
 	isShared, position := true, 0
 	for rowIndex, r := range v.rows {
 		index := v.GetIndex(rowIndex)
-		if position = registry.seekIndex(position, index); position < len(registry.indices) && registry.indices[position] == index {
+		position = registry.seekIndex(position, index)
+		if position < len(registry.indices) && registry.indices[position] == index {
 			bound.clusters = append(bound.clusters, registry.clusters[position])
 			if !isShared {
 				bound.rows = append(bound.rows, r)

@@ -23,7 +23,8 @@ func drawClusters(t *rapid.T, registry *dutyset.Registry) (*dutyset.Registry, ma
 	var rows []dutyset.LookupRow
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(drawIndices(t)))) {
 		clusters[index] = rapid.SampledFrom(testClusters).Draw(t, "cluster")
-		validators, rows = append(validators, duty.Validator{Index: index, Cluster: clusters[index]}), append(rows, newActiveRow(index))
+		validators, rows = append(validators, duty.Validator{Index: index, Cluster: clusters[index]}), append(rows,
+			newActiveRow(index))
 	}
 	registry, err := registry.ReplaceValidators(validators)
 	if err != nil {
@@ -59,7 +60,8 @@ func TestClusterAnswersDependOnlyOnTheClustersValidators(t *testing.T) {
 					t.Fatalf("CoversCluster(%s) = %t", cluster, !isCovered)
 				}
 				for slot := duty.Slot(4); slot < 8; slot++ {
-					if actual := slices.Collect(duty.NewDefinitionList(set.GetClusterView(registry, slot, key)).Values()); !reflect.DeepEqual(actual, expected[slot]) {
+					actual := slices.Collect(duty.NewDefinitionList(set.GetClusterView(registry, slot, key)).Values())
+					if !reflect.DeepEqual(actual, expected[slot]) {
 						t.Fatalf("cluster %s has %+v in slot %d, expected %+v", cluster, actual, slot, expected[slot])
 					}
 				}
@@ -71,7 +73,8 @@ func TestClusterAnswersDependOnlyOnTheClustersValidators(t *testing.T) {
 
 func TestRemovalDoesNotMakeQueriesCopyRows(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1, 2, 3)
-	set, err := buildSet(registry, dutyset.AttesterEndpoint, newAttestation(1, 4), newAttestation(2, 4), newAttestation(3, 4))
+	set, err := buildSet(registry, dutyset.AttesterEndpoint, newAttestation(1, 4), newAttestation(2, 4),
+		newAttestation(3, 4))
 	require.NoError(t, err)
 	registry = confirmIndices(t, registry, 1, 3)
 	allocationCount := testing.AllocsPerRun(100, func() {
@@ -95,7 +98,8 @@ func TestAddedValidatorMakesOnlyItsClustersLookupPending(t *testing.T) {
 	require.NoError(t, err)
 	for _, validator := range validators {
 		hasUnconfirmed, isPending := registry.GetClusterLookupState(record.NewClusterKey(validator.Cluster))
-		if hasUnconfirmed != (validator.Index > 1) || isPending != (validator.Index == 3) || registry.IsValidatorLookupPending(validator) != isPending {
+		if hasUnconfirmed != (validator.Index > 1) || isPending != (validator.Index == 3) ||
+			registry.IsValidatorLookupPending(validator) != isPending {
 			t.Errorf("cluster %s: hasUnconfirmed = %t, isLookupPending = %t", validator.Cluster, hasUnconfirmed, isPending)
 		}
 	}

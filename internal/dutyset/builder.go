@@ -101,7 +101,8 @@ func (b *Builder) findPosition(index duty.ValidatorIndex) (int, bool) {
 }
 
 func (r *row) setCommittee(d *duty.Definition) error {
-	if d.CommitteeIndex >= d.CommitteesAtSlot || d.ValidatorCommitteeIndex >= d.CommitteeLength || max(d.CommitteesAtSlot, d.CommitteeLength) > math.MaxUint16 {
+	if d.CommitteeIndex >= d.CommitteesAtSlot || d.ValidatorCommitteeIndex >= d.CommitteeLength ||
+		max(d.CommitteesAtSlot, d.CommitteeLength) > math.MaxUint16 {
 		return fmt.Errorf("validator %d: committee %d of %d with position %d of %d is out of range",
 			d.ValidatorIndex, d.CommitteeIndex, d.CommitteesAtSlot, d.ValidatorCommitteeIndex, d.CommitteeLength)
 	}
@@ -143,7 +144,8 @@ func (b *Builder) checkAttesters() error {
 	for _, view := range set.slots {
 		for _, r := range view.rows {
 			if hasDuty[r.position] {
-				return fmt.Errorf("validator %d has two different attestations in epoch %d", set.members.indices[r.position], set.Epoch)
+				return fmt.Errorf("validator %d has two different attestations in epoch %d",
+					set.members.indices[r.position], set.Epoch)
 			}
 			hasDuty[r.position] = true
 		}

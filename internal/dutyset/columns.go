@@ -86,12 +86,14 @@ func (r *Registry) mergeMembers(added *Registry) error {
 	var keys keyColumnBuilder
 	for r.allocateColumns(count); len(r.indices) < count; {
 		first, second, next := len(newPositions[0]), len(newPositions[1]), 0
-		if first == len(sources[0].indices) || second < len(added.indices) && added.indices[second] < sources[0].indices[first] {
+		if first == len(sources[0].indices) ||
+			second < len(added.indices) && added.indices[second] < sources[0].indices[first] {
 			next = 1
 		}
 		source, position := sources[next], len(newPositions[next])
 		newPositions[next] = append(newPositions[next], uint32(len(r.indices)))
-		r.appendMember(source.indices[position], source.lifetimes[position], source.clusters[position], source.listedNames[position])
+		r.appendMember(source.indices[position], source.lifetimes[position], source.clusters[position],
+			source.listedNames[position])
 		keys.addKey(&source.publicKeys, position)
 	}
 	r.publicKeys = keys.buildColumn(&sources[0].publicKeys, &added.publicKeys)
@@ -105,7 +107,8 @@ func (r *Registry) mergeMembers(added *Registry) error {
 	for _, position := range added.positionsByKey {
 		rank, found := kept.findKeyRank(added.publicKeys.first[position])
 		if found {
-			return fmt.Errorf("%w: %w", r.newConflictError(newPositions[0][kept.positionsByKey[rank]], newPositions[1][position]), ErrKeyMismatch)
+			return fmt.Errorf("%w: %w",
+				r.newConflictError(newPositions[0][kept.positionsByKey[rank]], newPositions[1][position]), ErrKeyMismatch)
 		}
 		appendKept(rank)
 		r.positionsByKey = append(r.positionsByKey, newPositions[1][position])
@@ -115,7 +118,10 @@ func (r *Registry) mergeMembers(added *Registry) error {
 }
 
 func (r *Registry) getRow(position int) LookupRow {
-	return LookupRow{r.indices[position], *r.publicKeys.At(position), r.lifetimes[position].activationEpoch, r.lifetimes[position].exitEpoch}
+	return LookupRow{
+		r.indices[position], *r.publicKeys.At(position), r.lifetimes[position].activationEpoch,
+		r.lifetimes[position].exitEpoch,
+	}
 }
 
 // computeSummary sets the fields that follow from lifetimes, unconfirmed and notFound.
@@ -141,7 +147,9 @@ func (r *Registry) sortColumns(ctx context.Context) error {
 	for position, index := range r.indices {
 		order[position] = sortEntry{uint32(min(index, math.MaxUint32)), uint32(position)}
 	}
-	if err := r.sortUnique(ctx, order, func(a, b uint32) int { return cmp.Compare(r.indices[a], r.indices[b]) }); err != nil {
+	if err := r.sortUnique(ctx, order, func(a, b uint32) int {
+		return cmp.Compare(r.indices[a], r.indices[b])
+	}); err != nil {
 		return err
 	}
 	if err := applyOrder(ctx, order, r.swapRows); err != nil {
@@ -151,7 +159,8 @@ func (r *Registry) sortColumns(ctx context.Context) error {
 	for position := range keys {
 		order[position] = sortEntry{binary.BigEndian.Uint32(keys[position][:]), uint32(position)}
 	}
-	if err := r.sortUnique(ctx, order, func(a, b uint32) int { return bytes.Compare(keys[a][:], keys[b][:]) }); err != nil {
+	err := r.sortUnique(ctx, order, func(a, b uint32) int { return bytes.Compare(keys[a][:], keys[b][:]) })
+	if err != nil {
 		return err
 	}
 	r.positionsByKey = make([]uint32, len(order))
@@ -173,7 +182,8 @@ func (m *members) sortUnique(ctx context.Context, order []sortEntry, comparePosi
 }
 
 func (m *members) newConflictError(a, b uint32) error {
-	return fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s", m.indices[a], m.publicKeys.At(int(a)), m.indices[b], m.publicKeys.At(int(b)))
+	return fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s",
+		m.indices[a], m.publicKeys.At(int(a)), m.indices[b], m.publicKeys.At(int(b)))
 }
 
 func (r *Registry) swapRows(a, b uint32) {

@@ -44,7 +44,8 @@ func (b *CommitteeBuilder) AddCommittee(
 ) (managedCount int, err error) {
 	offset := uint64(slot - b.builder.set.firstSlot)
 	if offset >= uint64(len(b.committees)) || max(committeeIndex, uint64(len(validators))) >= math.MaxUint16 {
-		return 0, fmt.Errorf("committee %d of slot %d with %d validators is out of range", committeeIndex, slot, len(validators))
+		return 0, fmt.Errorf("committee %d of slot %d with %d validators is out of range",
+			committeeIndex, slot, len(validators))
 	}
 	b.committees[offset] = append(b.committees[offset], uint16(committeeIndex))
 	for rank, index := range validators {

@@ -15,11 +15,13 @@ import (
 
 // The comparison is by reflection, so it fails for a new field of Registry that is set here and not stored.
 func TestStoredRegistryEqualsTheOriginal(t *testing.T) {
-	validators := []duty.Validator{{Index: 1, Cluster: "a"}, {PublicKey: getPublicKey(2), Cluster: "bb"}, {Index: 2, Cluster: "c"},
+	validators := []duty.Validator{{Index: 1, Cluster: "a"}, {PublicKey: getPublicKey(2), Cluster: "bb"},
+		{Index: 2, Cluster: "c"},
 		{PublicKey: getPublicKey(3)}, {Index: 4}, {PublicKey: getPublicKey(5), Cluster: "a"}}
 	unscheduled := newActiveRow(3)
 	unscheduled.ActivationEpoch = duty.FarFutureEpoch
-	registry := dutysettest.ApplyLookup(newRegistry(t, validators...), []dutyset.LookupRow{newActiveRow(1), newActiveRow(2), unscheduled})
+	registry := dutysettest.ApplyLookup(newRegistry(t, validators...),
+		[]dutyset.LookupRow{newActiveRow(1), newActiveRow(2), unscheduled})
 	registry, err := registry.ReplaceValidators(append(validators, duty.Validator{Index: 6}))
 	require.NoError(t, err)
 	var file bytes.Buffer
@@ -36,8 +38,10 @@ func TestStoredSetHasTheDutiesOfTheListedValidators(t *testing.T) {
 	for endpoint := range dutyset.EndpointCount {
 		builder := dutyset.NewBuilder(testSpec, registry, endpoint, 1)
 		for _, index := range covered[:4] {
-			require.NoError(t, builder.AddDuty(&duty.Definition{ValidatorIndex: index, PublicKey: getPublicKey(index), Slot: duty.Slot(3 + index), CommitteeIndex: uint64(index),
-				CommitteesAtSlot: 64, CommitteeLength: 65535, ValidatorCommitteeIndex: 900, SyncCommitteeIndices: []duty.SyncCommitteeIndex{511, duty.SyncCommitteeIndex(index)}}))
+			require.NoError(t, builder.AddDuty(&duty.Definition{ValidatorIndex: index, PublicKey: getPublicKey(index),
+				Slot: duty.Slot(3 + index), CommitteeIndex: uint64(index),
+				CommitteesAtSlot: 64, CommitteeLength: 65535, ValidatorCommitteeIndex: 900,
+				SyncCommitteeIndices: []duty.SyncCommitteeIndex{511, duty.SyncCommitteeIndex(index)}}))
 		}
 		set, err := builder.BuildSet(duty.Root{1})
 		require.NoError(t, err)
@@ -52,8 +56,11 @@ func TestStoredSetHasTheDutiesOfTheListedValidators(t *testing.T) {
 				}
 				return values
 			}
-			expectedDropped := slices.DeleteFunc(slices.Clone(covered), func(index duty.ValidatorIndex) bool { return slices.Contains(listed, index) })
-			if actual, expected := describeSet(loaded), describeSet(set); !reflect.DeepEqual(actual, expected) || !slices.Equal(dropped, expectedDropped) {
+			expectedDropped := slices.DeleteFunc(slices.Clone(covered), func(index duty.ValidatorIndex) bool {
+				return slices.Contains(listed, index)
+			})
+			actual, expected := describeSet(loaded), describeSet(set)
+			if !reflect.DeepEqual(actual, expected) || !slices.Equal(dropped, expectedDropped) {
 				t.Errorf("%s set with list %v = %v without %v, expected %v", endpoint, listed, actual, dropped, expected)
 			}
 		}

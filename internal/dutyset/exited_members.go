@@ -60,7 +60,8 @@ func (s *Set) AgreesOnSyncCommittee(other *Set) bool {
 	return s.selectRowsRequestedBy(other).HasSameSyncCommittee(other.selectRowsRequestedBy(s))
 }
 
-// selectRowsRequestedBy returns the sync rows of s, for comparison only, without those of the validators that other has left out.
+// selectRowsRequestedBy returns the sync rows of s, for comparison only, without those of the validators that other has
+// left out.
 func (s *Set) selectRowsRequestedBy(other *Set) *Set {
 	view := &s.slots[0]
 	return &Set{members: s.members, syncIndices: s.syncIndices, slots: []View{*view.Filter(func(rowIndex int) bool {

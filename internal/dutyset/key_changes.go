@@ -7,16 +7,18 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// ErrKeyMismatch means that a row pairs an index and a public key differently than the registry does. Either the row or the
-// registry's lookup is of another branch.
+// ErrKeyMismatch means that a row pairs an index and a public key differently than the registry does. Either the row or
+// the registry's lookup is of another branch.
 var ErrKeyMismatch = errors.New("the row contradicts an earlier lookup")
 
 // ListReassignedKeys returns the confirmed validators of previous that r does not have at the same index. Each is named
 // by its public key, and by its former index, which another key can take.
 func (r *Registry) ListReassignedKeys(previous *Registry) (validators []duty.Validator) {
 	for position, index := range previous.indices {
-		if own, found := slices.BinarySearch(r.indices, index); !found || *r.publicKeys.At(own) != *previous.publicKeys.At(position) {
-			validators = append(validators, duty.Validator{PublicKey: *previous.publicKeys.At(position)}, duty.Validator{Index: index})
+		own, found := slices.BinarySearch(r.indices, index)
+		if !found || *r.publicKeys.At(own) != *previous.publicKeys.At(position) {
+			validators = append(validators, duty.Validator{PublicKey: *previous.publicKeys.At(position)},
+				duty.Validator{Index: index})
 		}
 	}
 	return validators
@@ -26,7 +28,8 @@ func (r *Registry) ListReassignedKeys(previous *Registry) (validators []duty.Val
 func (r *Registry) ListUnmatchedKeys(definitions []duty.Definition) (validators []duty.Validator) {
 	for index := range definitions {
 		definition := &definitions[index]
-		if position, found := slices.BinarySearch(r.indices, definition.ValidatorIndex); !found || *r.publicKeys.At(position) != definition.PublicKey {
+		position, found := slices.BinarySearch(r.indices, definition.ValidatorIndex)
+		if !found || *r.publicKeys.At(position) != definition.PublicKey {
 			validators = append(validators, duty.Validator{PublicKey: definition.PublicKey})
 		}
 	}
@@ -41,7 +44,8 @@ func (s *Set) HasKeyMismatch(registry *Registry) bool {
 	position := 0
 	for own, index := range s.members.indices {
 		position = registry.seekIndex(position, index)
-		if position < len(registry.indices) && registry.indices[position] == index && *registry.publicKeys.At(position) != *s.members.publicKeys.At(own) {
+		if position < len(registry.indices) && registry.indices[position] == index &&
+			*registry.publicKeys.At(position) != *s.members.publicKeys.At(own) {
 			return true
 		}
 	}

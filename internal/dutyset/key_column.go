@@ -78,7 +78,8 @@ type keyColumnBuilder struct {
 }
 
 func (b *keyColumnBuilder) addKey(source *KeyColumn, position int) {
-	if last := len(b.runs) - 1; source == b.source && position == b.nextPosition && len(b.runs[last].keys) < cap(b.runs[last].keys) {
+	last := len(b.runs) - 1
+	if source == b.source && position == b.nextPosition && len(b.runs[last].keys) < cap(b.runs[last].keys) {
 		b.runs[last].keys = b.runs[last].keys[:len(b.runs[last].keys)+1]
 	} else {
 		b.runs = append(b.runs, keyRun{b.count, source.getRunFrom(position)[:1]})

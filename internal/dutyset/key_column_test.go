@@ -62,8 +62,10 @@ func TestChangedListsShareTheirKeysAndKeepThem(t *testing.T) {
 		indices, _, keys := registry.GetColumns()
 		listed := slices.Concat(slices.Collect(keys.ListRuns())...)
 		for position, index := range indices {
-			if expected := deriveKey(index); *keys.At(position) != expected || listed[position] != expected || len(listed) != len(indices) {
-				t.Fatalf("validator %d has key %s and listed key %s, expected %s", index, keys.At(position), listed[position], expected)
+			expected := deriveKey(index)
+			if *keys.At(position) != expected || listed[position] != expected || len(listed) != len(indices) {
+				t.Fatalf("validator %d has key %s and listed key %s, expected %s",
+					index, keys.At(position), listed[position], expected)
 			}
 		}
 	}

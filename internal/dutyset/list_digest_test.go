@@ -32,7 +32,14 @@ func TestListDigestMatchesSetOperations(t *testing.T) {
 			}
 		}
 		digest := dutyset.NewListDigest(previous)
-		if actual, expected := dutyset.NewListDigest(current).Intersect(digest), dutyset.NewListDigest(retained); !slices.Equal(actual, expected) {
+		if actual, expected := dutyset.NewListDigest(current).
+			Intersect(digest),
+			dutyset.NewListDigest(
+				retained,
+			); !slices.Equal(
+			actual,
+			expected,
+		) {
 			t.Fatalf("intersection = %v, expected %v", actual, expected)
 		}
 		registry, err := dutyset.NewRegistry(current)
@@ -44,7 +51,9 @@ func TestListDigestMatchesSetOperations(t *testing.T) {
 		if retained == nil {
 			expected = record.Fence{}
 		}
-		if err != nil || (fence == nil) != (added == nil) || (fence != nil && (!slices.Equal(fence.Indices, expected.Indices) || !slices.Equal(fence.PublicKeys, expected.PublicKeys))) {
+		if err != nil || (fence == nil) != (added == nil) ||
+			(fence != nil &&
+				(!slices.Equal(fence.Indices, expected.Indices) || !slices.Equal(fence.PublicKeys, expected.PublicKeys))) {
 			t.Fatalf("fence = %v with error %v, expected %v", fence, err, expected)
 		}
 	})

@@ -39,10 +39,15 @@ type LookupBuilder struct {
 
 // NewLookupBuilder starts the registry that results from looking up registry.GetLookupIDs.
 func NewLookupBuilder(registry *Registry) *LookupBuilder {
-	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), listedNames: registry.listedNames, clusterNames: registry.clusterNames}
+	next := &Registry{
+		members: registry.members, lifetimes: slices.Clone(registry.lifetimes), listedNames: registry.listedNames,
+		clusterNames: registry.clusterNames,
+	}
 	next.conflicts = maps.Collect(maps.All(registry.conflicts))
 	count := len(registry.unconfirmed)
-	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(count / 2))}
+	builder := &LookupBuilder{
+		previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(count / 2)),
+	}
 	builder.sharedBits = countSharedBits(registry.unconfirmed)
 	builder.bucketStarts = make([]uint32, 1<<builder.bucketBits+2)
 	for position := range registry.unconfirmed {
@@ -60,7 +65,9 @@ func countSharedBits(entries []listEntry) int {
 	if keyCount == 0 {
 		return 0
 	}
-	return bits.LeadingZeros32(binary.BigEndian.Uint32(entries[0].publicKey[:]) ^ binary.BigEndian.Uint32(entries[keyCount-1].publicKey[:]))
+	return bits.LeadingZeros32(
+		binary.BigEndian.Uint32(entries[0].publicKey[:]) ^ binary.BigEndian.Uint32(entries[keyCount-1].publicKey[:]),
+	)
 }
 
 // getBucket preserves the listed names' order. Public keys are uniform except for their flag bits, so a bucket
@@ -170,7 +177,8 @@ func (r *Registry) MergeLookups(other *Registry) (*Registry, error) {
 	for _, entry := range r.unconfirmed {
 		if position, found := other.findPosition(entry.validatorName); found {
 			lifetime := other.lifetimes[position]
-			rows = append(rows, LookupRow{other.indices[position], *other.publicKeys.At(position), lifetime.activationEpoch, lifetime.exitEpoch})
+			rows = append(rows,
+				LookupRow{other.indices[position], *other.publicKeys.At(position), lifetime.activationEpoch, lifetime.exitEpoch})
 		}
 	}
 	return r.applyRows(context.Background(), rows, r.notFound)

@@ -10,7 +10,10 @@ import (
 // Merge returns a set of all confirmed validators of registry. addition has the duties of ListUncovered(registry)
 // under the same dependent root, and s has those of the others. It takes time per row, so call it outside the actor.
 func (s *Set) Merge(addition *Set, registry *Registry) *Set {
-	merged := &Set{Epoch: s.Epoch, DependentRoot: s.DependentRoot, endpoint: s.endpoint, firstSlot: s.firstSlot, members: registry.members}
+	merged := &Set{
+		Epoch: s.Epoch, DependentRoot: s.DependentRoot, endpoint: s.endpoint, firstSlot: s.firstSlot,
+		members: registry.members,
+	}
 	merged.slots, merged.syncIndices = make([]View, len(s.slots)), maps.Clone(s.syncIndices)
 	clear(merged.syncIndices)
 	merged.doubted = addition.doubted
@@ -20,7 +23,8 @@ func (s *Set) Merge(addition *Set, registry *Registry) *Set {
 		findPosition := func(from int, index duty.ValidatorIndex) (position int, isFromSource bool) {
 			position = registry.seekIndex(from, index)
 			_, isAdded := slices.BinarySearch(addition.members.indices, index)
-			return position, position < len(registry.indices) && registry.indices[position] == index && isAdded == (source == addition)
+			return position, position < len(registry.indices) && registry.indices[position] == index &&
+				isAdded == (source == addition)
 		}
 		for _, index := range source.omitted {
 			if _, isFromSource := findPosition(0, index); isFromSource {

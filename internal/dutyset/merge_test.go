@@ -12,7 +12,8 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 )
 
-// buildResponseSet returns the set of epoch 1 that a request for registry yields. slotMasks has a bit per slot with a duty.
+// buildResponseSet returns the set of epoch 1 that a request for registry yields. slotMasks has a bit per slot with a
+// duty.
 func buildResponseSet(t reporter, registry *dutyset.Registry, endpoint dutyset.Endpoint, slotMasks []int) *dutyset.Set {
 	builder := dutyset.NewBuilder(testSpec, registry, endpoint, 1)
 	for _, index := range registry.GetIndices() {
@@ -22,7 +23,8 @@ func buildResponseSet(t reporter, registry *dutyset.Registry, endpoint dutyset.E
 			}
 			if err := builder.AddDuty(&duty.Definition{
 				PublicKey: getPublicKey(index), ValidatorIndex: index, Slot: testSpec.FirstSlot(1) + offset, CommitteesAtSlot: 1,
-				CommitteeLength: 64, ValidatorCommitteeIndex: uint64(index), SyncCommitteeIndices: []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(index)},
+				CommitteeLength: 64, ValidatorCommitteeIndex: uint64(index),
+				SyncCommitteeIndices: []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(index)},
 			}); err != nil {
 				t.Fatal(err)
 			}
@@ -41,9 +43,13 @@ func buildResponseSet(t reporter, registry *dutyset.Registry, endpoint dutyset.E
 func TestMergeEqualsARequestForTheWholeList(t *testing.T) {
 	const indexCount = 24
 	rapid.Check(t, func(t *rapid.T) {
-		endpoint := rapid.SampledFrom([]dutyset.Endpoint{dutyset.AttesterEndpoint, dutyset.SyncEndpoint, dutyset.PTCEndpoint}).Draw(t, "endpoint")
+		endpoint := rapid.SampledFrom([]dutyset.Endpoint{
+			dutyset.AttesterEndpoint, dutyset.SyncEndpoint, dutyset.PTCEndpoint,
+		}).Draw(t, "endpoint")
 		slotMasks := rapid.SliceOfN(rapid.IntRange(0, 15), indexCount, indexCount).Draw(t, "slotMasks")
-		lists := rapid.SliceOfDistinct(rapid.Map(rapid.IntRange(0, indexCount-1), func(i int) duty.ValidatorIndex { return duty.ValidatorIndex(i) }), rapid.ID)
+		lists := rapid.SliceOfDistinct(rapid.Map(rapid.IntRange(0, indexCount-1), func(i int) duty.ValidatorIndex {
+			return duty.ValidatorIndex(i)
+		}), rapid.ID)
 		registry := confirmIndices(t, newRegistry(t), lists.Draw(t, "first list")...)
 		merged := buildResponseSet(t, registry, endpoint, slotMasks)
 		for range 2 {
@@ -55,13 +61,16 @@ func TestMergeEqualsARequestForTheWholeList(t *testing.T) {
 			merged = merged.Merge(buildResponseSet(t, registry.SelectValidators(uncovered), endpoint, slotMasks), registry)
 
 			expected := buildResponseSet(t, registry, endpoint, slotMasks)
-			if merged.GetDutyCount() != expected.GetDutyCount() || merged.DependentRoot != expected.DependentRoot || merged.Epoch != expected.Epoch ||
+			if merged.GetDutyCount() != expected.GetDutyCount() || merged.DependentRoot != expected.DependentRoot ||
+				merged.Epoch != expected.Epoch ||
 				!slices.Equal(merged.ListUncovered(registry), expected.ListUncovered(registry)) {
 				t.Fatalf("the merged set has %d duties and lacks %v, expected %d and %v",
 					merged.GetDutyCount(), merged.ListUncovered(registry), expected.GetDutyCount(), expected.ListUncovered(registry))
 			}
 			for slot := testSpec.FirstSlot(1); slot < testSpec.FirstSlot(2); slot++ {
-				if rows, expectedRows := merged.GetView(registry, slot).BuildRows(registry), expected.GetView(registry, slot).BuildRows(registry); !reflect.DeepEqual(rows, expectedRows) {
+				rows, expectedRows := merged.GetView(registry, slot).BuildRows(registry), expected.GetView(registry,
+					slot).BuildRows(registry)
+				if !reflect.DeepEqual(rows, expectedRows) {
 					t.Fatalf("slot %d has the rows %+v, expected %+v", slot, rows, expectedRows)
 				}
 			}
@@ -80,9 +89,11 @@ func TestMergedSetDoesNotCoverAValidatorThatIsActivatedEarlierThanItsLookupShowe
 	pendingRow.ActivationEpoch = duty.FarFutureEpoch
 	registry := dutysettest.ApplyLookup(listed, []dutyset.LookupRow{newActiveRow(1), pendingRow})
 	base := buildResponseSet(t, first, dutyset.AttesterEndpoint, slotMasks)
-	merged := base.Merge(buildResponseSet(t, registry.SelectValidators(base.ListUncovered(registry)), dutyset.AttesterEndpoint, slotMasks), registry)
+	merged := base.Merge(buildResponseSet(t, registry.SelectValidators(base.ListUncovered(registry)),
+		dutyset.AttesterEndpoint, slotMasks), registry)
 	activated := dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(index)})
 	if !merged.CoversRegistry(registry) || merged.CoversValidator(activated, index) {
-		t.Fatalf("the merged set lacks %v, and %v after the activation, expected none and %d", merged.ListUncovered(registry), merged.ListUncovered(activated), index)
+		t.Fatalf("the merged set lacks %v, and %v after the activation, expected none and %d",
+			merged.ListUncovered(registry), merged.ListUncovered(activated), index)
 	}
 }

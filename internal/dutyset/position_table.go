@@ -20,7 +20,8 @@ func (m *members) findPositions(validators []duty.Validator) []uint32 {
 	return positions
 }
 
-// findInColumn sets the elements of positions for which getName returns true. The count values of the column are unique.
+// findInColumn sets the elements of positions for which getName returns true. The count values of the column are
+// unique.
 //
 // It joins through an open-addressing hash table, whose buckets hold the upper half of a hash and a position plus 1.
 // Hashing, probing and comparing are separate passes, so that the processor overlaps each pass's cache misses.
@@ -67,7 +68,8 @@ func findInColumn[T comparable](
 	for _, entry := range entries {
 		name, _ := getName(int(uint32(entry)))
 		// The body runs only if two values have the same hash.
-		for position, bucket := &positions[uint32(entry)], entry>>32; *position != 0 && *getValue(int(*position) - 1) != *name; bucket++ {
+		for position, bucket := &positions[uint32(entry)], entry>>32; *position != 0 &&
+			*getValue(int(*position) - 1) != *name; bucket++ {
 			bucket = findBucket(entry, bucket)
 			*position = uint32(table[bucket])
 		}

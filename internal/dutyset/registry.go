@@ -96,7 +96,8 @@ func compareNames(a, b *validatorName) int {
 	return bytes.Compare(a.publicKey[:], b.publicKey[:])
 }
 
-// getSortPrefix preserves the order of compareNames. Public keys have the lower half of its range, and indices the upper.
+// getSortPrefix preserves the order of compareNames. Public keys have the lower half of its range, and indices the
+// upper.
 func (n *validatorName) getSortPrefix() uint32 {
 	if n.index != 0 {
 		return 1<<31 | uint32(min(n.index, math.MaxInt32))
@@ -244,7 +245,8 @@ func (m *members) findPositionsNotIn(other *members) iter.Seq[int] {
 
 func (m *members) checkPublicKey(position int, publicKey duty.PublicKey) error {
 	if publicKey != *m.publicKeys.At(position) {
-		return fmt.Errorf("validator %d: public key is %s, expected %s: %w", m.indices[position], publicKey, *m.publicKeys.At(position), ErrKeyMismatch)
+		return fmt.Errorf("validator %d: public key is %s, expected %s: %w",
+			m.indices[position], publicKey, *m.publicKeys.At(position), ErrKeyMismatch)
 	}
 	return nil
 }
@@ -262,7 +264,8 @@ func (r *Registry) HasCluster(cluster record.ClusterKey) bool {
 
 // HasSameLookups reports whether other certainly has the same lookup results.
 func (r *Registry) HasSameLookups(other *Registry) bool {
-	return r == other || r.members == other.members && slices.Equal(r.lifetimes, other.lifetimes) && slices.Equal(r.notFound, other.notFound)
+	return r == other ||
+		r.members == other.members && slices.Equal(r.lifetimes, other.lifetimes) && slices.Equal(r.notFound, other.notFound)
 }
 
 // HasSameMembers reports whether other certainly has the same confirmed validators.

@@ -21,7 +21,8 @@ func (r *Registry) GetColumns() ([]duty.ValidatorIndex, []record.ClusterKey, Key
 func WriteRegistry(s *codec.Stream, r *Registry) {
 	conflicting, names := slices.Sorted(maps.Keys(r.conflicts)), &r.clusterNames
 	s.WriteChecked(func() {
-		codec.WriteArray(s, []int{len(r.indices), len(r.unconfirmed), len(r.notFound), len(conflicting), len(names.keys), len(names.text)}, 4,
+		codec.WriteArray(s,
+			[]int{len(r.indices), len(r.unconfirmed), len(r.notFound), len(conflicting), len(names.keys), len(names.text)}, 4,
 			func(target []byte, count *int) { binary.LittleEndian.PutUint32(target, uint32(*count)) })
 	})
 	s.WriteChecked(func() {
@@ -66,12 +67,17 @@ func ReadRegistry(s *codec.Stream) *Registry {
 	r := &Registry{members: &members{}, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	s.ReadChecked(func() {
 		r.indices = codec.ReadIntegers[duty.ValidatorIndex](s, memberCount, 8)
-		r.publicKeys.first = codec.ReadArray(s, memberCount, publicKeySize, func(source []byte, key *duty.PublicKey) { *key = duty.PublicKey(source) })
-		r.clusters, r.positionsByKey = codec.ReadIntegers[record.ClusterKey](s, memberCount, 8), codec.ReadIntegers[uint32](s, memberCount, 4)
+		r.publicKeys.first = codec.ReadArray(s, memberCount, publicKeySize, func(source []byte, key *duty.PublicKey) {
+			*key = duty.PublicKey(source)
+		})
+		r.clusters, r.positionsByKey = codec.ReadIntegers[record.ClusterKey](s, memberCount, 8), codec.ReadIntegers[uint32](s,
+			memberCount, 4)
 		r.lifetimes = codec.ReadArray(s, memberCount, 16, func(source []byte, l *lifetime) {
 			l.activationEpoch, l.exitEpoch = decodePair[duty.Epoch, duty.Epoch](source)
 		})
-		r.listedNames = codec.ReadArray(s, memberCount, 1, func(source []byte, kinds *nameKinds) { *kinds = nameKinds(source[0]) })
+		r.listedNames = codec.ReadArray(s, memberCount, 1, func(source []byte, kinds *nameKinds) {
+			*kinds = nameKinds(source[0])
+		})
 		r.unconfirmed, r.notFound = readListEntries(s, int(counts[1])), readListEntries(s, int(counts[2]))
 		conflicting := codec.ReadIntegers[duty.ValidatorIndex](s, conflictCount, 8)
 		for position, conflict := range codec.ReadArray(s, conflictCount, 16, func(source []byte, conflict *clusterConflict) {
@@ -79,7 +85,8 @@ func ReadRegistry(s *codec.Stream) *Registry {
 		}) {
 			r.conflicts[conflicting[position]] = conflict
 		}
-		r.clusterNames.keys, r.clusterNames.ends = codec.ReadIntegers[record.ClusterKey](s, clusterCount, 8), codec.ReadIntegers[uint32](s, clusterCount, 4)
+		r.clusterNames.keys, r.clusterNames.ends = codec.ReadIntegers[record.ClusterKey](s, clusterCount,
+			8), codec.ReadIntegers[uint32](s, clusterCount, 4)
 		r.clusterNames.text = string(codec.ReadBytes(s, int(counts[5])))
 	})
 	if s.Err != nil {

@@ -47,10 +47,13 @@ func (m *registryModel) drawList(t *rapid.T) []duty.Validator {
 
 func (m *registryModel) drawLookup(t *rapid.T) []dutyset.LookupRow {
 	var rows []dutyset.LookupRow
-	epochs := rapid.SliceOfN(rapid.SampledFrom([]duty.Epoch{0, 1, 2, duty.FarFutureEpoch}), modelValidatorCount, modelValidatorCount)
+	epochs := rapid.SliceOfN(rapid.SampledFrom([]duty.Epoch{0, 1, 2, duty.FarFutureEpoch}), modelValidatorCount,
+		modelValidatorCount)
 	activationEpochs, exitEpochs := epochs.Draw(t, "activationEpochs"), epochs.Draw(t, "exitEpochs")
 	for _, index := range drawIndices(t) {
-		row := dutyset.LookupRow{Index: index, PublicKey: getPublicKey(index), ActivationEpoch: activationEpochs[index], ExitEpoch: exitEpochs[index]}
+		row := dutyset.LookupRow{
+			Index: index, PublicKey: getPublicKey(index), ActivationEpoch: activationEpochs[index], ExitEpoch: exitEpochs[index],
+		}
 		if _, isListed := m.listed[index]; isListed {
 			rows, m.confirmed[index] = append(rows, row), row
 		}
@@ -64,7 +67,14 @@ func (m *registryModel) checkRegistry(t *rapid.T, registry *dutyset.Registry) {
 		t.Fatalf("GetIndices = %v, expected %v", registry.GetIndices(), indices)
 	}
 	forgotten, fresh := registry.ForgetLookups(), newRegistry(t, slices.Collect(maps.Values(m.listed))...)
-	if actual, expected := slices.Collect(forgotten.GetLookupIDs(nil)), slices.Collect(fresh.GetLookupIDs(nil)); !slices.Equal(actual, expected) {
+	if actual, expected := slices.Collect(
+		forgotten.GetLookupIDs(nil),
+	), slices.Collect(
+		fresh.GetLookupIDs(nil),
+	); !slices.Equal(
+		actual,
+		expected,
+	) {
 		t.Fatalf("ForgetLookups has the list %#v, expected %#v", actual, expected)
 	}
 	lookupIDs, recheckIDs := slices.Collect(registry.GetLookupIDs(nil)), slices.Collect(registry.GetLookupIDs(indices))
@@ -95,7 +105,8 @@ func (m *registryModel) checkRegistry(t *rapid.T, registry *dutyset.Registry) {
 		}
 		needsLookup := !isConfirmed || row.ActivationEpoch == duty.FarFutureEpoch
 		if slices.Contains(lookupIDs, validator) != needsLookup || !slices.Contains(recheckIDs, validator) {
-			t.Fatalf("validator %#v needs lookup: %t; IDs are %v, and %v with recheck", validator, needsLookup, lookupIDs, recheckIDs)
+			t.Fatalf("validator %#v needs lookup: %t; IDs are %v, and %v with recheck",
+				validator, needsLookup, lookupIDs, recheckIDs)
 		}
 		if needsLookup {
 			lookupCount++
@@ -104,13 +115,17 @@ func (m *registryModel) checkRegistry(t *rapid.T, registry *dutyset.Registry) {
 	if len(lookupIDs) != lookupCount || registry.NeedsRefresh() != (lookupCount > 0) {
 		t.Fatalf("%d lookup IDs and NeedsRefresh = %t, expected %d IDs", len(lookupIDs), registry.NeedsRefresh(), lookupCount)
 	}
-	if counts := registry.CountValidators(1); counts.Total != len(m.listed) || counts.Active != activeCount || counts.Unknown != len(m.listed)-len(m.confirmed) {
-		t.Fatalf("CountValidators = %+v, expected %d listed, %d confirmed, %d active", counts, len(m.listed), len(m.confirmed), activeCount)
+	counts := registry.CountValidators(1)
+	if counts.Total != len(m.listed) || counts.Active != activeCount || counts.Unknown != len(m.listed)-len(m.confirmed) {
+		t.Fatalf("CountValidators = %+v, expected %d listed, %d confirmed, %d active",
+			counts, len(m.listed), len(m.confirmed), activeCount)
 	}
 }
 
 func drawIndices(t *rapid.T) []duty.ValidatorIndex {
-	index := rapid.Map(rapid.IntRange(0, modelValidatorCount-1), func(value int) duty.ValidatorIndex { return duty.ValidatorIndex(value) })
+	index := rapid.Map(rapid.IntRange(0, modelValidatorCount-1), func(value int) duty.ValidatorIndex {
+		return duty.ValidatorIndex(value)
+	})
 	return rapid.SliceOfN(index, rapid.IntRange(0, 30).Draw(t, "minLength"), 40).Draw(t, "indices")
 }
 
@@ -151,7 +166,8 @@ func TestListChangesNamesAddedRemovedAndPendingValidators(t *testing.T) {
 	next, err := previous.ReplaceValidators([]duty.Validator{{PublicKey: getPublicKey(2)}, {Index: 3}})
 	require.NoError(t, err)
 	changes, added := next.ListChanges(previous), []duty.Validator{{Index: 3}}
-	if !slices.Equal(changes.Added, added) || !slices.Equal(changes.Pending, added) || !slices.Equal(changes.Removed, []duty.Validator{{Index: 1}}) {
+	if !slices.Equal(changes.Added, added) || !slices.Equal(changes.Pending, added) ||
+		!slices.Equal(changes.Removed, []duty.Validator{{Index: 1}}) {
 		t.Errorf("changes = %+v, expected 3 added and pending, 1 removed", changes)
 	}
 }
@@ -170,7 +186,8 @@ func TestInvalidListIsRejected(t *testing.T) {
 }
 
 func TestInconsistentLookupIsRejected(t *testing.T) {
-	registry := newRegistry(t, duty.Validator{Index: 1}, duty.Validator{PublicKey: getPublicKey(2)}, duty.Validator{PublicKey: getPublicKey(3)}, duty.Validator{Index: 4})
+	registry := newRegistry(t, duty.Validator{Index: 1}, duty.Validator{PublicKey: getPublicKey(2)},
+		duty.Validator{PublicKey: getPublicKey(3)}, duty.Validator{Index: 4})
 	registry = dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(1)})
 	for expected, rows := range map[string][]dutyset.LookupRow{
 		"validator 5 was not requested":   {newActiveRow(5)},

@@ -37,7 +37,8 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	positions := r.findPositions(validators)
 	for listIndex, validator := range validators {
 		if len(validator.Cluster) > MaxClusterIDLength {
-			return nil, fmt.Errorf("validator %s: cluster ID of %d bytes exceeds the limit of %d", validator, len(validator.Cluster), MaxClusterIDLength)
+			return nil, fmt.Errorf("validator %s: cluster ID of %d bytes exceeds the limit of %d",
+				validator, len(validator.Cluster), MaxClusterIDLength)
 		}
 		entry := listEntry{newValidatorName(validator), clusterKeys[listIndex]}
 		switch position := int(positions[listIndex]) - 1; {
@@ -65,21 +66,27 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 }
 
 func (r *Registry) hasSameList(other *Registry) bool {
-	hasSameMembers := r.members == other.members && slices.Equal(r.listedNames, other.listedNames) && maps.Equal(r.conflicts, other.conflicts)
-	return hasSameMembers && slices.Equal(r.unconfirmed, other.unconfirmed) && slices.Equal(r.clusterNames.keys, other.clusterNames.keys)
+	hasSameMembers := r.members == other.members && slices.Equal(r.listedNames, other.listedNames) &&
+		maps.Equal(r.conflicts, other.conflicts)
+	return hasSameMembers && slices.Equal(r.unconfirmed, other.unconfirmed) &&
+		slices.Equal(r.clusterNames.keys, other.clusterNames.keys)
 }
 
 // ForgetLookups returns the registry that NewRegistry would for the same list. Its indices and public keys can belong
 // to other validators on another chain. It takes about as long as NewRegistry.
 func (r *Registry) ForgetLookups() *Registry {
-	next := &Registry{members: &members{}, clusterNames: r.clusterNames, unconfirmed: slices.Grow(slices.Clone(r.unconfirmed), len(r.indices))}
+	next := &Registry{
+		members: &members{}, clusterNames: r.clusterNames,
+		unconfirmed: slices.Grow(slices.Clone(r.unconfirmed), len(r.indices)),
+	}
 	for position, index := range r.indices {
 		clusters, hasConflict := r.conflicts[index]
 		if !hasConflict {
 			clusters = clusterConflict{r.clusters[position], r.clusters[position]}
 		}
 		if r.listedNames[position]&listedByKey != 0 {
-			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{publicKey: *r.publicKeys.At(position)}, clusters[0]})
+			next.unconfirmed = append(next.unconfirmed,
+				listEntry{validatorName{publicKey: *r.publicKeys.At(position)}, clusters[0]})
 		}
 		if r.listedNames[position]&listedByIndex != 0 {
 			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{index: index}, clusters[1]})
@@ -90,9 +97,11 @@ func (r *Registry) ForgetLookups() *Registry {
 	return next
 }
 
-// addRepeatedEntry returns the cluster of a confirmed validator that the list has had by names in cluster, and now has as
-// entry. As in a lookup, the public key's cluster wins unless it is empty.
-func (r *Registry) addRepeatedEntry(index duty.ValidatorIndex, names nameKinds, cluster record.ClusterKey, entry listEntry) (record.ClusterKey, error) {
+// addRepeatedEntry returns the cluster of a confirmed validator that the list has had by names in cluster, and now has
+// as entry. As in a lookup, the public key's cluster wins unless it is empty.
+func (r *Registry) addRepeatedEntry(
+	index duty.ValidatorIndex, names nameKinds, cluster record.ClusterKey, entry listEntry,
+) (record.ClusterKey, error) {
 	clusters, hasConflict := r.conflicts[index]
 	if !hasConflict {
 		clusters = clusterConflict{cluster, cluster}
@@ -122,7 +131,8 @@ type Conflict struct {
 // An entry without a cluster contradicts no other.
 func (r *Registry) ListNewConflicts(previous *Registry) (added []Conflict) {
 	for _, index := range slices.Sorted(maps.Keys(r.conflicts)) {
-		if clusters := r.conflicts[index]; !slices.Contains(clusters[:], 0) && (previous == nil || previous.conflicts[index] != clusters) {
+		clusters := r.conflicts[index]
+		if !slices.Contains(clusters[:], 0) && (previous == nil || previous.conflicts[index] != clusters) {
 			added = append(added, Conflict{index, r.clusterNames.getID(clusters[0]), r.clusterNames.getID(clusters[1])})
 		}
 	}
@@ -136,7 +146,9 @@ func (r *Registry) sortUnconfirmed() error {
 		order[position] = sortEntry{entries[position].getSortPrefix(), uint32(position)}
 	}
 	// Only a cancellation makes these calls fail.
-	_ = sortEntries(context.Background(), order, func(a, b uint32) int { return compareNames(&entries[a].validatorName, &entries[b].validatorName) })
+	_ = sortEntries(context.Background(), order, func(a, b uint32) int {
+		return compareNames(&entries[a].validatorName, &entries[b].validatorName)
+	})
 	_ = applyOrder(context.Background(), order, func(a, b uint32) { entries[a], entries[b] = entries[b], entries[a] })
 	var conflict error
 	r.unconfirmed = slices.CompactFunc(r.unconfirmed, func(a, b listEntry) bool {
@@ -149,7 +161,8 @@ func (r *Registry) sortUnconfirmed() error {
 }
 
 func (r *Registry) newClusterConflictError(entry listEntry, otherCluster record.ClusterKey) error {
-	return fmt.Errorf("validator %s is listed in clusters %q and %q", r.getEntryValidator(entry), r.clusterNames.getID(otherCluster), r.clusterNames.getID(entry.cluster))
+	return fmt.Errorf("validator %s is listed in clusters %q and %q",
+		r.getEntryValidator(entry), r.clusterNames.getID(otherCluster), r.clusterNames.getID(entry.cluster))
 }
 
 // GetLookupIDs returns the validators that a lookup must ask for: the unconfirmed ones, those without an activation
@@ -175,7 +188,9 @@ func (r *Registry) GetLookupIDs(recheck []duty.ValidatorIndex) iter.Seq[duty.Val
 
 // ListChanges compares r with the registry whose ReplaceValidators returned it.
 func (r *Registry) ListChanges(previous *Registry) duty.ValidatorChanges {
-	return duty.ValidatorChanges{Added: r.listDifference(previous), Removed: previous.listDifference(r), Pending: slices.Collect(r.GetLookupIDs(nil))}
+	return duty.ValidatorChanges{
+		Added: r.listDifference(previous), Removed: previous.listDifference(r), Pending: slices.Collect(r.GetLookupIDs(nil)),
+	}
 }
 
 // listDifference returns the validators that r manages and other does not.

@@ -19,7 +19,9 @@ func checkOnlyValidator(t *testing.T, registry *dutyset.Registry, expected duty.
 // Only a lookup shows that a public key and an index name one validator, and by then the list is in use.
 func TestClusterConflictInUseDoesNotFailReloads(t *testing.T) {
 	for _, test := range []struct{ keyCluster, indexCluster, expected string }{{"a", "b", "a"}, {"a", "", "a"}, {"", "b", "b"}} {
-		validators := []duty.Validator{{PublicKey: getPublicKey(1), Cluster: test.keyCluster}, {Index: 1, Cluster: test.indexCluster}}
+		validators := []duty.Validator{
+			{PublicKey: getPublicKey(1), Cluster: test.keyCluster}, {Index: 1, Cluster: test.indexCluster},
+		}
 		registry := newRegistry(t, validators...)
 		for range 3 {
 			registry = dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(1)})

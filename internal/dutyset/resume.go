@@ -44,7 +44,13 @@ func (b *Builder) ExcludeValidators(indices []duty.ValidatorIndex) {
 func (b *Builder) Clone() *Builder {
 	clone, set := *b, b.set.ReplaceDependentRoot(b.set.DependentRoot)
 	clone.set, clone.hasProposer = set, slices.Clone(b.hasProposer)
-	set.omitted, set.slots, set.syncIndices = slices.Clone(set.omitted), slices.Clone(set.slots), maps.Clone(set.syncIndices)
+	set.omitted, set.slots, set.syncIndices = slices.Clone(
+		set.omitted,
+	), slices.Clone(
+		set.slots,
+	), maps.Clone(
+		set.syncIndices,
+	)
 	for offset := range set.slots {
 		view := &set.slots[offset]
 		view.set, view.rows = set, slices.Clone(view.rows)

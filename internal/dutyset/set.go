@@ -30,15 +30,16 @@ type Set struct {
 	Epoch duty.Epoch
 	// DependentRoot is the root in the upstream's response. It is zero for SyncEndpoint.
 	DependentRoot duty.Root
-	// IsOneResponse is true for a sync committee that is neither merged, nor of several batches, nor from the store. Otherwise
-	// the rows of some validators say nothing about the others.
+	// IsOneResponse is true for a sync committee that is neither merged, nor of several batches, nor from the store.
+	// Otherwise the rows of some validators say nothing about the others.
 	IsOneResponse bool
 
 	endpoint  Endpoint
 	firstSlot duty.Slot
 	// members are the validators that the request covered.
 	members *members
-	// omitted lists the requested validators that an attester response has no row for, and those that the request excluded.
+	// omitted lists the requested validators that an attester response has no row for, and those that the request
+	// excluded.
 	omitted []duty.ValidatorIndex
 	// doubted lists the validators whose lifetime in the registry of the request an attester response has not borne out.
 	// It is not stored.
@@ -83,7 +84,8 @@ func (s *Set) ReplaceDependentRoot(root duty.Root) *Set {
 // HasSameSyncCommittee reports whether two sync sets have the same members at the same positions.
 func (s *Set) HasSameSyncCommittee(other *Set) bool {
 	return slices.EqualFunc(s.slots[0].rows, other.slots[0].rows, func(a, b row) bool {
-		return s.members.indices[a.position] == other.members.indices[b.position] && slices.Equal(s.syncIndices[a.position], other.syncIndices[b.position])
+		return s.members.indices[a.position] == other.members.indices[b.position] &&
+			slices.Equal(s.syncIndices[a.position], other.syncIndices[b.position])
 	})
 }
 
@@ -96,7 +98,8 @@ func (s *Set) ListCommitteeMembers() []duty.ValidatorIndex {
 	return indices
 }
 
-// HasMembersOf reports whether the set is certainly for exactly the confirmed validators of registry, with their public keys.
+// HasMembersOf reports whether the set is certainly for exactly the confirmed validators of registry, with their public
+// keys.
 func (s *Set) HasMembersOf(registry *Registry) bool { return s.members == registry.members }
 
 // IsOneResponseFor reports whether one response has certainly decided on exactly the confirmed validators of registry.
@@ -171,7 +174,11 @@ func (v *View) At(rowIndex int) duty.Definition {
 func (v *View) fillDefinition(definition *duty.Definition, r *row) {
 	definition.ValidatorIndex, definition.Slot = v.set.members.indices[r.position], v.slot
 	definition.CommitteeIndex, definition.CommitteeLength = uint64(r.committeeIndex), uint64(r.committeeLength)
-	definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = uint64(r.committeesAtSlot), uint64(r.validatorCommitteeIndex)
+	definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = uint64(
+		r.committeesAtSlot,
+	), uint64(
+		r.validatorCommitteeIndex,
+	)
 	if v.set.syncIndices != nil {
 		definition.SyncCommitteeIndices = v.set.syncIndices[r.position]
 	}

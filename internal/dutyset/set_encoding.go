@@ -17,7 +17,8 @@ const rowColumnCount = 5
 // Encode returns the set without public keys and clusters. Sets with equal content have equal encodings.
 func (s *Set) Encode() []byte {
 	buffer := make([]byte, 0, 256+2*len(s.members.indices)+4*s.dutyCount)
-	buffer = append(codec.AppendUvarints(buffer, uint64(s.endpoint), uint64(s.Epoch), uint64(s.firstSlot)), s.DependentRoot[:]...)
+	buffer = append(codec.AppendUvarints(buffer, uint64(s.endpoint), uint64(s.Epoch), uint64(s.firstSlot)),
+		s.DependentRoot[:]...)
 	buffer = codec.AppendSequence(buffer, s.members.indices)
 	buffer = codec.AppendUvarints(codec.AppendDeltas(buffer, s.omitted), uint64(len(s.slots)))
 	var values []uint64
@@ -44,7 +45,9 @@ func (s *Set) Encode() []byte {
 // validators that registry has not confirmed, and returns them as dropped.
 func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.ValidatorIndex, err error) {
 	d := codec.NewDecoder(content)
-	set = &Set{endpoint: Endpoint(d.ReadUvarint()), Epoch: duty.Epoch(d.ReadUvarint()), firstSlot: duty.Slot(d.ReadUvarint())}
+	set = &Set{
+		endpoint: Endpoint(d.ReadUvarint()), Epoch: duty.Epoch(d.ReadUvarint()), firstSlot: duty.Slot(d.ReadUvarint()),
+	}
 	d.ReadBytes(set.DependentRoot[:])
 	column, count := d.ReadSequence(MaxValidatorCount)
 	var positions []uint32
@@ -71,7 +74,8 @@ func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.Val
 	return set, dropped, d.CheckComplete()
 }
 
-// readRows reads the rows of one slot. positions maps stored positions to those of s.members. It is nil if they are equal.
+// readRows reads the rows of one slot. positions maps stored positions to those of s.members. It is nil if they are
+// equal.
 func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) []row {
 	storedCount := max(len(positions), len(s.members.indices))
 	column, count := d.ReadSequence(storedCount)
@@ -84,7 +88,10 @@ func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) 
 		codec.UnpackColumn(&column, 0, values[start*count:][:count])
 	}
 	for index, position := range values[:count] {
-		r := row{position, uint16(values[count+index]), uint16(values[2*count+index]), uint16(values[3*count+index]), uint16(values[4*count+index])}
+		r := row{
+			position, uint16(values[count+index]), uint16(values[2*count+index]), uint16(values[3*count+index]),
+			uint16(values[4*count+index]),
+		}
 		if !d.RequireCondition(int(position) < storedCount) {
 			break
 		} else if positions != nil {
@@ -116,7 +123,9 @@ func (m *members) hasIndices(column *codec.Column) bool {
 
 // selectMembers returns the confirmed validators among indices, the position of each index in them, and the other
 // indices.
-func (r *Registry) selectMembers(indices []duty.ValidatorIndex) (selected *members, positions []uint32, dropped []duty.ValidatorIndex) {
+func (r *Registry) selectMembers(
+	indices []duty.ValidatorIndex,
+) (selected *members, positions []uint32, dropped []duty.ValidatorIndex) {
 	count := min(len(indices), len(r.indices))
 	selected = &members{indices: make([]duty.ValidatorIndex, 0, count), clusters: r.clusters[:0:0]}
 	positions = make([]uint32, len(indices))

@@ -15,7 +15,9 @@ import (
 )
 
 // buildSet builds a set of epoch 1.
-func buildSet(registry *dutyset.Registry, endpoint dutyset.Endpoint, definitions ...duty.Definition) (*dutyset.Set, error) {
+func buildSet(
+	registry *dutyset.Registry, endpoint dutyset.Endpoint, definitions ...duty.Definition,
+) (*dutyset.Set, error) {
 	builder := dutyset.NewBuilder(testSpec, registry, endpoint, 1)
 	for _, definition := range definitions {
 		if err := builder.AddDuty(&definition); err != nil {
@@ -44,7 +46,8 @@ func TestSetReturnsItsRowsInAnyOrderAndAfterListChanges(t *testing.T) {
 		for index := range duty.ValidatorIndex(modelValidatorCount) {
 			definitions = append(definitions, newAttestation(index, duty.Slot(rapid.IntRange(4, 7).Draw(t, "slot"))))
 		}
-		set, err := buildSet(registry, dutyset.AttesterEndpoint, rapid.Permutation(slices.Concat(definitions, definitions[:5])).Draw(t, "rows")...)
+		set, err := buildSet(registry, dutyset.AttesterEndpoint,
+			rapid.Permutation(slices.Concat(definitions, definitions[:5])).Draw(t, "rows")...)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -53,7 +56,8 @@ func TestSetReturnsItsRowsInAnyOrderAndAfterListChanges(t *testing.T) {
 			for _, index := range current.GetIndices() {
 				definition, isRequested := definitions[index], slices.Contains(requested, index)
 				actual, found := set.FindDuty(definition.Slot, index)
-				if set.CoversValidator(current, index) != isRequested || found != isRequested || found && !reflect.DeepEqual(actual, definition) {
+				if set.CoversValidator(current, index) != isRequested || found != isRequested ||
+					found && !reflect.DeepEqual(actual, definition) {
 					t.Fatalf("validator %d, requested: %t: FindDuty = %+v, %t", index, isRequested, actual, found)
 				}
 				if _, found := set.FindDuty(definition.Slot^1, index); found {
@@ -67,7 +71,8 @@ func TestSetReturnsItsRowsInAnyOrderAndAfterListChanges(t *testing.T) {
 				t.Fatalf("CoversRegistry = %t", !coversAll)
 			}
 			for slot := duty.Slot(4); slot < 8; slot++ {
-				if actual := slices.Collect(duty.NewDefinitionList(set.GetView(current, slot)).Values()); !reflect.DeepEqual(actual, expected[slot]) {
+				actual := slices.Collect(duty.NewDefinitionList(set.GetView(current, slot)).Values())
+				if !reflect.DeepEqual(actual, expected[slot]) {
 					t.Fatalf("slot %d has %+v, expected %+v", slot, actual, expected[slot])
 				}
 			}
@@ -109,7 +114,8 @@ func TestOmittedAttesterIsUncoveredUntilItsExitIsKnown(t *testing.T) {
 	if count := testing.AllocsPerRun(10, func() { set.ListOmitted(registry) }); count != 0 {
 		t.Errorf("a repeated ListOmitted makes %v allocations, expected 0: the actor calls it in each step", count)
 	}
-	if set.CoversValidator(registry, 2) || set.CoversRegistry(registry) || !slices.Equal(set.ListOmitted(registry), []duty.ValidatorIndex{2}) {
+	if set.CoversValidator(registry, 2) || set.CoversRegistry(registry) ||
+		!slices.Equal(set.ListOmitted(registry), []duty.ValidatorIndex{2}) {
 		t.Error("the set covers active validator 2, which has no attestation")
 	}
 	registry = dutysettest.ApplyLookup(registry, []dutyset.LookupRow{{Index: 2, PublicKey: getPublicKey(2), ExitEpoch: 1}})
@@ -126,7 +132,8 @@ func TestBuildRowsUsesCurrentClusters(t *testing.T) {
 		t.Fatal(err)
 	}
 	rows := set.GetView(registry, 4).BuildRows(registry)
-	if !slices.Equal(rows.Validators, []duty.ValidatorIndex{2}) || !slices.Equal(rows.Clusters, []record.ClusterKey{record.NewClusterKey("b")}) {
+	if !slices.Equal(rows.Validators, []duty.ValidatorIndex{2}) ||
+		!slices.Equal(rows.Clusters, []record.ClusterKey{record.NewClusterKey("b")}) {
 		t.Errorf("validators %v in clusters %v, expected validator 2 in cluster b", rows.Validators, rows.Clusters)
 	}
 	if set.GetView(registry, 5).BuildRows(registry) != nil {
@@ -141,7 +148,8 @@ func TestQueriesDoNotAllocate(t *testing.T) {
 	name := duty.Validator{PublicKey: getPublicKey(1)}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		index, _ := registry.FindIndex(name)
-		if _, found := set.FindDuty(4, index); !found || registry.IsUnconfirmed(name) || !set.CoversRegistry(registry) || set.GetView(registry, 4).Len() != 1 {
+		_, found := set.FindDuty(4, index)
+		if !found || registry.IsUnconfirmed(name) || !set.CoversRegistry(registry) || set.GetView(registry, 4).Len() != 1 {
 			t.Fatal("validator 1 has no duty in slot 4")
 		}
 	})

@@ -18,7 +18,8 @@ func TestSortEntriesMatchesAComparisonSort(t *testing.T) {
 				prefix := random.Uint32() & prefixMask
 				values[position], order[position] = uint64(prefix)<<32|uint64(random.Uint32()), sortEntry{prefix, uint32(position)}
 			}
-			require.NoError(t, sortEntries(t.Context(), order, func(a, b uint32) int { return cmp.Compare(values[a], values[b]) }))
+			require.NoError(t,
+				sortEntries(t.Context(), order, func(a, b uint32) int { return cmp.Compare(values[a], values[b]) }))
 			require.NoError(t, applyOrder(t.Context(), order, func(a, b uint32) { values[a], values[b] = values[b], values[a] }))
 			if !slices.IsSorted(values) {
 				t.Errorf("%d values with prefix mask %#x are not sorted", count, prefixMask)

@@ -17,7 +17,8 @@ func (r *Registry) ListValidators(epoch duty.Epoch, clusters *clusterset.Set) it
 			}
 			lifetime := r.lifetimes[position]
 			if !yield(duty.ValidatorStatus{
-				Index: new(r.indices[position]), PublicKey: *r.publicKeys.At(position), Cluster: r.clusterNames.getID(cluster), State: lifetime.getState(epoch),
+				Index: new(r.indices[position]), PublicKey: *r.publicKeys.At(position), Cluster: r.clusterNames.getID(cluster),
+				State:           lifetime.getState(epoch),
 				ActivationEpoch: omitFarFuture(lifetime.activationEpoch), ExitEpoch: omitFarFuture(lifetime.exitEpoch),
 			}) {
 				return
@@ -27,7 +28,9 @@ func (r *Registry) ListValidators(epoch duty.Epoch, clusters *clusterset.Set) it
 			if !clusters.HasKey(entry.cluster) {
 				continue
 			}
-			status := duty.ValidatorStatus{PublicKey: entry.publicKey, Cluster: r.clusterNames.getID(entry.cluster), State: duty.ValidatorUnknown}
+			status := duty.ValidatorStatus{
+				PublicKey: entry.publicKey, Cluster: r.clusterNames.getID(entry.cluster), State: duty.ValidatorUnknown,
+			}
 			if entry.publicKey.IsZero() {
 				status.Index = new(entry.index)
 			}

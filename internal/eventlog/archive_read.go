@@ -70,7 +70,8 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 		if cached, found := cache.findSlot(slot); found {
 			return cached, nil
 		}
-		b.pendingRead = cache.ensureRead(slot, queue.readSemaphores[cache.archive.GetLogNumber(slot)%readSemaphoreCount], b.log.closed)
+		b.pendingRead = cache.ensureRead(slot, queue.readSemaphores[cache.archive.GetLogNumber(slot)%readSemaphoreCount],
+			b.log.closed)
 	}
 	read := b.pendingRead
 	if b.waitForRead(ctx, time.After(time.Until(read.deadline))); !isClosed(read.done) {

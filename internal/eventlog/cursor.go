@@ -25,7 +25,8 @@ const clockRetryInterval = 5 * time.Millisecond
 // readRetryDelay separates the attempts to read a slot from a failing disk.
 const readRetryDelay = 50 * time.Millisecond
 
-// Cursor is one subscriber's position in the log. Only Close and GetStatus are safe to call concurrently with its other methods.
+// Cursor is one subscriber's position in the log. Only Close and GetStatus are safe to call concurrently with its other
+// methods.
 type Cursor struct {
 	log                 *Log
 	name                string
@@ -154,7 +155,9 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 		return duty.SubscriberStatus{Name: c.name, Slot: slot}
 	}
 	commonSlot := min(slot, current.headSlot)
-	return duty.SubscriberStatus{Name: c.name, Slot: slot, LagSlots: uint64(current.headSlot - commonSlot), AheadSlots: uint64(slot - commonSlot)}
+	return duty.SubscriberStatus{
+		Name: c.name, Slot: slot, LagSlots: uint64(current.headSlot - commonSlot), AheadSlots: uint64(slot - commonSlot),
+	}
 }
 
 // PeekEOF reports whether the next read returns io.EOF. It consumes no event, and waits only for the archive.

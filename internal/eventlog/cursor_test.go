@@ -34,7 +34,9 @@ func openCursor(t failer, node *eventlogtest.Node, options duty.SubscribeOptions
 	return cursor
 }
 
-func expectEvent(t *testing.T, cursor *eventlog.Cursor, kind duty.EventKind, slot duty.Slot, status duty.Status, reason duty.Reason) duty.Event {
+func expectEvent(
+	t *testing.T, cursor *eventlog.Cursor, kind duty.EventKind, slot duty.Slot, status duty.Status, reason duty.Reason,
+) duty.Event {
 	t.Helper()
 	event, found, err := cursor.Poll()
 	if !found || event.Kind != kind || event.Slot != slot || event.Status != status || event.Reason != reason {
@@ -115,7 +117,8 @@ func TestStatusIsComputedAtDelivery(t *testing.T) {
 			event := expectEvent(t, cursor, duty.DutyEvent, 7, test.dutyStatus, "")
 			deadline := node.Spec.SlotStart(8).Add(-eventlogtest.MaxDrift)
 			if !event.Deadline.Equal(deadline) || len(event.Definitions) != test.definitionCount {
-				t.Errorf("deadline %s with %d definitions, expected %s with %d", event.Deadline, len(event.Definitions), deadline, test.definitionCount)
+				t.Errorf("deadline %s with %d definitions, expected %s with %d",
+					event.Deadline, len(event.Definitions), deadline, test.definitionCount)
 			}
 		})
 	}
@@ -313,7 +316,9 @@ func TestSubscribersShareOneEncoding(t *testing.T) {
 		node.Log.PrepareRows(rows)
 		return rows.JSONEncoding.GetBytes(func() []byte { return nil }) != nil
 	}
-	cursors := []*eventlog.Cursor{openCursor(t, node, duty.SubscribeOptions{}), openCursor(t, node, duty.SubscribeOptions{})}
+	cursors := []*eventlog.Cursor{
+		openCursor(t, node, duty.SubscribeOptions{}), openCursor(t, node, duty.SubscribeOptions{}),
+	}
 	publishSlots(node, 1, 1)
 	var suffixes [2][]byte
 	for index, cursor := range cursors {
@@ -342,7 +347,8 @@ func TestFilteredEventsDoNotAliasTheSelectionBuffer(t *testing.T) {
 	node.PublishDuty(duty.Attester, rows)
 	events := make([]duty.Event, 32)
 	for index := range events {
-		cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(1)), Cluster: eventlogtest.GetClusterID(index % 2)})
+		cursor := openCursor(t, node,
+			duty.SubscribeOptions{FromSlot: new(duty.Slot(1)), Cluster: eventlogtest.GetClusterID(index % 2)})
 		expectEvent(t, cursor, duty.SlotEvent, 1, duty.OnTime, "")
 		var err error
 		if index%4 < 2 {
@@ -356,8 +362,10 @@ func TestFilteredEventsDoNotAliasTheSelectionBuffer(t *testing.T) {
 	}
 	for index, event := range events {
 		expected := rows.SelectRows(func(rowIndex int) bool { return rowIndex%2 == index%2 }, true)
-		if !slices.Equal(event.Validators, expected.Validators) || !reflect.DeepEqual(event.Definitions, expected.Definitions) {
-			t.Errorf("event %d has rows %v %v, expected %v %v", index, event.Validators, event.Definitions, expected.Validators, expected.Definitions)
+		if !slices.Equal(event.Validators, expected.Validators) ||
+			!reflect.DeepEqual(event.Definitions, expected.Definitions) {
+			t.Errorf("event %d has rows %v %v, expected %v %v",
+				index, event.Validators, event.Definitions, expected.Validators, expected.Definitions)
 		}
 	}
 }
@@ -367,7 +375,8 @@ func TestCursorsKeepTheirPositionsInACorrectedChain(t *testing.T) {
 		node := newNode()
 		defer node.Log.Close()
 		publishSlots(node, 5000, 5000)
-		live, ranged := openCursor(t, node, duty.SubscribeOptions{}), openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(6))})
+		live, ranged := openCursor(t, node, duty.SubscribeOptions{}), openCursor(t, node,
+			duty.SubscribeOptions{FromSlot: new(duty.Slot(6))})
 		expectEvent(t, live, duty.SlotEvent, 5000, duty.OnTime, "")
 		expectEvent(t, live, duty.DutyEvent, 5000, duty.Fired, "")
 		expectEvent(t, ranged, duty.SlotEvent, 6, duty.Missed, duty.ReasonNoRecord)

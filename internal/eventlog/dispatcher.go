@@ -8,9 +8,9 @@ import (
 )
 
 // The publisher signals the dispatcher, a goroutine that runs from the first wait of a cursor until none is open. It
-// takes batches of cursors from the notifier's queues, with a helper on each other processor while more are queued. Each
-// of them delivers the events itself if the cursor can take them without blocking, and otherwise starts or wakes the
-// subscriber's goroutine. So no delivery depends on another subscriber's speed. See journal/peak-load.md.
+// takes batches of cursors from the notifier's queues, with a helper on each other processor while more are queued.
+// Each of them delivers the events itself if the cursor can take them without blocking, and otherwise starts or wakes
+// the subscriber's goroutine. So no delivery depends on another subscriber's speed. See journal/peak-load.md.
 const (
 	// wakeBatchSize also bounds the subscribers that are runnable at once. The Go scheduler has no priorities, so the
 	// actor would otherwise wait in a run queue behind all of them.

@@ -15,7 +15,8 @@ import (
 	"bifrost.internal/dutyd/test/knownbug"
 )
 
-// A replay hangs in an old file. The subscribers that resume after a restart still need the duties of the slot in progress.
+// A replay hangs in an old file. The subscribers that resume after a restart still need the duties of the slot in
+// progress.
 func TestResumingSubscribersBypassAHungArchiveRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		readCount, release := 0, make(chan struct{})
@@ -33,7 +34,8 @@ func TestResumingSubscribersBypassAHungArchiveRead(t *testing.T) {
 		defer close(release)
 		defer node.Log.Close()
 		node.PublishSlot(100)
-		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))}), time.Hour, new(atomic.Int64), eventlog.ErrStopped)
+		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))}), time.Hour,
+			new(atomic.Int64), eventlog.ErrStopped)
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -46,7 +48,8 @@ func TestResumingSubscribersBypassAHungArchiveRead(t *testing.T) {
 	})
 }
 
-// startWithHungRead returns a node in slot 100 whose reads of slot 1 hang until release is closed, and count in hungCount.
+// startWithHungRead returns a node in slot 100 whose reads of slot 1 hang until release is closed, and count in
+// hungCount.
 func startWithHungRead(release chan struct{}, hungCount *atomic.Int64) *eventlogtest.Node {
 	archive := &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
 		if slot == 1 {
@@ -70,10 +73,12 @@ func TestHungArchiveReadDelaysOnlyTheReplaysOfItsSlot(t *testing.T) {
 		defer synctest.Wait()
 		defer node.Log.Close()
 		for range hungCursorCount {
-			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))}), time.Hour, &hungEventCount, eventlog.ErrStopped)
+			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))}), time.Hour,
+				&hungEventCount, eventlog.ErrStopped)
 		}
 		synctest.Wait()
-		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(2))}), time.Hour, &otherEventCount, eventlog.ErrStopped)
+		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(2))}), time.Hour,
+			&otherEventCount, eventlog.ErrStopped)
 		time.Sleep(time.Second)
 		// Each ended slot has two events, and slot 100 has one.
 		if count := otherEventCount.Load(); count != 2*98+1 {
@@ -82,7 +87,8 @@ func TestHungArchiveReadDelaysOnlyTheReplaysOfItsSlot(t *testing.T) {
 		close(release)
 		synctest.Wait()
 		if count := hungEventCount.Load(); count != hungCursorCount*(2*100+1) || hungCount.Load() != 1 {
-			t.Errorf("the replays from slot 0 have received %d events with %d reads of slot 1, expected %d with 1", count, hungCount.Load(), hungCursorCount*(2*100+1))
+			t.Errorf("the replays from slot 0 have received %d events with %d reads of slot 1, expected %d with 1",
+				count, hungCount.Load(), hungCursorCount*(2*100+1))
 		}
 	})
 }
@@ -148,12 +154,14 @@ func TestHungDiskOccupiesABoundedNumberOfThreads(t *testing.T) {
 		defer close(release)
 		defer node.Log.Close()
 		for slot := range duty.Slot(100) {
-			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, new(atomic.Int64), eventlog.ErrStopped)
+			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, new(atomic.Int64),
+				eventlog.ErrStopped)
 		}
 		time.Sleep(100 * time.Millisecond)
 		earlyCount := readCount.Load()
 		if time.Sleep(time.Minute); earlyCount != 1 || readCount.Load() != 16 {
-			t.Errorf("%d reads are in progress after 100 ms and %d after a minute, expected 1 and 16", earlyCount, readCount.Load())
+			t.Errorf("%d reads are in progress after 100 ms and %d after a minute, expected 1 and 16",
+				earlyCount, readCount.Load())
 		}
 	})
 }
@@ -169,19 +177,21 @@ func runReplayBesideHungSlots(t *testing.T, slotsPerLog uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		const hungSlotCount duty.Slot = 16
 		release := make(chan struct{})
-		node := eventlogtest.NewNode(1, &eventlogtest.Archive{SlotsPerLog: slotsPerLog, BeforeRead: func(slot duty.Slot) error {
-			if slot < hungSlotCount {
-				<-release
-			}
-			return nil
-		}})
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{SlotsPerLog: slotsPerLog,
+			BeforeRead: func(slot duty.Slot) error {
+				if slot < hungSlotCount {
+					<-release
+				}
+				return nil
+			}})
 		node.PublishSlot(100)
 		defer synctest.Wait()
 		defer close(release)
 		defer node.Log.Close()
 		var eventCount atomic.Int64
 		for slot := range hungSlotCount + 1 {
-			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, &eventCount, eventlog.ErrStopped)
+			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, &eventCount,
+				eventlog.ErrStopped)
 			time.Sleep(time.Second)
 		}
 		if count, expected := eventCount.Load(), int64(101-hungSlotCount); count != expected {

@@ -71,7 +71,9 @@ func New(readClock func() clock.Reading) *Log {
 		batches:           sync.Pool{New: func() any { return &batch{} }},
 		closed:            make(chan struct{}),
 	}
-	l.notifier = notifier{snapshot: &l.snapshot, signal: make(chan struct{}, 1), byCluster: map[record.ClusterKey]*list.List{}}
+	l.notifier = notifier{
+		snapshot: &l.snapshot, signal: make(chan struct{}, 1), byCluster: map[record.ClusterKey]*list.List{},
+	}
 	l.notices.Store(&noticeList{})
 	l.storedID.Store(&duty.EventID{})
 	return l
@@ -80,7 +82,11 @@ func New(readClock func() clock.Reading) *Log {
 // Start supplies the chain and the archive, before the first Publish. A later call replaces the chain: the
 // events in memory stay, because the archive may lack them, and each cursor keeps its position.
 func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
-	l.chain = &chain{spec: spec, cache: slotCache{archive: archive, elements: map[duty.Slot]*list.Element{}, reads: map[duty.Slot]*slotRead{}}}
+	l.chain = &chain{
+		spec: spec, cache: slotCache{
+			archive: archive, elements: map[duty.Slot]*list.Element{}, reads: map[duty.Slot]*slotRead{},
+		},
+	}
 	if previous := l.snapshot.Load(); previous != nil {
 		next := *previous
 		next.chain = l.chain
@@ -89,8 +95,8 @@ func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
 }
 
 // Publish appends records. It stores a pointer and signals: its cost depends on neither rows nor cursors.
-// IDs must increase, and a duty event must belong to the last slot event's slot. Cursors deliver a skipped slot as no_record.
-// It does not retain the slice.
+// IDs must increase, and a duty event must belong to the last slot event's slot. Cursors deliver a skipped slot as
+// no_record. It does not retain the slice.
 func (l *Log) Publish(records []record.Record) {
 	if len(records) == 0 {
 		return
@@ -111,11 +117,12 @@ func (l *Log) Publish(records []record.Record) {
 	l.notifier.signalDispatcher()
 }
 
-// SetFirstCompleteSlot declares that from slot on, a slot without records in the archive had no duties. It must precede the first Publish.
+// SetFirstCompleteSlot declares that from slot on, a slot without records in the archive had no duties. It must precede
+// the first Publish.
 func (l *Log) SetFirstCompleteSlot(slot duty.Slot) { l.firstCompleteSlot = slot }
 
-// HoldSlots makes cursors wait at the archive's slots in [start, end) until ReleaseSlots, because their records can still
-// change and a cursor never returns to a slot. It must precede the first Publish.
+// HoldSlots makes cursors wait at the archive's slots in [start, end) until ReleaseSlots, because their records can
+// still change and a cursor never returns to a slot. It must precede the first Publish.
 func (l *Log) HoldSlots(start, end duty.Slot) { l.heldStart, l.heldEnd = start, end }
 
 // ReleaseSlots ends HoldSlots. The publisher calls it.

@@ -20,7 +20,8 @@ func TestCursorOfAMissSkipsNoFiringAndRepeatsNoMiss(t *testing.T) {
 	defer node.Log.Close()
 	node.PublishSlot(5)
 	firedID := node.PublishDuty(duty.Proposer, eventlogtest.NewRows(5, 1, 1))
-	attesterID, aggregatorID := newMissID(duty.Attester, duty.ReasonDowntime), newMissID(duty.Aggregator, duty.ReasonDowntime)
+	attesterID, aggregatorID := newMissID(duty.Attester, duty.ReasonDowntime), newMissID(duty.Aggregator,
+		duty.ReasonDowntime)
 	for _, id := range []duty.EventID{attesterID, aggregatorID} {
 		node.Log.Publish([]record.Record{{Header: duty.Event{ID: id, Kind: duty.DutyEvent, Slot: 5, Status: duty.Missed}}})
 	}

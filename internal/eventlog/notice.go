@@ -19,7 +19,8 @@ type Notice struct {
 	EndSlot duty.Slot
 	// Root is the block root in a head or payload notice, and otherwise the dependent root.
 	Root duty.Root
-	// DutyCount and ListVersion are not delivered. They change when a validator joins or leaves a resolved set or a cluster.
+	// DutyCount and ListVersion are not delivered. They change when a validator joins or leaves a resolved set or a
+	// cluster.
 	DutyCount, ListVersion int
 	// SnapshotVersion is not delivered either. It is set for proposer preferences, and during an addition's fence, when
 	// clusters resolve at different times.
@@ -54,7 +55,9 @@ func (l *Log) HasPayloadSubscribers() bool { return l.notifier.payloadCursorCoun
 func (l *Log) SetNotices(spec *duty.ChainSpec, notices []Notice, queryDuties QueryFunc) {
 	previous := l.notices.Load()
 	next := &noticeList{spec: spec, queryDuties: queryDuties, lastSequence: previous.lastSequence}
-	next.entries = slices.DeleteFunc(slices.Clone(previous.entries), func(entry noticeEntry) bool { return !slices.Contains(notices, entry.Notice) })
+	next.entries = slices.DeleteFunc(slices.Clone(previous.entries), func(entry noticeEntry) bool {
+		return !slices.Contains(notices, entry.Notice)
+	})
 	for _, notice := range notices {
 		if !slices.ContainsFunc(next.entries, func(entry noticeEntry) bool { return entry.Notice == notice }) {
 			next.lastSequence++

@@ -24,7 +24,9 @@ func runWithNoticeNode(t *testing.T, test func(*testing.T, *eventlogtest.Node)) 
 	})
 }
 
-func subscribeToNotices(t *testing.T, node *eventlogtest.Node, options duty.SubscribeOptions, kinds ...duty.EventKind) *eventlog.Cursor {
+func subscribeToNotices(
+	t *testing.T, node *eventlogtest.Node, options duty.SubscribeOptions, kinds ...duty.EventKind,
+) *eventlog.Cursor {
 	options.Notices = kinds
 	cursor, err := node.Log.Subscribe(options)
 	require.NoError(t, err)
@@ -52,7 +54,8 @@ func setHead(node *eventlogtest.Node, slot duty.Slot) {
 
 func TestSlowSubscriberReceivesItsEventsAndThenOnlyThePresentNotice(t *testing.T) {
 	runWithNoticeNode(t, func(t *testing.T, node *eventlogtest.Node) {
-		selecting, other := subscribeToNotices(t, node, duty.SubscribeOptions{}, duty.HeadNotice), subscribeToNotices(t, node, duty.SubscribeOptions{})
+		selecting, other := subscribeToNotices(t, node, duty.SubscribeOptions{}, duty.HeadNotice), subscribeToNotices(t, node,
+			duty.SubscribeOptions{})
 		setHead(node, 100)
 		node.PublishSlot(101)
 		setHead(node, 101)
@@ -67,7 +70,8 @@ func TestSlowSubscriberReceivesItsEventsAndThenOnlyThePresentNotice(t *testing.T
 func TestNoticeWakesEveryWaitingSubscriber(t *testing.T) {
 	runWithNoticeNode(t, func(t *testing.T, node *eventlogtest.Node) {
 		for index := range 200 {
-			cursor := subscribeToNotices(t, node, duty.SubscribeOptions{Cluster: eventlogtest.GetClusterID(index)}, duty.HeadNotice)
+			cursor := subscribeToNotices(t, node, duty.SubscribeOptions{Cluster: eventlogtest.GetClusterID(index)},
+				duty.HeadNotice)
 			go assertDelivered(t, cursor, "slot 100", "head 100")
 		}
 		synctest.Wait()
@@ -86,7 +90,8 @@ func TestUpcomingNoticeIsFilteredAndEndsWithItsSlotEvent(t *testing.T) {
 			return duty.SetResult{Status: duty.NotAssigned}
 		})
 		subscribe := func(clusterID string, dutyType duty.Type) *eventlog.Cursor {
-			return subscribeToNotices(t, node, duty.SubscribeOptions{Cluster: clusterID, Types: []duty.Type{dutyType}}, duty.UpcomingNotice)
+			return subscribeToNotices(t, node, duty.SubscribeOptions{Cluster: clusterID, Types: []duty.Type{dutyType}},
+				duty.UpcomingNotice)
 		}
 		assertDelivered(t, subscribe("assigned", duty.Attester), "slot 100", "upcoming 101")
 		assertDelivered(t, subscribe("assigned", duty.Proposer), "slot 100")
@@ -106,8 +111,10 @@ func TestBatchEndFollowsFiredEventsAlsoAcrossAReconnection(t *testing.T) {
 		assertDelivered(t, cursor, "duty 100", "duty 100", "batch_end 100")
 
 		node.PublishSlot(101)
-		assertDelivered(t, subscribeToNotices(t, node, duty.SubscribeOptions{Cursor: lastID}, duty.BatchEndNotice), "batch_end 100", "slot 101")
-		if !subscribeToNotices(t, node, duty.SubscribeOptions{Cursor: lastID, ToSlot: new(duty.Slot(100))}, duty.BatchEndNotice).PeekEOF(t.Context()) {
+		assertDelivered(t, subscribeToNotices(t, node, duty.SubscribeOptions{Cursor: lastID}, duty.BatchEndNotice),
+			"batch_end 100", "slot 101")
+		if !subscribeToNotices(t, node, duty.SubscribeOptions{Cursor: lastID, ToSlot: new(duty.Slot(100))},
+			duty.BatchEndNotice).PeekEOF(t.Context()) {
 			t.Error("a range that ends with the cursor's event is not finished")
 		}
 	})

@@ -145,8 +145,8 @@ func (n *notifier) wakeNoticeCursors() {
 	n.signalDispatcher()
 }
 
-// enqueueEvents queues the unfiltered cursors and the broadcast for the events since its last call. The clusters' cursors
-// follow in enqueuePendingRows, because finding 10,000 of them takes a millisecond.
+// enqueueEvents queues the unfiltered cursors and the broadcast for the events since its last call. The clusters'
+// cursors follow in enqueuePendingRows, because finding 10,000 of them takes a millisecond.
 func (n *notifier) enqueueEvents() {
 	current, start := n.snapshot.Load(), n.dispatched
 	if n.dispatched = current.getEnd(); n.dispatched == start || current == nil {

@@ -50,7 +50,9 @@ func TestNoWakeupIsLost(t *testing.T) {
 	})
 }
 
-func readUntilError(t *testing.T, cursor *eventlog.Cursor, timeout time.Duration, eventCount *atomic.Int64, expected error) {
+func readUntilError(
+	t *testing.T, cursor *eventlog.Cursor, timeout time.Duration, eventCount *atomic.Int64, expected error,
+) {
 	for {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		_, err := cursor.Next(ctx)

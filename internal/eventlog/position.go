@@ -40,7 +40,9 @@ type position struct {
 func getRequestedPosition(options *duty.SubscribeOptions) position {
 	switch {
 	case !options.Cursor.IsZero():
-		return position{slot: options.Cursor.Slot, lastID: options.Cursor, isRequested: true, isBatchOpen: options.Cursor.Sequence > 0}
+		return position{
+			slot: options.Cursor.Slot, lastID: options.Cursor, isRequested: true, isBatchOpen: options.Cursor.Sequence > 0,
+		}
 	case options.FromSlot != nil:
 		return position{slot: *options.FromSlot}
 	}
@@ -85,8 +87,8 @@ func (p *position) precedesEvent(id duty.EventID, ownIncarnation uint64) bool {
 	return p.lastID.Compare(id) < 0 || (id.Incarnation == ownIncarnation && p.lastID.Incarnation != ownIncarnation)
 }
 
-// skipPassedRecords returns the records after that of lastID, or all if they lack it. In an adopted directory a later process's records
-// follow this one's, so precedesEvent alone would return to those.
+// skipPassedRecords returns the records after that of lastID, or all if they lack it. In an adopted directory a later
+// process's records follow this one's, so precedesEvent alone would return to those.
 func (p *position) skipPassedRecords(records []record.Record) []record.Record {
 	for index := len(records) - 1; index >= 0 && p.lastID.Sequence > 0; index-- {
 		if records[index].Header.ID == p.lastID {

@@ -93,7 +93,8 @@ func (m *queueModel) publishDuty(t *rapid.T) {
 		rows = nil
 	}
 	id := m.node.PublishDuty(dutyType, rows)
-	if (len(m.options.Types) == 0 || slices.Contains(m.options.Types, dutyType)) && (rowCount == 0 || len(validators) > 0) {
+	if (len(m.options.Types) == 0 || slices.Contains(m.options.Types, dutyType)) &&
+		(rowCount == 0 || len(validators) > 0) {
 		m.enqueueEvent(id, validators)
 	}
 }
@@ -101,7 +102,8 @@ func (m *queueModel) publishDuty(t *rapid.T) {
 func (m *queueModel) readEvents(t *rapid.T, eventCount int) {
 	for range eventCount {
 		event, found, err := m.cursor.Poll()
-		if isRequired := func(queued modelEvent) bool { return !queued.isOptional }; err != nil || !found && slices.ContainsFunc(m.queue, isRequired) {
+		isRequired := func(queued modelEvent) bool { return !queued.isOptional }
+		if err != nil || !found && slices.ContainsFunc(m.queue, isRequired) {
 			t.Fatalf("Poll() = %s, %t, %v; expected queue %v", event.ID, found, err, m.queue)
 		}
 		if !found {

@@ -44,7 +44,9 @@ type batch struct {
 }
 
 // readBatch returns nil if it has called consume. The error that ended such a batch recurs in the next call.
-func (c *Cursor) readBatch(ctx context.Context, current *snapshot, groupEnd duty.Slot, consume func(*Delivery) bool) error {
+func (c *Cursor) readBatch(
+	ctx context.Context, current *snapshot, groupEnd duty.Slot, consume func(*Delivery) bool,
+) error {
 	if current == nil || c.position.reachedEnd == current.getEnd() {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
@@ -105,7 +107,8 @@ func (b *batch) findEvent(ctx context.Context) error {
 			return nil
 		}
 		if b.events.err != nil && !b.position.isLossReported {
-			return fmt.Errorf("%w: slot %d after event %s: %w", duty.ErrStoreRead, b.position.slot, b.position.lastID, b.events.err)
+			return fmt.Errorf("%w: slot %d after event %s: %w",
+				duty.ErrStoreRead, b.position.slot, b.position.lastID, b.events.err)
 		}
 		if found, err := b.generateDutyEvent(); found {
 			return err

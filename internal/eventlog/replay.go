@@ -20,8 +20,8 @@ const (
 	resumeGroup duty.Slot = math.MaxUint64
 )
 
-// replayQueue is the lock that a cursor holds while it reads slots from the archive, so all its cursors together use one
-// core. The cursors that wait for one slot range acquire it consecutively, and the ranges are served in FIFO order.
+// replayQueue is the lock that a cursor holds while it reads slots from the archive, so all its cursors together use
+// one core. The cursors that wait for one slot range acquire it consecutively, and the ranges are served in FIFO order.
 // The first cursor of a group therefore fills the cache for the others, however small the cache is compared with the
 // lag, and every cursor advances once per round. See journal/cursor-log.md.
 type replayQueue struct {
@@ -34,7 +34,8 @@ type replayQueue struct {
 	// activeGroup is being served. It accepts only its own cursors, which return for the rest of its range while that
 	// is cached. So a large cluster causes no further read, and one range cannot starve the others.
 	activeGroup *list.List
-	// readSemaphores is indexed by the log. It has an element for each read in progress. There are several only if one is stalled or cancelled.
+	// readSemaphores is indexed by the log. It has an element for each read in progress. There are several only if one is
+	// stalled or cancelled.
 	readSemaphores [readSemaphoreCount]chan struct{}
 }
 

@@ -74,7 +74,9 @@ func TestSubscribersShareTheReadsOfARangeLargerThanTheCache(t *testing.T) {
 		}
 		var group sync.WaitGroup
 		for index := range subscriberCount {
-			cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0)), ToSlot: new(duty.Slot(slotCount - 1)), Cluster: eventlogtest.GetClusterID(index)})
+			cursor := openCursor(t, node, duty.SubscribeOptions{
+				FromSlot: new(duty.Slot(0)), ToSlot: new(duty.Slot(slotCount - 1)), Cluster: eventlogtest.GetClusterID(index),
+			})
 			group.Go(func() {
 				if count := replayBatches(t, cursor); count != 2*slotCount {
 					t.Errorf("subscriber %d received %d events, expected %d", index, count, 2*slotCount)
@@ -82,7 +84,8 @@ func TestSubscribersShareTheReadsOfARangeLargerThanTheCache(t *testing.T) {
 			})
 		}
 		if group.Wait(); readCount > 2*slotCount {
-			t.Errorf("%d reads of %d slots for %d subscribers, expected at most two per slot", readCount, slotCount, subscriberCount)
+			t.Errorf("%d reads of %d slots for %d subscribers, expected at most two per slot",
+				readCount, slotCount, subscriberCount)
 		}
 	})
 }
@@ -116,7 +119,8 @@ func TestResumingSubscribersShareOneReadAndPrecedeReplays(t *testing.T) {
 			cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 9999, Incarnation: 1, Sequence: 1}})
 			resumptions.Go(func() {
 				if event, err := cursor.Next(t.Context()); err != nil || event.Slot != 10_000 || time.Since(start) > readDuration {
-					t.Errorf("Next() = %s, %v after %s; expected slot 10000 after the read in progress", event.ID, err, time.Since(start))
+					t.Errorf("Next() = %s, %v after %s; expected slot 10000 after the read in progress",
+						event.ID, err, time.Since(start))
 				}
 			})
 		}
@@ -201,7 +205,8 @@ func TestRepeatedReadOfAFailingDiskIsDelayed(t *testing.T) {
 		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error { return syscall.EIO }})
 		defer node.Log.Close()
 		publishSlots(node, 10, 20)
-		cursor, start := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 10, Incarnation: 1}}), time.Now()
+		cursor, start := openCursor(t, node,
+			duty.SubscribeOptions{Cursor: duty.EventID{Slot: 10, Incarnation: 1}}), time.Now()
 		for range 21 {
 			if _, err := cursor.Next(t.Context()); !errors.Is(err, duty.ErrStoreRead) {
 				t.Fatalf("Next = %v, expected ErrStoreRead", err)

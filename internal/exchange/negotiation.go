@@ -17,7 +17,8 @@ const (
 	minSplitIDCount = 16
 	// maxHeaderErrorCount is the number of server errors of the header after which one attempt uses the sync status.
 	maxHeaderErrorCount = 2
-	// routeFailureLifetime spaces the requests that search for a rejected validator while a route fails, or that test a limit.
+	// routeFailureLifetime spaces the requests that search for a rejected validator while a route fails, or that test a
+	// limit.
 	routeFailureLifetime = 10 * time.Second
 )
 
@@ -84,7 +85,8 @@ func getProgressKey(request *Request) progressKey {
 	return progressKey{route{request.Kind, request.Endpoint}, request.Epoch}
 }
 
-// PrepareRequest sets IsFallback, IsRouteFailing, MaxIDCount, IsLimitTentative, Progress and StartedAt. All other arguments of request must be set.
+// PrepareRequest sets IsFallback, IsRouteFailing, MaxIDCount, IsLimitTentative, Progress and StartedAt. All other
+// arguments of request must be set.
 func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	maps.DeleteFunc(n.variants, func(_ route, v variant) bool { return now >= v.expiresAt })
 	maps.DeleteFunc(n.progressByKey, func(_ progressKey, saved savedProgress) bool { return now >= saved.expiresAt })
@@ -98,17 +100,20 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	}
 }
 
-// awaitsRecheck reports whether request is an epoch's first fallback that omits every exited validator. One lookup finds
-// all new exits, where a search takes 20 requests for each.
+// awaitsRecheck reports whether request is an epoch's first fallback that omits every exited validator. One lookup
+// finds all new exits, where a search takes 20 requests for each.
 func (n *Negotiation) awaitsRecheck(request *Request) bool {
-	return request.Kind == FetchDuties && request.IsFallback && request.Endpoint != dutyset.SyncEndpoint && request.Epoch >= n.nextUnsearchedEpoch[request.Endpoint]
+	return request.Kind == FetchDuties && request.IsFallback && request.Endpoint != dutyset.SyncEndpoint &&
+		request.Epoch >= n.nextUnsearchedEpoch[request.Endpoint]
 }
 
 // findProgress returns the progress of an earlier request for the same list of validators, or nil.
 func (n *Negotiation) findProgress(request *Request) *Progress {
 	failed := n.progressByKey[getProgressKey(request)].request
-	isSameList := failed.Registry == request.Registry && slices.Equal(failed.Recheck, request.Recheck) && slices.Equal(failed.Indices, request.Indices)
-	// The fallback of a duty request omits inactive validators, so Progress.IDCount of one variant is invalid in the other.
+	isSameList := failed.Registry == request.Registry && slices.Equal(failed.Recheck, request.Recheck) &&
+		slices.Equal(failed.Indices, request.Indices)
+	// The fallback of a duty request omits inactive validators, so Progress.IDCount of one variant is invalid in the
+	// other.
 	if isSameList && (request.Kind == LookUpValidators || failed.IsFallback == request.IsFallback) {
 		return failed.Progress
 	}
@@ -127,7 +132,8 @@ func (n *Negotiation) ObserveResponse(request *Request, response *Response, now 
 			n.headerErrorCount = 0
 		}
 	}
-	hasValidatorIndices := request.Kind == ProbeRoot || (request.Kind == FetchDuties && request.Endpoint != dutyset.ProposerEndpoint)
+	hasValidatorIndices := request.Kind == ProbeRoot ||
+		(request.Kind == FetchDuties && request.Endpoint != dutyset.ProposerEndpoint)
 	switch {
 	case response.isTooLarge():
 		return n.splitBatches(request, response.FailedIDCount, now)
@@ -216,7 +222,8 @@ func (n *Negotiation) excludeValidators(request *Request, response *Response, no
 		return BackOff
 	}
 	// A 404 or 501 is not worth a lookup in each epoch, because the route can be missing.
-	isRouteMissing := request.Kind == FetchDuties && response.StatusCode != StatusBadRequest && response.StatusCode != StatusInternalError
+	isRouteMissing := request.Kind == FetchDuties && response.StatusCode != StatusBadRequest &&
+		response.StatusCode != StatusInternalError
 	awaitsRecheck := n.awaitsRecheck(request)
 	if awaitsRecheck {
 		n.nextUnsearchedEpoch[request.Endpoint] = request.Epoch + 1

@@ -22,10 +22,14 @@ type step struct {
 }
 
 func newDutyRequest(endpoint dutyset.Endpoint, epoch duty.Epoch) exchange.Request {
-	return exchange.Request{Kind: exchange.FetchDuties, Endpoint: endpoint, Epoch: epoch, Spec: &duty.ChainSpec{FuluForkEpoch: 5}}
+	return exchange.Request{
+		Kind: exchange.FetchDuties, Endpoint: endpoint, Epoch: epoch, Spec: &duty.ChainSpec{FuluForkEpoch: 5},
+	}
 }
 
-func runSteps(t *testing.T, negotiation *exchange.Negotiation, request exchange.Request, now time.Duration, steps ...step) {
+func runSteps(
+	t *testing.T, negotiation *exchange.Negotiation, request exchange.Request, now time.Duration, steps ...step,
+) {
 	t.Helper()
 	for position, expected := range steps {
 		negotiation.PrepareRequest(&request, now)
@@ -45,7 +49,9 @@ func runSteps(t *testing.T, negotiation *exchange.Negotiation, request exchange.
 }
 
 func TestFallbackSurvivesARateLimitUntilItIsRefusedOrExpires(t *testing.T) {
-	for _, request := range []exchange.Request{{Kind: exchange.FetchHead}, {Kind: exchange.LookUpValidators}, newDutyRequest(dutyset.ProposerEndpoint, 6)} {
+	for _, request := range []exchange.Request{
+		{Kind: exchange.FetchHead}, {Kind: exchange.LookUpValidators}, newDutyRequest(dutyset.ProposerEndpoint, 6),
+	} {
 		var negotiation exchange.Negotiation
 		runSteps(t, &negotiation, request, 0,
 			step{statusCode: 429}, step{statusCode: 404, advice: exchange.Continue}, step{isFallback: true, statusCode: 429},
@@ -59,11 +65,14 @@ func TestFallbackSurvivesARateLimitUntilItIsRefusedOrExpires(t *testing.T) {
 
 func TestSyncStatusStandsInForAHeaderThatKeepsFailing(t *testing.T) {
 	runSteps(t, new(exchange.Negotiation), exchange.Request{Kind: exchange.FetchHead}, 0,
-		step{statusCode: 503}, step{statusCode: 429}, step{statusCode: 503}, step{statusCode: 500}, step{isFallback: true, statusCode: 503}, step{})
+		step{statusCode: 503}, step{statusCode: 429}, step{statusCode: 503}, step{statusCode: 500},
+		step{isFallback: true, statusCode: 503}, step{})
 }
 
 func TestRequestWithoutAFallbackBacksOff(t *testing.T) {
-	for _, request := range []exchange.Request{{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchFinality}, newDutyRequest(dutyset.ProposerEndpoint, 5)} {
+	for _, request := range []exchange.Request{
+		{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchFinality}, newDutyRequest(dutyset.ProposerEndpoint, 5),
+	} {
 		runSteps(t, &exchange.Negotiation{}, request, 0, step{statusCode: 404}, step{statusCode: 404})
 	}
 }
@@ -71,7 +80,8 @@ func TestRequestWithoutAFallbackBacksOff(t *testing.T) {
 func TestProxyThatRefusesEveryRouteDoesNotSelectTheGetLookup(t *testing.T) {
 	var negotiation exchange.Negotiation
 	lookup := exchange.Request{Kind: exchange.LookUpValidators}
-	runSteps(t, &negotiation, lookup, 0, step{statusCode: 404, advice: exchange.Continue}, step{isFallback: true, statusCode: 404}, step{statusCode: 404}, step{statusCode: 404})
+	runSteps(t, &negotiation, lookup, 0, step{statusCode: 404, advice: exchange.Continue},
+		step{isFallback: true, statusCode: 404}, step{statusCode: 404}, step{statusCode: 404})
 	negotiation = exchange.Negotiation{}
 	runSteps(t, &negotiation, lookup, 0, step{statusCode: 404, advice: exchange.Continue})
 	runSteps(t, &negotiation, exchange.Request{Kind: exchange.FetchGenesis}, 0, step{statusCode: 404})
@@ -80,13 +90,16 @@ func TestProxyThatRefusesEveryRouteDoesNotSelectTheGetLookup(t *testing.T) {
 
 func TestEachRefusalOfADutyRequestSelectsItsFallback(t *testing.T) {
 	for _, statusCode := range []int{403, 404, 422, 501} {
-		runSteps(t, &exchange.Negotiation{}, newDutyRequest(dutyset.PTCEndpoint, 6), 0, step{statusCode: statusCode}, step{isFallback: true, statusCode: statusCode})
+		runSteps(t, &exchange.Negotiation{}, newDutyRequest(dutyset.PTCEndpoint, 6), 0, step{statusCode: statusCode},
+			step{isFallback: true, statusCode: statusCode})
 	}
 }
 
 func TestBatchesAreHalvedUntilTheSizeCannotBeTheCause(t *testing.T) {
 	runSteps(t, &exchange.Negotiation{}, newDutyRequest(dutyset.AttesterEndpoint, 6), 0,
-		step{statusCode: 413, failedIDCount: 61, advice: exchange.Continue}, step{maxIDCount: 31, statusCode: 413, failedIDCount: 31, advice: exchange.Continue},
+		step{
+			statusCode: 413, failedIDCount: 61, advice: exchange.Continue,
+		}, step{maxIDCount: 31, statusCode: 413, failedIDCount: 31, advice: exchange.Continue},
 		step{maxIDCount: 16, statusCode: 413, failedIDCount: 16}, step{})
 }
 
@@ -110,21 +123,27 @@ func TestConfirmedLimitBecomesTentativeAgain(t *testing.T) {
 	var negotiation exchange.Negotiation
 	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
 	runSteps(t, &negotiation, request, 0,
-		step{statusCode: 413, failedIDCount: 200, advice: exchange.Continue}, step{maxIDCount: 100, statusCode: 413, failedIDCount: 39_900, advice: exchange.Continue})
+		step{
+			statusCode: 413, failedIDCount: 200, advice: exchange.Continue,
+		}, step{maxIDCount: 100, statusCode: 413, failedIDCount: 39_900, advice: exchange.Continue})
 	if negotiation.PrepareRequest(&request, 10*time.Second); !request.IsLimitTentative {
 		t.Error("IsLimitTentative is false 10 s after the last refusal, expected true")
 	}
-	runSteps(t, &negotiation, request, time.Minute, step{maxIDCount: 100, statusCode: 413, failedIDCount: 39_900, advice: exchange.Continue})
+	runSteps(t, &negotiation, request, time.Minute,
+		step{maxIDCount: 100, statusCode: 413, failedIDCount: 39_900, advice: exchange.Continue})
 	runSteps(t, &negotiation, request, exchange.NegotiationLifetime, step{})
 }
 
 func TestProgressIsKeptOnlyForTheSameRequest(t *testing.T) {
 	var negotiation exchange.Negotiation
 	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
-	runSteps(t, &negotiation, request, 0, step{statusCode: 429, completedIDCount: 10, advice: exchange.Continue}, step{progressCount: 10, statusCode: 429, completedIDCount: 10})
+	runSteps(t, &negotiation, request, 0, step{statusCode: 429, completedIDCount: 10, advice: exchange.Continue},
+		step{progressCount: 10, statusCode: 429, completedIDCount: 10})
 	otherList, otherSubset := request, request
 	otherList.Registry, otherSubset.Indices = &dutyset.Registry{}, []duty.ValidatorIndex{1}
-	for _, other := range []exchange.Request{otherList, otherSubset, newDutyRequest(dutyset.AttesterEndpoint, 7), newDutyRequest(dutyset.SyncEndpoint, 6)} {
+	for _, other := range []exchange.Request{
+		otherList, otherSubset, newDutyRequest(dutyset.AttesterEndpoint, 7), newDutyRequest(dutyset.SyncEndpoint, 6),
+	} {
 		runSteps(t, &negotiation, other, 0, step{})
 	}
 	runSteps(t, &negotiation, request, 0, step{progressCount: 10, statusCode: exchange.StatusInvalidResponse}, step{})
@@ -132,7 +151,9 @@ func TestProgressIsKeptOnlyForTheSameRequest(t *testing.T) {
 
 func TestFailingDutyRequestExcludesValidatorsAndThenRechecksThemOncePerEpoch(t *testing.T) {
 	var negotiation exchange.Negotiation
-	recheck, failure := step{isFallback: true, statusCode: 500, advice: exchange.RecheckValidators}, step{isFallback: true, statusCode: 500}
+	recheck, failure := step{
+		isFallback: true, statusCode: 500, advice: exchange.RecheckValidators,
+	}, step{isFallback: true, statusCode: 500}
 	runSteps(t, &negotiation, newDutyRequest(dutyset.AttesterEndpoint, 6), 0, step{statusCode: 500}, recheck, failure)
 	runSteps(t, &negotiation, newDutyRequest(dutyset.AttesterEndpoint, 7), 0, recheck, failure)
 }

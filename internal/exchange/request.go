@@ -9,12 +9,12 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// RequestTimeout bounds the wait for a response's first row, and then for each further part. It does not depend on the slot
-// length. The caller of the adapter applies it.
+// RequestTimeout bounds the wait for a response's first row, and then for each further part. It does not depend on the
+// slot length. The caller of the adapter applies it.
 const RequestTimeout = 60 * time.Second
 
-// MaxLookupIDCount is the size of a lookup's batch. That many public keys take 4 MiB, and a larger batch costs memory in each
-// concurrent attempt.
+// MaxLookupIDCount is the size of a lookup's batch. That many public keys take 4 MiB, and a larger batch costs memory
+// in each concurrent attempt.
 const MaxLookupIDCount = 41_000
 
 // RequestKind selects what a request fetches, and the field of Response that carries it.
@@ -46,7 +46,9 @@ const (
 )
 
 func (k RequestKind) String() string {
-	return [...]string{"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root", "state_lookup"}[k]
+	return [...]string{
+		"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root", "state_lookup",
+	}[k]
 }
 
 // Request is one attempt at one upstream. The state machine decides on retries and hedges. An attempt is one call of
@@ -67,8 +69,9 @@ type Request struct {
 	Indices []duty.ValidatorIndex
 	// Base holds the duties of the validators outside Indices. A response with the same root is merged with it.
 	Base *dutyset.Set
-	// Committee is nil, or the sync committee that the response is expected to repeat. It has a member, and is one response
-	// for all validators of Registry. The upstream is then asked only for those members, unless it contradicts them.
+	// Committee is nil, or the sync committee that the response is expected to repeat. It has a member, and is one
+	// response for all validators of Registry. The upstream is then asked only for those members, unless it contradicts
+	// them.
 	Committee *dutyset.Set
 	// BlockRoot is the argument of FetchHeaderByRoot.
 	BlockRoot duty.Root

@@ -63,7 +63,8 @@ func (r *Response) MayRejectValidator() bool {
 }
 
 func (r *Response) isTooLarge() bool {
-	return r.StatusCode == StatusContentTooLarge || r.StatusCode == StatusURITooLong || r.StatusCode == StatusHeaderTooLarge
+	return r.StatusCode == StatusContentTooLarge || r.StatusCode == StatusURITooLong ||
+		r.StatusCode == StatusHeaderTooLarge
 }
 
 // Genesis is the part of a chain's spec that /beacon/genesis serves.

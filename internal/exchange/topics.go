@@ -13,8 +13,8 @@ func (n *TopicNegotiation) GetSubscription(upstreamIndex int) Subscription {
 	return Subscription{Upstream: upstreamIndex, IsFallback: n.isFallback, JoinsTopics: n.joinsTopics}
 }
 
-// ObserveEvent selects the other topic if the upstream has rejected this one. After another refusal of head_v2, or an error status
-// for a variant that has delivered no head, it returns to the zero value.
+// ObserveEvent selects the other topic if the upstream has rejected this one. After another refusal of head_v2, or an
+// error status for a variant that has delivered no head, it returns to the zero value.
 func (n *TopicNegotiation) ObserveEvent(event *Event) {
 	switch {
 	case event.Kind == Head:

@@ -14,7 +14,9 @@ const allKeys = `{"clock_offset_ms":-499.5,"clock_rate_ppm":20,"clock_slew_ppm":
 	"sync_latency_ms":0.25,"sync_stalled":true,"disk_full":true,"read_error":true,"sync_error":true}`
 
 func TestParseSettingsReadsEveryKey(t *testing.T) {
-	expected := Settings{-499500 * time.Microsecond, 20, -83333, 2 * time.Millisecond, 0.5, 250 * time.Microsecond, true, true, true, true}
+	expected := Settings{
+		-499500 * time.Microsecond, 20, -83333, 2 * time.Millisecond, 0.5, 250 * time.Microsecond, true, true, true, true,
+	}
 	if actual, err := parseSettings([]byte(allKeys)); err != nil || actual != expected {
 		t.Fatalf("parseSettings = %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -64,7 +66,8 @@ func TestReloadSignalsOnlyValidFiles(t *testing.T) {
 
 func TestEmptyPathInjectsNothing(t *testing.T) {
 	injector, err := Load("")
-	if injector != nil || err != nil || injector.Reload() != nil || injector.GetReloadChannel() != nil || injector.GetSettings() != (Settings{}) {
+	if injector != nil || err != nil || injector.Reload() != nil || injector.GetReloadChannel() != nil ||
+		injector.GetSettings() != (Settings{}) {
 		t.Fatalf(`Load("") = %v, %v; expected a nil injector with zero settings`, injector, err)
 	}
 }

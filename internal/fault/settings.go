@@ -52,7 +52,10 @@ func parseSettings(content []byte) (Settings, error) {
 		}
 	}
 	if sum := settings.ClockRatePPM + settings.ClockSlewPPM; sum < -maxRatePPM {
-		return Settings{}, fmt.Errorf("clock_rate_ppm + clock_slew_ppm is %.0f, which would run the monotonic clock backwards", sum)
+		return Settings{}, fmt.Errorf(
+			"clock_rate_ppm + clock_slew_ppm is %.0f, which would run the monotonic clock backwards",
+			sum,
+		)
 	}
 	return settings, nil
 }

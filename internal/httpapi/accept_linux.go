@@ -12,7 +12,8 @@ const minClosedRequestAge = time.Second
 // isClosedByPeer reports whether the client has closed a connection whose request has waited for minClosedRequestAge.
 func isClosedByPeer(descriptor int) bool {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT && time.Duration(info.Last_data_recv)*time.Millisecond >= minClosedRequestAge
+	return err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT &&
+		time.Duration(info.Last_data_recv)*time.Millisecond >= minClosedRequestAge
 }
 
 // acceptDescriptor fails at once if the listener's queue is empty.

@@ -108,7 +108,8 @@ func TestReloadEndsOnlyTheStreamsThatLoseACluster(t *testing.T) {
 	}))
 	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 6, 3))
 	for connection, expected := range streams {
-		if event, err := connection.ReadEvent(); !slices.Equal(event.Validators, expected) || (err != nil) != (expected == nil) {
+		event, err := connection.ReadEvent()
+		if !slices.Equal(event.Validators, expected) || (err != nil) != (expected == nil) {
 			t.Errorf("the stream has validators %v and error %v, expected %v", event.Validators, err, expected)
 		}
 	}

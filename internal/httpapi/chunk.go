@@ -89,7 +89,8 @@ func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
 
 func (c *chunk) isFull() bool { return c.shared != nil || len(c.buffer) >= targetChunkBytes }
 
-// getBuffers completes the chunk and returns its bytes, in one buffer unless it has a shared encoding. HTTP/1.0 has no chunk framing.
+// getBuffers completes the chunk and returns its bytes, in one buffer unless it has a shared encoding. HTTP/1.0 has no
+// chunk framing.
 func (c *chunk) getBuffers(isChunked bool) *net.Buffers {
 	start, sharedOffset := sizeLineBytes, len(c.buffer)
 	if c.shared != nil {

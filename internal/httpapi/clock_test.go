@@ -15,9 +15,12 @@ func TestMinimalStatusHasTheClockAndNoSubscribers(t *testing.T) {
 	defer subscription.Close()
 	event := f.expectEvent(subscription, 100, duty.OnTime)
 	var status duty.NodeStatus
-	require.NoError(t, json.NewDecoder(f.sendRequest(http.MethodGet, "/v1/status", "Prefer", "return=minimal").Body).Decode(&status))
+	require.NoError(t,
+		json.NewDecoder(f.sendRequest(http.MethodGet, "/v1/status", "Prefer", "return=minimal").Body).Decode(&status))
 	clock := status.Clock
-	if !clock.Confirmed || clock.Latest.Before(event.SlotStart) || !clock.Latest.Before(event.SlotEnd) || status.Subscribers != nil {
-		t.Errorf("clock %+v and subscribers %v, expected a confirmed time in slot 100 and no subscribers", clock, status.Subscribers)
+	if !clock.Confirmed || clock.Latest.Before(event.SlotStart) || !clock.Latest.Before(event.SlotEnd) ||
+		status.Subscribers != nil {
+		t.Errorf("clock %+v and subscribers %v, expected a confirmed time in slot 100 and no subscribers",
+			clock, status.Subscribers)
 	}
 }

@@ -94,8 +94,9 @@ func (c *connection) CloseWrite() error {
 	return nil
 }
 
-// Read gives a subscription's request a low priority, before net/http spends time on it. In a reconnect storm, thousands
-// of connections are accepted before their requests arrive, and a query would wait until all of those are served.
+// Read gives a subscription's request a low priority, before net/http spends time on it. In a reconnect storm,
+// thousands of connections are accepted before their requests arrive, and a query would wait until all of those are
+// served.
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if err != nil {

@@ -27,7 +27,9 @@ func openDisconnectPoller() (*disconnectPoller, error) {
 func (p *disconnectPoller) addSocket(socket *net.TCPConn, id uint64) error {
 	event := unix.EpollEvent{Events: unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: int32(id), Pad: int32(id >> 32)}
 	return controlSocket(p.file, func(poller int) error {
-		return controlSocket(socket, func(descriptor int) error { return unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, descriptor, &event) })
+		return controlSocket(socket, func(descriptor int) error {
+			return unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, descriptor, &event)
+		})
 	})
 }
 

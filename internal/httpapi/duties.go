@@ -39,7 +39,9 @@ func (s *server) handleDuty(writer http.ResponseWriter, request *http.Request) e
 	return nil
 }
 
-func (s *server) queryValidator(dutyType duty.Type, slot duty.Slot, name string, clusterIDs []string) (duty.Result, error) {
+func (s *server) queryValidator(
+	dutyType duty.Type, slot duty.Slot, name string, clusterIDs []string,
+) (duty.Result, error) {
 	var validator duty.Validator
 	if len(name) <= maxIndexDigits && !strings.HasPrefix(name, "0x") {
 		if err := validator.Index.UnmarshalText([]byte(name)); err != nil {

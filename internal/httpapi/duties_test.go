@@ -50,7 +50,8 @@ func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 	for slot := duty.Slot(4); slot < 7; slot++ { // These evict and reuse each other's pages.
 		readers.Go(func() {
 			result := f.node.QueryDuties(duty.Attester, slot)
-			if actual := f.readText(f.sendRequest(http.MethodGet, fmt.Sprint("/v1/duties/attester/", slot)).Body); actual != string(result.AppendJSON(nil))+"\n" {
+			actual := f.readText(f.sendRequest(http.MethodGet, fmt.Sprint("/v1/duties/attester/", slot)).Body)
+			if actual != string(result.AppendJSON(nil))+"\n" {
 				t.Errorf("the body of slot %d differs from the set's JSON", slot)
 			}
 		})
@@ -75,9 +76,10 @@ func TestClientThatDoesNotReadKeepsNoPageInMemory(t *testing.T) {
 	response := f.startServer().sendRequest(http.MethodGet, "/v1/duties/attester/5")
 	harness.WaitUntil(t, "the handler waits for the client", func() bool {
 		stacks := make([]byte, 1<<20)
-		return slices.ContainsFunc(strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n"), func(stack string) bool {
-			return strings.Contains(stack, "handleDuties") && strings.Contains(stack, "waitWrite")
-		})
+		return slices.ContainsFunc(strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n"),
+			func(stack string) bool {
+				return strings.Contains(stack, "handleDuties") && strings.Contains(stack, "waitWrite")
+			})
 	})
 	f.pages.clearPages()
 	runtime.GC()

@@ -46,11 +46,18 @@ func (s generatedSet) Len() int { return s.rowCount }
 
 func (s generatedSet) At(index int) duty.Definition {
 	s.readRowCount.Add(1)
-	return duty.Definition{Slot: s.slot, ValidatorIndex: duty.ValidatorIndex(index), CommitteeLength: 500, CommitteesAtSlot: 64}
+	return duty.Definition{
+		Slot: s.slot, ValidatorIndex: duty.ValidatorIndex(index), CommitteeLength: 500, CommitteesAtSlot: 64,
+	}
 }
 
-func (*fakeScheduler) QueryFilteredDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator, _ []string) duty.Result {
-	definition := duty.Definition{Slot: slot, ValidatorIndex: validator.Index, PublicKey: validator.PublicKey, CommitteeLength: 500, CommitteesAtSlot: 64}
+func (*fakeScheduler) QueryFilteredDuty(
+	dutyType duty.Type, slot duty.Slot, validator duty.Validator, _ []string,
+) duty.Result {
+	definition := duty.Definition{
+		Slot: slot, ValidatorIndex: validator.Index, PublicKey: validator.PublicKey, CommitteeLength: 500,
+		CommitteesAtSlot: 64,
+	}
 	return duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{byte(dutyType)}, Definition: definition}
 }
 
@@ -61,11 +68,17 @@ func (f *fakeScheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.Set
 func (f *fakeScheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult {
 	root := duty.Root{byte(dutyType)}
 	copy(root[1:], strings.Join(clusterIDs, "+"))
-	return duty.SetResult{Status: duty.Assigned, DependentRoot: root, Definitions: duty.NewDefinitionList(generatedSet{slot, f.rowCount, &f.readRowCount})}
+	return duty.SetResult{
+		Status: duty.Assigned, DependentRoot: root,
+		Definitions: duty.NewDefinitionList(generatedSet{slot, f.rowCount, &f.readRowCount}),
+	}
 }
 
 func (f *fakeScheduler) GetStatus() duty.NodeStatus {
-	return duty.NodeStatus{Ready: f.notReadyReasons == nil, NotReadyReasons: f.notReadyReasons, Chain: &f.Spec, Subscribers: f.Log.GetSubscribers()}
+	return duty.NodeStatus{
+		Ready: f.notReadyReasons == nil, NotReadyReasons: f.notReadyReasons, Chain: &f.Spec,
+		Subscribers: f.Log.GetSubscribers(),
+	}
 }
 
 func (f *fakeScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {
@@ -92,7 +105,9 @@ func newFixture(t *testing.T) *fixture {
 	node.PublishSlot(100)
 	options := Options{
 		Scheduler: node,
-		Metrics:   http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
+		Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, "up 1\n")
+		}),
 		Explain: func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error) {
 			return duty.Explanation{}, nil
 		},
@@ -101,7 +116,9 @@ func newFixture(t *testing.T) *fixture {
 		},
 	}
 	return &fixture{
-		server: newServer(options, limits{maxConnections: 100, maxSubscribers: 80, refusalConnections: maxRefusalConnections}), t: t, node: node, archive: archive,
+		server: newServer(options, limits{
+			maxConnections: 100, maxSubscribers: 80, refusalConnections: maxRefusalConnections,
+		}), t: t, node: node, archive: archive,
 		httpClient: &http.Client{Transport: &http.Transport{}, Timeout: testTimeout},
 	}
 }

@@ -40,7 +40,9 @@ func computeLimits(fileLimit uint64) limits {
 	socketCount := int64(min(maxConnections+maxRefusalConnections, fileLimit/4*3))
 	refusalCount := min(maxRefusalConnections, socketCount/4)
 	connectionCount := socketCount - refusalCount
-	return limits{maxConnections: connectionCount, maxSubscribers: connectionCount * 4 / 5, refusalConnections: refusalCount}
+	return limits{
+		maxConnections: connectionCount, maxSubscribers: connectionCount * 4 / 5, refusalConnections: refusalCount,
+	}
 }
 
 // refusedConnections holds the open connections above maxConnections, oldest first.
@@ -78,7 +80,8 @@ func (s *server) checkLimits(writer http.ResponseWriter, request *http.Request) 
 	}
 	// http.Server.MaxHeaderBytes is 4 KiB more lenient, which leaves room for the request line.
 	if length := countHeaderBytes(request.Header); length > maxHeaderBytes {
-		return newError(http.StatusRequestHeaderFieldsTooLarge, "the headers have %d bytes, the limit is %d", length, maxHeaderBytes)
+		return newError(http.StatusRequestHeaderFieldsTooLarge, "the headers have %d bytes, the limit is %d",
+			length, maxHeaderBytes)
 	}
 	return nil
 }

@@ -63,8 +63,10 @@ func TestSubscriberThatStallsInsideAnEventLosesNothingAndDelaysNoOther(t *testin
 			_, err = stalled.ReadEvent()
 			require.NoError(t, err)
 			for _, id := range ids {
-				if event, err := stalled.ReadEvent(); err != nil || event.ID != id || !reflect.DeepEqual(event.Definitions, rows.Definitions) {
-					t.Fatalf("ReadEvent() = event %s with %d definitions, %v; expected %s with the published ones", event.ID, len(event.Definitions), err, id)
+				event, err := stalled.ReadEvent()
+				if err != nil || event.ID != id || !reflect.DeepEqual(event.Definitions, rows.Definitions) {
+					t.Fatalf("ReadEvent() = event %s with %d definitions, %v; expected %s with the published ones",
+						event.ID, len(event.Definitions), err, id)
 				}
 			}
 		})

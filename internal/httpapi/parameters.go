@@ -148,7 +148,8 @@ func moveFormToQuery(writer http.ResponseWriter, request *http.Request) error {
 // parseName accepts only printable UTF-8, so the name is safe in a log or a terminal.
 func parseName(query url.Values) (string, error) {
 	name, err := parseText(query, "subscriber", maxNameBytes)
-	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(character rune) bool { return !unicode.IsGraphic(character) }) {
+	if !utf8.ValidString(name) ||
+		strings.ContainsFunc(name, func(character rune) bool { return !unicode.IsGraphic(character) }) {
 		return "", fmt.Errorf("parameter subscriber is %+q, expected printable UTF-8", name)
 	}
 	return name, err

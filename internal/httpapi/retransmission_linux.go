@@ -16,9 +16,10 @@ const (
 	maxAnswerInterval = minBackoffLimit * 5 / 4
 )
 
-// selectBackoffLimit is short only while the peer answers retransmissions without accepting them, as a slow subscriber's
-// kernel does after it has dropped a segment. Nothing else retransmits when that subscriber reads again. A short limit
-// for a silent peer would end its stream after seconds of packet loss. See journal/bugs/stream-aborted-by-packet-loss.md.
+// selectBackoffLimit is short only while the peer answers retransmissions without accepting them, as a slow
+// subscriber's kernel does after it has dropped a segment. Nothing else retransmits when that subscriber reads again. A
+// short limit for a silent peer would end its stream after seconds of packet loss. See
+// journal/bugs/stream-aborted-by-packet-loss.md.
 func selectBackoffLimit(info *unix.TCPInfo) time.Duration {
 	if info.Unacked > 0 && info.Backoff > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond < maxAnswerInterval {
 		return minBackoffLimit

@@ -70,7 +70,9 @@ func (s *server) listRoutes() []route {
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	unknownPath := route{pattern: "/", handle: handleUnknownPath, role: access.Read, appliesScope: true, hasParameters: true}
+	unknownPath := route{
+		pattern: "/", handle: handleUnknownPath, role: access.Read, appliesScope: true, hasParameters: true,
+	}
 	for _, route := range append(s.listRoutes(), unknownPath) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := s.serveRoute(&route, writer, request); err != nil {
@@ -104,7 +106,8 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 	} else if route.methods != nil && !slices.Contains(route.methods, request.Method) {
 		allowed := strings.Join(route.methods, ", ")
 		writer.Header().Set("Allow", allowed)
-		return newError(http.StatusMethodNotAllowed, "method %.20q is not allowed for %s, expected %s", request.Method, route.pattern, allowed)
+		return newError(http.StatusMethodNotAllowed, "method %.20q is not allowed for %s, expected %s",
+			request.Method, route.pattern, allowed)
 	}
 	if !route.hasParameters {
 		if _, err := parseQuery(request); err != nil {

@@ -106,7 +106,8 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer listener.Close()
 	options.Guard = cmp.Or(options.Guard, &access.Guard{})
-	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.Guard.GetPolicy() == nil {
+	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() &&
+		options.Guard.GetPolicy() == nil {
 		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
 	}
 	processLimits, err := readLimits()
@@ -130,8 +131,11 @@ func newServer(options Options, limits limits) *server {
 	s := &server{
 		policySemaphore: make(chan struct{}, 1),
 		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
-		bulkWork: lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice), statusWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), metricsWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
-		replayWork: lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice), subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
+		bulkWork:    lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice),
+		statusWork:  lowpriority.NewQueue(1, lowpriority.TimeSlice),
+		metricsWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
+		replayWork:  lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
+		subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}

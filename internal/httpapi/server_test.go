@@ -52,10 +52,13 @@ func TestClientReceivesSchedulerResults(t *testing.T) {
 			}
 		}
 	}
-	expectResult(f.node.QueryFilteredDuty(duty.Attester, 5, duty.Validator{Index: 7}, nil))(apiClient.QueryDuty(ctx, duty.Attester, 5, 7))
-	expectResult(f.node.QueryFilteredDuty(duty.Proposer, 6, duty.Validator{PublicKey: publicKey}, nil))(apiClient.QueryDutyByPublicKey(ctx, duty.Proposer, 6, publicKey))
+	expectResult(f.node.QueryFilteredDuty(duty.Attester, 5, duty.Validator{Index: 7}, nil))(apiClient.QueryDuty(ctx,
+		duty.Attester, 5, 7))
+	expectResult(f.node.QueryFilteredDuty(duty.Proposer, 6, duty.Validator{PublicKey: publicKey},
+		nil))(apiClient.QueryDutyByPublicKey(ctx, duty.Proposer, 6, publicKey))
 	expectResult(f.node.QueryDuties(duty.Aggregator, 8))(apiClient.QueryDuties(ctx, duty.Aggregator, 8))
-	expectResult(f.node.QueryFilteredDuties(duty.SyncMessage, 9, []string{"a&b=é #;"}))(apiClient.QueryClusterDuties(ctx, duty.SyncMessage, 9, "a&b=é #;"))
+	expectResult(f.node.QueryFilteredDuties(duty.SyncMessage, 9, []string{"a&b=é #;"}))(apiClient.QueryClusterDuties(ctx,
+		duty.SyncMessage, 9, "a&b=é #;"))
 	expectResult(f.node.QueryDuties(duty.Aggregator, 8))(apiClient.QueryClusterDuties(ctx, duty.Aggregator, 8, ""))
 	expectResult(f.node.GetStatus())(apiClient.GetStatus(ctx))
 	changes, _ := f.Reload(t.Context())
@@ -89,11 +92,13 @@ func TestInvalidRequestsGetJSONErrors(t *testing.T) {
 	} {
 		f.expectError(f.sendRequest(http.MethodGet, target), http.StatusBadRequest, messagePart)
 	}
-	f.expectError(f.sendRequest(http.MethodGet, "/v1/events", "Last-Event-ID", "12"), http.StatusBadRequest, "Last-Event-ID")
+	f.expectError(f.sendRequest(http.MethodGet, "/v1/events", "Last-Event-ID", "12"), http.StatusBadRequest,
+		"Last-Event-ID")
 	f.expectError(f.sendRequest(http.MethodGet, "/v2/status"), http.StatusNotFound, "/v2/status")
 	f.expectError(f.sendRequest(http.MethodGet, "/v1/reload"), http.StatusMethodNotAllowed, "expected POST")
 	f.expectError(f.sendRequest(http.MethodDelete, "/v1/events"), http.StatusMethodNotAllowed, "expected GET")
-	f.expectError(f.sendRequest(http.MethodGet, "/"+strings.Repeat("a", maxTargetBytes)), http.StatusRequestURITooLong, "the limit is 2048")
+	f.expectError(f.sendRequest(http.MethodGet, "/"+strings.Repeat("a", maxTargetBytes)), http.StatusRequestURITooLong,
+		"the limit is 2048")
 	if subscribers := f.node.Log.GetSubscribers(); len(subscribers) > 0 {
 		t.Errorf("refused requests left subscribers %v", subscribers)
 	}
@@ -108,7 +113,8 @@ func TestFailuresReportTheirCause(t *testing.T) {
 	f.startServer().expectSuccess("/livez")
 	f.expectError(f.sendRequest(http.MethodGet, "/readyz"), http.StatusServiceUnavailable, "no upstream; disk full")
 	_, err := f.newClient().Reload(t.Context())
-	if refusal, isRefusal := errors.AsType[*client.Error](err); !isRefusal || refusal.Code != http.StatusUnprocessableEntity || !strings.Contains(refusal.Message, "list.csv:3") {
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	if !isRefusal || refusal.Code != http.StatusUnprocessableEntity || !strings.Contains(refusal.Message, "list.csv:3") {
 		t.Errorf("Reload() error = %v, expected 422 with the cause", err)
 	}
 }
@@ -122,7 +128,8 @@ func TestTokenProtectsEveryRouteExceptHealthChecks(t *testing.T) {
 			continue
 		}
 		for _, authorization := range []string{"", "secret", "Bearer", "Bearer secre", "Bearer secrets", "Basic secret"} {
-			f.expectError(f.sendRequest(route.methods[0], route.pattern, "Authorization", authorization), http.StatusUnauthorized, "bearer token")
+			f.expectError(f.sendRequest(route.methods[0], route.pattern, "Authorization", authorization),
+				http.StatusUnauthorized, "bearer token")
 		}
 	}
 	f.expectSuccess("/metrics", "Authorization", "bearer secret", "Host", "node.example")
@@ -149,7 +156,8 @@ func (wildcardListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero, 
 func (wildcardListener) Close() error   { return nil }
 
 func TestNonLoopbackListenerNeedsToken(t *testing.T) {
-	if err := Serve(t.Context(), wildcardListener{}, Options{}); err == nil || !strings.Contains(err.Error(), "0.0.0.0:3700") {
+	err := Serve(t.Context(), wildcardListener{}, Options{})
+	if err == nil || !strings.Contains(err.Error(), "0.0.0.0:3700") {
 		t.Errorf("Serve() = %v, expected an error that names the address", err)
 	}
 }
@@ -168,7 +176,9 @@ func TestLimitsRefuseWithoutEvicting(t *testing.T) {
 	f.expectEvent(subscription, 101, duty.OnTime)
 
 	subscription.Close()
-	harness.WaitUntil(f.t, "the subscriber is removed", func() bool { return f.connectionCount.Load() == 1 && len(f.node.Log.GetSubscribers()) == 0 })
+	harness.WaitUntil(f.t, "the subscriber is removed", func() bool {
+		return f.connectionCount.Load() == 1 && len(f.node.Log.GetSubscribers()) == 0
+	})
 	f.expectEvent(f.openSubscription(duty.SubscribeOptions{}), 101, duty.OnTime)
 }
 
@@ -189,7 +199,8 @@ func TestConnectionOverTheLimitAffectsNoOther(t *testing.T) {
 	f.limits.maxConnections, f.limits.refusalConnections = 1, 2
 	f.startServer().expectSuccess("/livez")
 	f.openConnection("")
-	if response := f.readText(f.openConnection("GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n")); !strings.Contains(response, "limit of 1 connections") {
+	response := f.readText(f.openConnection("GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	if !strings.Contains(response, "limit of 1 connections") {
 		t.Errorf("the third connection received %q, expected a refusal", response)
 	}
 	f.expectSuccess("/livez")
@@ -215,14 +226,16 @@ func TestEveryRouteRefusesAnUnknownParameter(t *testing.T) {
 	f := newFixture(t).startServer()
 	for _, route := range f.listRoutes() {
 		path := strings.NewReplacer("{type}", "attester", "{slot}", "1", "{validator}", "1").Replace(route.pattern)
-		f.expectError(f.sendRequest(route.methods[0], path+"?dry_run=true"), http.StatusBadRequest, `unknown parameter "dry_run"`)
+		f.expectError(f.sendRequest(route.methods[0], path+"?dry_run=true"), http.StatusBadRequest,
+			`unknown parameter "dry_run"`)
 	}
 }
 
 func TestHeadersAreLimitedTo16KiB(t *testing.T) {
 	f := newFixture(t).startServer()
 	f.expectSuccess("/livez", "Padding", strings.Repeat("a", maxHeaderBytes-100))
-	f.expectError(f.sendRequest(http.MethodGet, "/livez", "Padding", strings.Repeat("a", maxHeaderBytes)), http.StatusRequestHeaderFieldsTooLarge, "the limit is 16384")
+	f.expectError(f.sendRequest(http.MethodGet, "/livez", "Padding", strings.Repeat("a", maxHeaderBytes)),
+		http.StatusRequestHeaderFieldsTooLarge, "the limit is 16384")
 }
 
 func TestSlowScrapeDelaysNoReadinessCheck(t *testing.T) {

@@ -27,8 +27,8 @@ const (
 // stream writes one subscription to a hijacked connection. Owning the socket lets one writev send an event's shared
 // encoding without a copy. Writes have no timeout: a subscriber is live while it is connected.
 //
-// A stream has a goroutine only while it replays, or has more to write than the socket takes at once. Otherwise the event
-// log's dispatcher writes its events. See journal/peak-load.md.
+// A stream has a goroutine only while it replays, or has more to write than the socket takes at once. Otherwise the
+// event log's dispatcher writes its events. See journal/peak-load.md.
 type stream struct {
 	server     *server
 	connection *connection
@@ -50,7 +50,9 @@ type stream struct {
 	hasEnded   bool
 }
 
-func (s *server) newStream(accepted *connection, cursor *eventlog.Cursor, options *streamOptions, isChunked bool) *stream {
+func (s *server) newStream(
+	accepted *connection, cursor *eventlog.Cursor, options *streamOptions, isChunked bool,
+) *stream {
 	opened := &stream{
 		server: s, connection: accepted, cursor: cursor, name: options.Name, access: options.access,
 		isChunked: isChunked, isResumed: !options.Cursor.IsZero(), hasHeartbeatEvents: options.hasHeartbeatEvents,

@@ -57,7 +57,8 @@ func TestStreamAppliesEveryOption(t *testing.T) {
 	}
 	f.expectEvent(subscription, 100, duty.OnTime)
 	event := f.expectEvent(subscription, 100, duty.Fired)
-	if event.Type != duty.Attester || !slices.Equal(event.Validators, []duty.ValidatorIndex{1, 3}) || event.Definitions != nil {
+	if event.Type != duty.Attester || !slices.Equal(event.Validators, []duty.ValidatorIndex{1, 3}) ||
+		event.Definitions != nil {
 		t.Errorf("event %+v, expected attesters 1 and 3 without definitions", event)
 	}
 	if name := f.node.Log.GetSubscribers()[0].Name; name != "signer" {
@@ -67,7 +68,8 @@ func TestStreamAppliesEveryOption(t *testing.T) {
 	if _, err := subscription.Next(t.Context()); !errors.Is(err, io.EOF) {
 		t.Errorf("Next() error = %v after ToSlot, expected io.EOF", err)
 	}
-	f.expectEvent(f.openSubscription(duty.SubscribeOptions{Cursor: event.ID, FromSlot: new(duty.Slot(0))}), 101, duty.OnTime)
+	f.expectEvent(f.openSubscription(duty.SubscribeOptions{Cursor: event.ID, FromSlot: new(duty.Slot(0))}), 101,
+		duty.OnTime)
 }
 
 func TestBlockedSubscribersDelayNeitherOthersNorShutdown(t *testing.T) {
@@ -92,8 +94,10 @@ func TestBlockedSubscribersDelayNeitherOthersNorShutdown(t *testing.T) {
 
 func TestHTTP10StreamHasNoChunkFraming(t *testing.T) {
 	f := newFixture(t).startServer()
-	headers, body, _ := strings.Cut(f.readText(f.openConnection("GET /v1/events?from_slot=0&to_slot=0 HTTP/1.0\r\n\r\n")), "\r\n\r\n")
-	if strings.Contains(headers, "chunked") || !strings.HasPrefix(body, "retry: 250\nid: 0-1-0\nevent: slot\ndata: {") || !strings.HasSuffix(body, "}\n\n: end\n") {
+	headers, body, _ := strings.Cut(f.readText(f.openConnection("GET /v1/events?from_slot=0&to_slot=0 HTTP/1.0\r\n\r\n")),
+		"\r\n\r\n")
+	if strings.Contains(headers, "chunked") || !strings.HasPrefix(body, "retry: 250\nid: 0-1-0\nevent: slot\ndata: {") ||
+		!strings.HasSuffix(body, "}\n\n: end\n") {
 		t.Errorf("headers %q and body %q, expected one slot event without chunk framing", headers, body)
 	}
 }
@@ -101,7 +105,9 @@ func TestHTTP10StreamHasNoChunkFraming(t *testing.T) {
 func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		cursor, err := f.node.Log.Subscribe(duty.SubscribeOptions{FromSlot: new(duty.Slot(101)), ToSlot: new(duty.Slot(1100))})
+		cursor, err := f.node.Log.Subscribe(duty.SubscribeOptions{
+			FromSlot: new(duty.Slot(101)), ToSlot: new(duty.Slot(1100)),
+		})
 		require.NoError(f.t, err)
 		serverConnection, clientConnection := net.Pipe()
 		opened := f.newStream(f.admitConnection(serverConnection), cursor, &streamOptions{}, true)
@@ -112,7 +118,8 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		defer response.Body.Close()
 
 		start, expected := time.Now(), retryField+heartbeatComment+heartbeatComment
-		if actual := f.readText(io.LimitReader(response.Body, int64(len(expected)))); actual != expected || time.Since(start) != 2*heartbeatInterval {
+		actual := f.readText(io.LimitReader(response.Body, int64(len(expected))))
+		if actual != expected || time.Since(start) != 2*heartbeatInterval {
 			t.Errorf("received %q after %s, expected %q after %s", actual, time.Since(start), expected, 2*heartbeatInterval)
 		}
 		time.Sleep(time.Hour) // The next heartbeat's write is blocked for this long.
@@ -124,7 +131,8 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		if subscribers := f.node.Log.GetSubscribers(); f.connectionCount.Load() != 1 || len(subscribers) > 0 {
-			t.Errorf("after the end: %d connections and subscribers %v, expected an open connection without a cursor", f.connectionCount.Load(), subscribers)
+			t.Errorf("after the end: %d connections and subscribers %v, expected an open connection without a cursor",
+				f.connectionCount.Load(), subscribers)
 		}
 		clientConnection.Close()
 		if synctest.Wait(); f.connectionCount.Load() != 0 {
@@ -149,7 +157,8 @@ func TestClientReceivesAReadErrorAndThenTheRestOfTheSlot(t *testing.T) {
 		f.node.PublishSlot(slot)
 	}
 	subscription := f.startServer().openSubscription(duty.SubscribeOptions{Cursor: firstID})
-	if _, err := subscription.Next(t.Context()); !errors.Is(err, duty.ErrStoreRead) || !strings.Contains(err.Error(), syscall.EIO.Error()) {
+	_, err := subscription.Next(t.Context())
+	if !errors.Is(err, duty.ErrStoreRead) || !strings.Contains(err.Error(), syscall.EIO.Error()) {
 		t.Fatalf("Next() error = %v, expected ErrStoreRead that names EIO", err)
 	}
 	f.expectEvent(subscription, 100, duty.Expired)
@@ -160,7 +169,8 @@ func TestStreamResumesAfterTheParameterUnlessTheHeaderIsSet(t *testing.T) {
 	f := newFixture(t).startServer()
 	const target = "/v1/events?from_slot=0&to_slot=99&lastEventId=97-1-0"
 	for header, expected := range map[string]string{"": "id: 98-1-0\n", "98-1-0": "id: 99-1-0\n"} {
-		if body := f.readText(f.sendRequest(http.MethodGet, target, "Last-Event-ID", header).Body); !strings.HasPrefix(body, retryField+expected) {
+		body := f.readText(f.sendRequest(http.MethodGet, target, "Last-Event-ID", header).Body)
+		if !strings.HasPrefix(body, retryField+expected) {
 			t.Errorf("header %q: body %.60q, expected it to start with %q", header, body, expected)
 		}
 	}
@@ -172,7 +182,8 @@ func TestFinishedRangeIsAnsweredWithNoContent(t *testing.T) {
 	aggregatorID := f.node.PublishDuty(duty.Aggregator, eventlogtest.NewRows(100, 1, 1))
 	expectCode := func(expected int, query string, cursor duty.EventID) {
 		t.Helper()
-		if code := f.sendRequest(http.MethodGet, "/v1/events?"+query, "Last-Event-ID", cursor.String()).Code; code != expected {
+		code := f.sendRequest(http.MethodGet, "/v1/events?"+query, "Last-Event-ID", cursor.String()).Code
+		if code != expected {
 			t.Errorf("head slot %d, query %s, cursor %s: status %d, expected %d", f.node.HeadSlot, query, cursor, code, expected)
 		}
 	}
@@ -182,9 +193,11 @@ func TestFinishedRangeIsAnsweredWithNoContent(t *testing.T) {
 		f.node.PublishSlot(slot)
 		expectCode(http.StatusNoContent, "to_slot=100", aggregatorID)
 		expectCode(http.StatusNoContent, "to_slot=100&types=attester", attesterID)
-		f.expectEvent(f.openSubscription(duty.SubscribeOptions{Cursor: attesterID, ToSlot: &attesterID.Slot}), 100, duty.Expired)
+		f.expectEvent(f.openSubscription(duty.SubscribeOptions{Cursor: attesterID, ToSlot: &attesterID.Slot}), 100,
+			duty.Expired)
 	}
-	if _, err := f.openSubscription(duty.SubscribeOptions{Cursor: aggregatorID, ToSlot: &aggregatorID.Slot}).Next(t.Context()); !errors.Is(err, io.EOF) {
+	_, err := f.openSubscription(duty.SubscribeOptions{Cursor: aggregatorID, ToSlot: &aggregatorID.Slot}).Next(t.Context())
+	if !errors.Is(err, io.EOF) {
 		t.Errorf("Next() error = %v, expected io.EOF", err)
 	}
 }
@@ -195,17 +208,20 @@ func TestIdleStreamsHaveNoGoroutineAndMissNoEvent(t *testing.T) {
 	initialCount := runtime.NumGoroutine()
 	var connections []net.Conn
 	for index := range streamCount {
-		connections = append(connections, f.openConnection("GET /v1/events?to_slot=120&cluster="+eventlogtest.GetClusterID(index)+" HTTP/1.0\r\n\r\n"))
+		connections = append(connections,
+			f.openConnection("GET /v1/events?to_slot=120&cluster="+eventlogtest.GetClusterID(index)+" HTTP/1.0\r\n\r\n"))
 	}
 	harness.WaitUntil(t, "every stream is idle", func() bool {
-		return len(f.node.Log.GetSubscribers()) == streamCount && (runtime.GOOS != "linux" || runtime.NumGoroutine() < initialCount+10)
+		return len(f.node.Log.GetSubscribers()) == streamCount &&
+			(runtime.GOOS != "linux" || runtime.NumGoroutine() < initialCount+10)
 	})
 	for slot := duty.Slot(100); slot <= 120; slot++ {
 		f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(slot, streamCount, streamCount))
 		f.node.PublishSlot(slot + 1)
 	}
 	for index, connection := range connections {
-		if body := f.readText(connection); strings.Count(body, "event: slot\n") != 21 || strings.Count(body, "event: duty\n") != 21 {
+		body := f.readText(connection)
+		if strings.Count(body, "event: slot\n") != 21 || strings.Count(body, "event: duty\n") != 21 {
 			t.Errorf("stream %d received %q, expected 21 slots with a duty each", index, body)
 		}
 		connection.Close()

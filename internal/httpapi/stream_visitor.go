@@ -15,7 +15,8 @@ const (
 	visitInterval = 500 * time.Millisecond
 )
 
-// streamVisitor sends the heartbeats of all streams and updates their backoff limits, with one timer and at a low priority.
+// streamVisitor sends the heartbeats of all streams and updates their backoff limits, with one timer and at a low
+// priority.
 type streamVisitor struct {
 	streams *streamGroup
 	work    lowpriority.Queue

@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// handleUpcoming reads only the length of each set. Its queries are no task of bulkWork, because those of a gateway wait
-// for the network.
+// handleUpcoming reads only the length of each set. Its queries are no task of bulkWork, because those of a gateway
+// wait for the network.
 func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Request) error {
 	clusterIDs, err := parseClusterQuery(request)
 	if err != nil {

@@ -14,7 +14,9 @@ import (
 func (f *fakeScheduler) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
 	return func(yield func(duty.ValidatorStatus) bool) {
 		for index := range duty.ValidatorIndex(f.rowCount) {
-			status := duty.ValidatorStatus{Index: &index, PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive, ActivationEpoch: new(duty.Epoch(0))}
+			status := duty.ValidatorStatus{
+				Index: &index, PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive, ActivationEpoch: new(duty.Epoch(0)),
+			}
 			if index%2 == 1 {
 				status.Cluster, status.ExitEpoch = "odd", new(duty.Epoch(9))
 			}
@@ -48,7 +50,8 @@ func TestMinimalListKeepsIndexClusterAndState(t *testing.T) {
 	require.NoError(t, f.startServer().newClient().VisitValidators(t.Context(), query, func(status *duty.ValidatorStatus) {
 		actual = status.AppendJSON(actual)
 	}))
-	if expected := `{"index":"0","state":"active"}{"index":"1","cluster":"odd","state":"active"}`; string(actual) != expected {
+	expected := `{"index":"0","state":"active"}{"index":"1","cluster":"odd","state":"active"}`
+	if string(actual) != expected {
 		t.Errorf("the list is %s, expected %s", actual, expected)
 	}
 }

@@ -16,7 +16,9 @@ import (
 
 // readNodeWithAMiss returns a node that has read a slot of the process with incarnation, which ends in a miss.
 func readNodeWithAMiss(t *testing.T, incarnation uint64) *nodeState {
-	slotEvent := duty.Event{ID: duty.EventID{Slot: 5, Incarnation: incarnation}, Kind: duty.SlotEvent, Slot: 5, Status: duty.Missed}
+	slotEvent := duty.Event{
+		ID: duty.EventID{Slot: 5, Incarnation: incarnation}, Kind: duty.SlotEvent, Slot: 5, Status: duty.Missed,
+	}
 	missed := duty.Event{Kind: duty.DutyEvent, Slot: 5, Status: duty.Missed, Reason: duty.ReasonEpochLocked}
 	missed.ID = miss.NewID(&missed, true)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

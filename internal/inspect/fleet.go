@@ -121,8 +121,8 @@ func (f *fleet) addList(node *nodeState) {
 }
 
 // applyEvents sets isSyncMember, and decides the holders of each validator that all have fenced. If none has attested
-// for it, it is new to the cluster, and has no attestation that the loss of an operator could cost. Its other duties fire
-// before its fence ends.
+// for it, it is new to the cluster, and has no attestation that the loss of an operator could cost. Its other duties
+// fire before its fence ends.
 func (f *fleet) applyEvents() {
 	isFencedByAll := func(v fleetValidator) bool { return v.holders == f.empty && v.fencedHolders != f.empty }
 	hasFencedValidator := slices.ContainsFunc(f.validators, isFencedByAll)

@@ -18,11 +18,14 @@ import (
 )
 
 // newNodes returns a node of cluster "alpha" per character of states: a letter is a ready node on that root, "?" a
-// ready one without a confirmed root, "!" one that is not ready, "+" a ready one whose validators are unread, and "-" one
-// that is down.
+// ready one without a confirmed root, "!" one that is not ready, "+" a ready one whose validators are unread, and "-"
+// one that is down.
 func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeState) {
 	for index, state := range []byte(states) {
-		node := &nodeState{Operator: Operator{URL: strconv.Itoa(index), Up: state != '-', Ready: state != '-' && state != '!'}, timeout: time.Minute}
+		node := &nodeState{
+			Operator: Operator{URL: strconv.Itoa(index), Up: state != '-', Ready: state != '-' && state != '!'},
+			timeout:  time.Minute,
+		}
 		node.index = index
 		node.ReadyTypes = listReadyTypes(&duty.NodeStatus{Ready: node.Ready})
 		node.setSubscribers(duty.SubscriberStatus{})
@@ -31,7 +34,10 @@ func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeS
 			node.setValidator(duty.ValidatorStatus{Index: new(duty.ValidatorIndex(7)), Cluster: "alpha", State: validatorState})
 		}
 		if state >= 'a' {
-			node.status.Epochs = []duty.EpochStatus{{Epoch: 1, Type: duty.Attester, DependentRoot: duty.Root{byte(index)}}, {Type: duty.Attester, DependentRoot: duty.Root{state}}}
+			node.status.Epochs = []duty.EpochStatus{
+				{Epoch: 1, Type: duty.Attester, DependentRoot: duty.Root{byte(index)}},
+				{Type: duty.Attester, DependentRoot: duty.Root{state}},
+			}
 		}
 		nodes = append(nodes, node)
 	}
@@ -61,7 +67,8 @@ func TestMarginCountsReadyOperatorsOnOneRoot(t *testing.T) {
 	} {
 		quorum := Quorum{Threshold: 3}
 		quorum.summarizeNodes(newNodes(states, duty.ValidatorActive))
-		if cluster, err := quorum.Clusters[0], quorum.CheckMargins(); cluster.State != expected.State || cluster.Margin != expected.Margin || (err == nil) != (expected.Margin > 0) {
+		cluster, err := quorum.Clusters[0], quorum.CheckMargins()
+		if cluster.State != expected.State || cluster.Margin != expected.Margin || (err == nil) != (expected.Margin > 0) {
 			t.Errorf("%s: %+v and error %v, expected %s with margin %d", states, cluster, err, expected.State, expected.Margin)
 		}
 	}
@@ -97,10 +104,13 @@ func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
 	} {
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes {
-			node.validators[0].isFenced, node.events = true, []duty.Event{{Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}}}
+			node.validators[0].isFenced, node.events = true, []duty.Event{
+				{Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}},
+			}
 		}
 		if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != test.expected {
-			t.Errorf("after a %s event with status %s: %+v, expected %s", test.dutyType, test.status, quorum.Clusters[0], test.expected)
+			t.Errorf("after a %s event with status %s: %+v, expected %s",
+				test.dutyType, test.status, quorum.Clusters[0], test.expected)
 		}
 	}
 }
@@ -108,7 +118,8 @@ func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
 func TestMarginCountsNoOperatorOnAnotherProposerRoot(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 	for index, node := range nodes {
-		node.status.Epochs = append(node.status.Epochs, duty.EpochStatus{Type: duty.Proposer, DependentRoot: duty.Root{1, byte(index / 2)}})
+		node.status.Epochs = append(node.status.Epochs,
+			duty.EpochStatus{Type: duty.Proposer, DependentRoot: duty.Root{1, byte(index / 2)}})
 	}
 	if quorum.summarizeNodes(nodes); quorum.Clusters[0].Margin != -1 {
 		t.Errorf("%+v, expected margin -1", quorum.Clusters[0])
@@ -199,7 +210,8 @@ func TestSlotOfWhichNoOperatorHasRecordsIsListed(t *testing.T) {
 func TestClusterIsIdleOnlyIfAReadyOperatorSaysSo(t *testing.T) {
 	for states, expected := range map[string]ClusterState{"??--": ClusterIdle, "!!!!": ClusterQuorumLost} {
 		quorum := Quorum{Threshold: 3}
-		if quorum.summarizeNodes(newNodes(states, duty.ValidatorUnknown)); quorum.Clusters[0].State != expected || (quorum.CheckMargins() == nil) != (expected == ClusterIdle) {
+		quorum.summarizeNodes(newNodes(states, duty.ValidatorUnknown))
+		if quorum.Clusters[0].State != expected || (quorum.CheckMargins() == nil) != (expected == ClusterIdle) {
 			t.Errorf("%s: %+v, expected %s", states, quorum.Clusters[0], expected)
 		}
 	}
@@ -215,7 +227,16 @@ func TestClusterOfAnExitedSyncCommitteeMemberIsNotIdle(t *testing.T) {
 
 func TestDutiesWithoutQuorum(t *testing.T) {
 	newEvent := func(status duty.Status, reason duty.Reason, slot duty.Slot, root byte) []duty.Event {
-		return []duty.Event{{Type: duty.Attester, Status: status, Reason: reason, Slot: slot, DependentRoot: duty.Root{root}, Validators: []duty.ValidatorIndex{7}}}
+		return []duty.Event{
+			{
+				Type:          duty.Attester,
+				Status:        status,
+				Reason:        reason,
+				Slot:          slot,
+				DependentRoot: duty.Root{root},
+				Validators:    []duty.ValidatorIndex{7},
+			},
+		}
 	}
 	fired, fenced := newEvent(duty.Expired, "", 5, 'a'), newEvent(duty.Missed, duty.ReasonHistoryUnknown, 5, 'a')
 	late, unconfirmed := newEvent(duty.Missed, duty.ReasonDeadline, 5, 'a'), newEvent(duty.Unconfirmed, "", 5, 'a')
@@ -235,9 +256,15 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 		"two late":               {"aaaa", [][]duty.Event{fired, fired, late, late}, newShortfall(5, 2, true)},
 		"one lost its history":   {"aaaa", [][]duty.Event{fired, fired, fenced, late}, newShortfall(5, 2, false)},
 		"one unconfirmed":        {"aaaa", [][]duty.Event{fired, fired, unconfirmed, late}, newShortfall(5, 2, false)},
-		"one had a downtime":     {"aaaa", [][]duty.Event{fired, fired, newEvent(duty.Missed, duty.ReasonDowntime, 5, 'a'), late}, newShortfall(5, 2, false)},
-		"two unresolved":         {"aaaa", [][]duty.Event{fired, fired, unresolved, unresolved}, newShortfall(5, 2, true)},
-		"all unresolved":         {"aaa-", [][]duty.Event{unresolved, unresolved, unresolved}, []Shortfall{{5, duty.Attester, "alpha", []duty.ValidatorIndex{}, 0, false}}},
+		"one had a downtime": {
+			"aaaa", [][]duty.Event{fired, fired, newEvent(duty.Missed, duty.ReasonDowntime, 5, 'a'), late},
+			newShortfall(5, 2, false),
+		},
+		"two unresolved": {"aaaa", [][]duty.Event{fired, fired, unresolved, unresolved}, newShortfall(5, 2, true)},
+		"all unresolved": {
+			"aaa-", [][]duty.Event{unresolved, unresolved, unresolved},
+			[]Shortfall{{5, duty.Attester, "alpha", []duty.ValidatorIndex{}, 0, false}},
+		},
 		"two on a fork":          {"aabb", [][]duty.Event{fired, fired, onFork, onFork}, newShortfall(6, 2, true)},
 		"all late":               {"aaa-", [][]duty.Event{late, late, late}, newShortfall(5, 0, true)},
 		"two took it over later": {"aaaa", [][]duty.Event{fired, fired}, newShortfall(5, 2, false)},
@@ -254,17 +281,33 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 }
 
 func TestSlotWithoutRecordsMakesALossUncertain(t *testing.T) {
-	for reason, isCertain := range map[duty.Reason]bool{duty.ReasonDeadline: true, duty.ReasonNoRecord: false, duty.ReasonStoreError: false} {
+	for reason, isCertain := range map[duty.Reason]bool{
+		duty.ReasonDeadline: true, duty.ReasonNoRecord: false, duty.ReasonStoreError: false,
+	} {
 		url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Type", "text/event-stream")
-			fmt.Fprintf(writer, "event: slot\ndata: {\"slot\":\"5\",\"id\":\"5-1-0\",\"status\":\"missed\",\"reason\":%q}\n\n", reason)
-			fmt.Fprint(writer, "event: duty\ndata: {\"slot\":\"5\",\"id\":\"5-1-1\",\"type\":\"proposer\",\"status\":\"missed\",\"reason\":\"unresolved\"}\n\n: end\n")
+			fmt.Fprintf(writer, "event: slot\ndata: {\"slot\":\"5\",\"id\":\"5-1-0\",\"status\":\"missed\",\"reason\":%q}\n\n",
+				reason)
+			fmt.Fprint(
+				writer,
+				"event: duty\ndata: {\"slot\":\"5\",\"id\":\"5-1-1\",\"type\":\"proposer\",\"status\":\"missed\",\"reason\":\"unresolved\"}\n\n: end\n",
+			)
 		}))
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes[:2] {
-			node.events = []duty.Event{{Type: duty.Proposer, Status: duty.Expired, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
+			node.events = []duty.Event{
+				{Type: duty.Proposer, Status: duty.Expired, Slot: 5, Validators: []duty.ValidatorIndex{7}},
+			}
 		}
-		nodes[3].events = []duty.Event{{Type: duty.Proposer, Status: duty.Missed, Reason: duty.ReasonDeadline, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
+		nodes[3].events = []duty.Event{
+			{
+				Type:       duty.Proposer,
+				Status:     duty.Missed,
+				Reason:     duty.ReasonDeadline,
+				Slot:       5,
+				Validators: []duty.ValidatorIndex{7},
+			},
+		}
 		var err error
 		nodes[2].client, err = client.New(url, client.Options{})
 		require.NoError(t, err)
@@ -290,7 +333,10 @@ func TestAttestationThatFiredBeforeTheWindowHasItsQuorum(t *testing.T) {
 		writer.Header().Set("Content-Type", "text/event-stream")
 		if request.URL.Query().Get("from_slot") == "4" {
 			fmt.Fprint(writer, "event: slot\ndata: {\"slot\":\"4\",\"id\":\"4-1-0\",\"status\":\"missed\"}\n\n")
-			fmt.Fprint(writer, "event: duty\ndata: {\"slot\":\"4\",\"epoch\":\"2\",\"id\":\"4-1-1\",\"type\":\"attester\",\"status\":\"expired\",\"validators\":[\"7\"]}\n\n")
+			fmt.Fprint(
+				writer,
+				"event: duty\ndata: {\"slot\":\"4\",\"epoch\":\"2\",\"id\":\"4-1-1\",\"type\":\"attester\",\"status\":\"expired\",\"validators\":[\"7\"]}\n\n",
+			)
 		}
 		fmt.Fprint(writer, "event: slot\ndata: {\"slot\":\"5\",\"id\":\"5-1-0\",\"status\":\"missed\"}\n\n: end\n")
 	}))
@@ -303,7 +349,16 @@ func TestAttestationThatFiredBeforeTheWindowHasItsQuorum(t *testing.T) {
 		require.NoError(t, node.fetchWindow(t.Context(), nil, 5, 5))
 		node.status.Chain = nodes[3].status.Chain
 	}
-	nodes[3].events = []duty.Event{{Type: duty.Attester, Status: duty.Missed, Reason: duty.ReasonReorg, Epoch: 2, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
+	nodes[3].events = []duty.Event{
+		{
+			Type:       duty.Attester,
+			Status:     duty.Missed,
+			Reason:     duty.ReasonReorg,
+			Epoch:      2,
+			Slot:       5,
+			Validators: []duty.ValidatorIndex{7},
+		},
+	}
 	if quorum.summarizeNodes(nodes); len(quorum.DutiesWithoutQuorum) > 0 {
 		t.Errorf("the duties without a quorum are %+v, expected none", quorum.DutiesWithoutQuorum)
 	}
@@ -319,7 +374,10 @@ func TestOperatorThatStopsDuringTheReportIsDown(t *testing.T) {
 				writer.WriteHeader(http.StatusBadGateway)
 			case request.URL.Path == "/v1/status":
 				chain := &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4}
-				require.NoError(t, json.NewEncoder(writer).Encode(duty.NodeStatus{Ready: true, Slot: 5, Chain: chain, Clock: duty.ClockStatus{Confirmed: true}}))
+				require.NoError(t,
+					json.NewEncoder(writer).Encode(duty.NodeStatus{
+						Ready: true, Slot: 5, Chain: chain, Clock: duty.ClockStatus{Confirmed: true},
+					}))
 			case request.URL.Path == "/v1/validators":
 				fmt.Fprint(writer, `[{"index":"7","cluster":"alpha","state":"active"}]`)
 			default:
@@ -331,9 +389,12 @@ func TestOperatorThatStopsDuringTheReportIsDown(t *testing.T) {
 		daemon, err := client.New(url, client.Options{})
 		require.NoError(t, err)
 		startedAt := time.Now()
-		quorum, err := FetchQuorum(t.Context(), []Target{{url, daemon}}, QuorumOptions{Threshold: 1, SlotCount: 1, Timeout: 3 * time.Second})
+		quorum, err := FetchQuorum(t.Context(), []Target{{url, daemon}},
+			QuorumOptions{Threshold: 1, SlotCount: 1, Timeout: 3 * time.Second})
 		require.NoError(t, err)
-		if duration := time.Since(startedAt); len(quorum.Clusters) != 1 || quorum.Clusters[0].State != ClusterQuorumLost || quorum.Operators[0].Up || duration >= transferTimeout {
+		duration := time.Since(startedAt)
+		if len(quorum.Clusters) != 1 || quorum.Clusters[0].State != ClusterQuorumLost || quorum.Operators[0].Up ||
+			duration >= transferTimeout {
 			t.Errorf("stream %q: %+v after %s, expected a lost quorum before %s", streamBody, quorum, duration, transferTimeout)
 		}
 	}

@@ -41,8 +41,8 @@ func NewMonitor(targets []Target, options QuorumOptions) *Monitor {
 	return m
 }
 
-// FetchMargins is FetchQuorum without Totals and DutiesWithoutQuorum. It also reports a cluster whose last operators have gone
-// down. After an error, the report can lack a cluster or its margin, and the rest of it is valid.
+// FetchMargins is FetchQuorum without Totals and DutiesWithoutQuorum. It also reports a cluster whose last operators
+// have gone down. After an error, the report can lack a cluster or its margin, and the rest of it is valid.
 func (m *Monitor) FetchMargins(ctx context.Context) (Quorum, error) {
 	quorum, nodes, err := fetchNodes(ctx, *m.targets.Load(), &m.options, m.nodes)
 	m.nodes = nodes

@@ -204,8 +204,9 @@ func (n *nodeState) fetchValidators(ctx context.Context, clusterIDs []string) ([
 
 func (n *nodeState) fetchEvents(ctx context.Context, clusterIDs []string, firstSlot, lastSlot duty.Slot) error {
 	subscription, err := n.client.Subscribe(ctx, duty.SubscribeOptions{
-		Name: duty.ObserverPrefix + "quorum", FromSlot: &firstSlot, ToSlot: &lastSlot, Clusters: clusterIDs, OmitDefinitions: true,
-		Types: n.eventTypes,
+		Name: duty.ObserverPrefix + "quorum", FromSlot: &firstSlot, ToSlot: &lastSlot, Clusters: clusterIDs,
+		OmitDefinitions: true,
+		Types:           n.eventTypes,
 	})
 	if err != nil {
 		return err
@@ -265,11 +266,13 @@ func (n *nodeState) getGenesisRoot() duty.Root {
 	return n.status.Chain.GenesisValidatorsRoot
 }
 
-// fetchWindow is fetchEvents with the earlier attestations of firstSlot's epoch. One operator can report a moved attestation
-// as missed after the others have fired it.
+// fetchWindow is fetchEvents with the earlier attestations of firstSlot's epoch. One operator can report a moved
+// attestation as missed after the others have fired it.
 func (n *nodeState) fetchWindow(ctx context.Context, clusterIDs []string, firstSlot, lastSlot duty.Slot) error {
 	spec := n.status.Chain
 	err := n.fetchEvents(ctx, clusterIDs, spec.FirstSlot(spec.EpochOf(firstSlot)), lastSlot)
-	n.events = slices.DeleteFunc(n.events, func(event duty.Event) bool { return event.Slot < firstSlot && event.Type != duty.Attester })
+	n.events = slices.DeleteFunc(n.events, func(event duty.Event) bool {
+		return event.Slot < firstSlot && event.Type != duty.Attester
+	})
 	return err
 }

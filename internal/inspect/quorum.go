@@ -69,8 +69,8 @@ type Cluster struct {
 	State ClusterState `json:"state"`
 	// Margin is the number of Available operators minus the threshold.
 	Margin int `json:"margin"`
-	// Operators holds the URLs of the nodes that are up and list a validator of the cluster. A node that is down cannot say which
-	// clusters it serves, and counts for none.
+	// Operators holds the URLs of the nodes that are up and list a validator of the cluster. A node that is down cannot
+	// say which clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
 	// Available holds those of Operators that are on the most common chain and root, and are ready and have a signer for
 	// the duty type and active validator for which the fewest do. A type that all disable does not count.
@@ -89,7 +89,9 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	}
 	quorum.summarizeNodes(nodes)
 	firstSlot := quorum.getFirstSlot(&options)
-	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool { return s.Slot < firstSlot })
+	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool {
+		return s.Slot < firstSlot
+	})
 	if err := quorum.checkClusterIDs(options.Clusters, nodes); err != nil {
 		return Quorum{}, err
 	}
@@ -126,13 +128,17 @@ func fetchNodes(
 ) (Quorum, []*nodeState, error) {
 	nodes := make([]*nodeState, len(targets))
 	for index, target := range targets {
-		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, index: index, client: target.Client, timeout: options.Timeout}
+		nodes[index] = &nodeState{
+			Operator: Operator{URL: target.URL}, index: index, client: target.Client, timeout: options.Timeout,
+		}
 		if previous != nil && previous[index].client == target.Client { // Another token can have other clusters.
 			nodes[index].listState = previous[index].listState
 			nodes[index].ClustersWithoutSigner = previous[index].ClustersWithoutSigner
 		}
 	}
-	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, options) })
+	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error {
+		return node.fetchState(ctx, options)
+	})
 	quorum := Quorum{Threshold: options.Threshold}
 	started := listStartedNodes(nodes)
 	if len(started) > 0 {
@@ -168,7 +174,8 @@ func listEventTypes(nodes []*nodeState, options *QuorumOptions) []duty.Type {
 	return []duty.Type{duty.SyncMessage}
 }
 
-// checkNodesAreDistinct returns an error if two URLs serve the same slot event. Its ID identifies the process that created it.
+// checkNodesAreDistinct returns an error if two URLs serve the same slot event. Its ID identifies the process that
+// created it.
 func checkNodesAreDistinct(nodes []*nodeState) error {
 	indices := map[duty.EventID]int{}
 	for index, node := range nodes {
@@ -176,7 +183,8 @@ func checkNodesAreDistinct(nodes []*nodeState) error {
 			continue
 		}
 		if previous, isRepeated := indices[node.lastEventID]; isRepeated && !node.lastEventID.IsZero() {
-			return fmt.Errorf("URLs %d and %d both serve event %s, which would count one operator twice", previous+1, index+1, node.lastEventID)
+			return fmt.Errorf("URLs %d and %d both serve event %s, which would count one operator twice",
+				previous+1, index+1, node.lastEventID)
 		}
 		indices[node.lastEventID] = index
 	}

@@ -9,7 +9,8 @@ import (
 )
 
 // Shortfall holds a cluster's duties of one slot and type that fewer operators than the threshold are known to have
-// fired under one root. If no operator resolved the duties, Validators is empty, and so is Cluster if several are affected.
+// fired under one root. If no operator resolved the duties, Validators is empty, and so is Cluster if several are
+// affected.
 type Shortfall struct {
 	Slot       duty.Slot             `json:"slot"`
 	Type       duty.Type             `json:"type"`
@@ -20,8 +21,8 @@ type Shortfall struct {
 	Certain bool `json:"certain"`
 }
 
-// dutyGroup identifies duties of which a validator has at most one. Attestations and aggregations have slot 0, because a
-// reorg can move them within their epoch.
+// dutyGroup identifies duties of which a validator has at most one. Attestations and aggregations have slot 0, because
+// a reorg can move them within their epoch.
 type dutyGroup struct {
 	epoch    duty.Epoch
 	slot     duty.Slot
@@ -38,8 +39,8 @@ func compareAssignments(a, b nodeEvent) int {
 	return cmp.Or(cmp.Compare(a.Slot, b.Slot), bytes.Compare(a.DependentRoot[:], b.DependentRoot[:]))
 }
 
-// dutyTally counts the firings of one validator's duty. It is small, because each access is to another cache line. The zero
-// value means that no event names the duty.
+// dutyTally counts the firings of one validator's duty. It is small, because each access is to another cache line. The
+// zero value means that no event names the duty.
 type dutyTally struct {
 	// assignment and best number events from 1. assignment starts the one whose firings currentCount counts, and best the
 	// one that most operators, firedCount, have fired.

@@ -20,12 +20,14 @@ func TestMarginCountsOnlyOperatorsWithASigner(t *testing.T) {
 		subscribers subscribers
 		isCounted   bool
 	}{
-		"none":                   {nil, false},
-		"unfiltered":             {subscribers{{Name: "signer"}}, true},
-		"this cluster":           {subscribers{newFilteredSubscriber([]string{"beta", "alpha"})}, true},
-		"another cluster":        {subscribers{newFilteredSubscriber([]string{"beta"})}, false},
-		"without proposals":      {subscribers{newFilteredSubscriber(nil, otherTypes...)}, false},
-		"two share the types":    {subscribers{newFilteredSubscriber(nil, otherTypes...), newFilteredSubscriber(alpha, duty.Proposer)}, true},
+		"none":              {nil, false},
+		"unfiltered":        {subscribers{{Name: "signer"}}, true},
+		"this cluster":      {subscribers{newFilteredSubscriber([]string{"beta", "alpha"})}, true},
+		"another cluster":   {subscribers{newFilteredSubscriber([]string{"beta"})}, false},
+		"without proposals": {subscribers{newFilteredSubscriber(nil, otherTypes...)}, false},
+		"two share the types": {
+			subscribers{newFilteredSubscriber(nil, otherTypes...), newFilteredSubscriber(alpha, duty.Proposer)}, true,
+		},
 		"without aggregations":   {subscribers{newFilteredSubscriber(nil, duty.Proposer, duty.Attester)}, false},
 		"one slot behind":        {subscribers{{LagSlots: 1}}, true},
 		"two slots behind":       {subscribers{{LagSlots: 2}}, false},
@@ -43,7 +45,8 @@ func TestMarginCountsOnlyOperatorsWithASigner(t *testing.T) {
 			expectedAvailable, expectedWithoutSigner = []string{"0", "1", "2", "3"}, nil
 		}
 		cluster := quorum.Clusters[0]
-		if !slices.Equal(cluster.Available, expectedAvailable) || !slices.Equal(cluster.WithoutSigner, expectedWithoutSigner) {
+		if !slices.Equal(cluster.Available, expectedAvailable) ||
+			!slices.Equal(cluster.WithoutSigner, expectedWithoutSigner) {
 			t.Errorf("%s: %+v, expected %v to be available", name, cluster, expectedAvailable)
 		}
 		if count := quorum.computeTotals().WithoutSignerCount; count != len(expectedWithoutSigner) {
@@ -83,7 +86,8 @@ func TestSignerFiltersByItsOwnOperatorsClusterID(t *testing.T) {
 		nodes[0].validators[0].cluster = "renamed"
 		nodes[0].setSubscribers(newFilteredSubscriber([]string{filteredID}))
 		quorum.summarizeNodes(nodes)
-		if len(quorum.Clusters) != 2 || quorum.Clusters[0].Margin != expectedMargin || quorum.Clusters[1].Margin != expectedMargin {
+		if len(quorum.Clusters) != 2 || quorum.Clusters[0].Margin != expectedMargin ||
+			quorum.Clusters[1].Margin != expectedMargin {
 			t.Errorf("a signer of %s: %+v, expected two clusters with margin %d", filteredID, quorum.Clusters, expectedMargin)
 		}
 	}

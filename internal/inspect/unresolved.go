@@ -35,7 +35,9 @@ func findUnresolvedBatches(nodes []*nodeState) map[batchKey]map[*nodeState]bool 
 
 // listUnresolvedBatches returns a shortfall without validators for each slot and type whose duties no operator of a
 // cluster can name, because each one missed them as unresolved, lacks its records or is unread.
-func listUnresolvedBatches(unresolved map[batchKey]map[*nodeState]bool, clusters []*fleetCluster) (shortfalls []Shortfall) {
+func listUnresolvedBatches(
+	unresolved map[batchKey]map[*nodeState]bool, clusters []*fleetCluster,
+) (shortfalls []Shortfall) {
 	for key, isUnresolved := range unresolved {
 		clusterCount, shortfall := 0, Shortfall{Slot: key.slot, Type: key.dutyType, Validators: []duty.ValidatorIndex{}}
 		for _, cluster := range clusters {

@@ -21,9 +21,9 @@ const (
 	announcementLayout = "2006-01-02T15:04:05.000000000Z"
 )
 
-// announcements orders the commands that wait at the same time. The operators of a cluster have the same windows, so each
-// would otherwise see the others up, and all would stop together. An announcement is a subscription, which the status
-// shows. Its name has the time at which the command began, and the identity of the node that it stops.
+// announcements orders the commands that wait at the same time. The operators of a cluster have the same windows, so
+// each would otherwise see the others up, and all would stop together. An announcement is a subscription, which the
+// status shows. Its name has the time at which the command began, and the identity of the node that it stops.
 type announcements struct {
 	ownName   string
 	startedAt time.Time
@@ -70,8 +70,8 @@ func (a *announcements) announceStop(ctx context.Context, node Node) error {
 	return nil
 }
 
-// isStoppingFirst reports whether status, or one of the last announcementHold, has an earlier announcement for identity.
-// It is safe for concurrent use.
+// isStoppingFirst reports whether status, or one of the last announcementHold, has an earlier announcement for
+// identity. It is safe for concurrent use.
 func (a *announcements) isStoppingFirst(status *duty.NodeStatus, identity string) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

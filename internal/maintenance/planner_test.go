@@ -16,7 +16,9 @@ import (
 )
 
 // runWithFixture starts test in the epoch's third slot.
-func runWithFixture(t *testing.T, seed uint64, listedShare int, configure func(*beacontest.Config), test func(*testing.T, *fixture)) {
+func runWithFixture(
+	t *testing.T, seed uint64, listedShare int, configure func(*beacontest.Config), test func(*testing.T, *fixture),
+) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, seed, listedShare, configure)
 		f.startProcess()
@@ -82,7 +84,8 @@ func TestOnlyARestartCanCrossAnEpochsStart(t *testing.T) {
 		if !restart.StopAt.Before(boundary) || !restart.RunningBy.After(boundary) || restart.FencesEpoch {
 			t.Errorf("the restart's window is %+v, expected one across %s", restart, boundary)
 		}
-		if reboot := f.fetchPlan(Options{Duration: time.Minute}).Window; !reboot.StopAt.After(boundary) || !reboot.AssumesLock {
+		reboot := f.fetchPlan(Options{Duration: time.Minute}).Window
+		if !reboot.StopAt.After(boundary) || !reboot.AssumesLock {
 			t.Errorf("the reboot's window is %+v, expected one that needs the lock of the epoch from %s", reboot, boundary)
 		}
 	})
@@ -90,7 +93,9 @@ func TestOnlyARestartCanCrossAnEpochsStart(t *testing.T) {
 
 func TestWaitDoesNotRelyOnAnAssumedLock(t *testing.T) {
 	configure := func(config *beacontest.Config) {
-		config.Chain.Periods = []beacontest.Period{{StartSlot: firstSlot, EndSlot: 2 * firstSlot, BlockInterval: 1, Unjustified: true}}
+		config.Chain.Periods = []beacontest.Period{
+			{StartSlot: firstSlot, EndSlot: 2 * firstSlot, BlockInterval: 1, Unjustified: true},
+		}
 	}
 	runWithFixture(t, 1, chainValidatorCount, configure, func(t *testing.T, f *fixture) {
 		f.sleepUntil(firstSlot+29, 0)
@@ -99,7 +104,8 @@ func TestWaitDoesNotRelyOnAnAssumedLock(t *testing.T) {
 		plan, err := f.newPlanner(options).WaitForWindow(t.Context())
 		require.NoError(t, err)
 		// Without a lock, only the epoch's end is left.
-		if epochEnd := f.getSpec().SlotStart(firstSlot + 64); !assumed.AssumesLock || epochEnd.Sub(plan.Window.RunningBy) > slotDuration {
+		epochEnd := f.getSpec().SlotStart(firstSlot + 64)
+		if !assumed.AssumesLock || epochEnd.Sub(plan.Window.RunningBy) > slotDuration {
 			t.Errorf("the windows are %+v and then %+v, expected the second to end at %s", assumed, plan.Window, epochEnd)
 		}
 	})
@@ -144,7 +150,8 @@ func TestFencedNodeHasNoSafeWindow(t *testing.T) {
 		f.startProcess()
 		time.Sleep(slotDuration)
 		plan := f.fetchPlan(Options{Duration: second})
-		if assertObstacle(t, plan, "not ready", "history_unknown"); plan.Window.StopAt.Before(f.getSpec().SlotStart(firstSlot + 32)) {
+		assertObstacle(t, plan, "not ready", "history_unknown")
+		if plan.Window.StopAt.Before(f.getSpec().SlotStart(firstSlot + 32)) {
 			t.Errorf("the window is %+v, expected one after the fence", plan.Window)
 		}
 	})

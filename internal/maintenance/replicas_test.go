@@ -28,7 +28,8 @@ type fakeSubscription struct {
 func newFakeGateway() *fakeNode {
 	gateway := &fakeNode{}
 	for _, id := range []string{"a", "b", "c"} {
-		gateway.status.Replicas = append(gateway.status.Replicas, duty.ReplicaStatus{URL: "url-" + id, ID: id, State: duty.ReplicaVoting})
+		gateway.status.Replicas = append(gateway.status.Replicas,
+			duty.ReplicaStatus{URL: "url-" + id, ID: id, State: duty.ReplicaVoting})
 	}
 	return gateway
 }
@@ -69,7 +70,9 @@ func (fakeSubscription) Next(ctx context.Context) (duty.Event, error) {
 
 func (s fakeSubscription) Close() {
 	s.node.changeStatus(func(status *duty.NodeStatus) {
-		status.Subscribers = slices.DeleteFunc(status.Subscribers, func(other duty.SubscriberStatus) bool { return other.Name == s.name })
+		status.Subscribers = slices.DeleteFunc(status.Subscribers, func(other duty.SubscriberStatus) bool {
+			return other.Name == s.name
+		})
 	})
 }
 

@@ -25,7 +25,8 @@ type ListID uint64
 type Commit struct {
 	// Chain binds the store, unless it is zero. Another chain than the bound one is an error without Rebinds.
 	Chain ChainID
-	// Rebinds lets Chain replace another chain. The records, fences and locks stay. The list's lookups are not loaded again.
+	// Rebinds lets Chain replace another chain. The records, fences and locks stay. The list's lookups are not loaded
+	// again.
 	Rebinds bool
 	// Earliest is the clock's lower bound. The zero value keeps the previous commit's.
 	Earliest time.Time
@@ -35,8 +36,8 @@ type Commit struct {
 	// CompleteSince is the start of the slots, up to UnreportedSince, in which each duty has a record or an outcome. The
 	// zero value keeps the previous commit's.
 	CompleteSince time.Time
-	// CompleteRanges holds the earlier such ranges, each up to UnreportedSince. The slots between them can lack records, and
-	// those before the first are of unknown completeness. Nil keeps the previous commit's.
+	// CompleteRanges holds the earlier such ranges, each up to UnreportedSince. The slots between them can lack records,
+	// and those before the first are of unknown completeness. Nil keeps the previous commit's.
 	CompleteRanges []TimeRange
 	// Records holds undecided records, and Outcomes the final state of earlier records and of missed duties.
 	Records, Outcomes []Record
@@ -66,7 +67,8 @@ func AreOutcomesStored(err error) bool { return err == nil || errors.Is(err, Err
 // LoadHistory, such as EIO, the call can be repeated.
 var ErrIncompleteHistory = errors.New("the history is incomplete")
 
-// ErrNoRecord means that the log of a slot has been pruned or deleted, or that some of its duties may never have had a record.
+// ErrNoRecord means that the log of a slot has been pruned or deleted, or that some of its duties may never have had a
+// record.
 var ErrNoRecord = errors.New("its records are pruned or deleted")
 
 // HistoryRequest selects what recovery loads.

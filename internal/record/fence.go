@@ -18,7 +18,8 @@ type Fence struct {
 	// Indices and PublicKeys are sorted and name the fenced validators. If both are empty, the fence is global.
 	Indices    []duty.ValidatorIndex
 	PublicKeys []duty.PublicKey
-	// IsDueOnly marks the fence of a downtime. The rule of LastEpoch then applies only if FirstSlot is in an earlier epoch.
+	// IsDueOnly marks the fence of a downtime. The rule of LastEpoch then applies only if FirstSlot is in an earlier
+	// epoch.
 	IsDueOnly bool
 	// FirstSlot is, with IsDueOnly, the first slot in which a standby can have fired instead of this node. Otherwise it
 	// is zero, or the slot in which PublicKeys have attested.

@@ -9,7 +9,10 @@ import (
 )
 
 func TestMergeFencesDropsOnlyCoveredFences(t *testing.T) {
-	first := Fence{DueBefore: time.Unix(100, 0), LastEpoch: 5, IsDueOnly: true, FirstSlot: 160, Clock: FenceClock{BootID: 1, ClockID: 1, Counter: time.Minute}}
+	first := Fence{
+		DueBefore: time.Unix(100, 0), LastEpoch: 5, IsDueOnly: true, FirstSlot: 160,
+		Clock: FenceClock{BootID: 1, ClockID: 1, Counter: time.Minute},
+	}
 	for name, test := range map[string]struct {
 		change        func(*Fence)
 		expectedCount int

@@ -11,14 +11,15 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// Record is an event with its stored status. A record is committed as Fired, with the content that it is delivered with,
-// and stays so unless an outcome aborts it. One that is saved ahead has status Unconfirmed until its outcome.
+// Record is an event with its stored status. A record is committed as Fired, with the content that it is delivered
+// with, and stays so unless an outcome aborts it. One that is saved ahead has status Unconfirmed until its outcome.
 type Record struct {
 	// Header is the event without Validators and Definitions.
 	Header duty.Event
 	// Rows is nil in slot events and if the validators are unknown.
 	Rows *Rows
-	// UnresolvedClusters is sorted, and holds the clusters that a record without Rows concerns. If it is empty, that can be any.
+	// UnresolvedClusters is sorted, and holds the clusters that a record without Rows concerns. If it is empty, that can
+	// be any.
 	UnresolvedClusters []ClusterKey
 	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
 	IsAhead bool
@@ -43,7 +44,10 @@ type Record struct {
 
 // NewHeader returns the header of an event with the fields that follow from the slot of id.
 func NewHeader(spec *duty.ChainSpec, kind duty.EventKind, id duty.EventID) duty.Event {
-	return duty.Event{ID: id, Kind: kind, Slot: id.Slot, Epoch: spec.EpochOf(id.Slot), SlotStart: spec.SlotStart(id.Slot), SlotEnd: spec.SlotStart(id.Slot + 1)}
+	return duty.Event{
+		ID: id, Kind: kind, Slot: id.Slot, Epoch: spec.EpochOf(id.Slot), SlotStart: spec.SlotStart(id.Slot),
+		SlotEnd: spec.SlotStart(id.Slot + 1),
+	}
 }
 
 // NewVoidHeader returns header as that of a record that was written and does not fire.
@@ -66,7 +70,8 @@ func SelectType(records []Record, dutyType duty.Type) []Record {
 	return slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return r.Header.Type != dutyType })
 }
 
-// MayConcernCluster reports whether a record without Rows, and with unresolvedClusters, can stand for a duty of cluster.
+// MayConcernCluster reports whether a record without Rows, and with unresolvedClusters, can stand for a duty of
+// cluster.
 func MayConcernCluster(unresolvedClusters []ClusterKey, cluster ClusterKey) bool {
 	_, isListed := slices.BinarySearch(unresolvedClusters, cluster)
 	return isListed || len(unresolvedClusters) == 0

@@ -15,7 +15,10 @@ func TestAddTimeRangeMergesAndKeepsTheEarliestStart(t *testing.T) {
 	for _, bounds := range [][2]int64{{5, 1}, {8, 10}, {20, 20}, {3, 5}, {4, 6}, {10, 12}, {8, 9}, {30, 14}} {
 		ranges = AddTimeRange(ranges, newTimeRange(bounds[0], bounds[1]))
 	}
-	if expected := []TimeRange{newTimeRange(1, 1), newTimeRange(3, 6), newTimeRange(8, 12), newTimeRange(14, 14), newTimeRange(20, 20)}; !slices.EqualFunc(ranges, expected, TimeRange.Equal) {
+	expected := []TimeRange{
+		newTimeRange(1, 1), newTimeRange(3, 6), newTimeRange(8, 12), newTimeRange(14, 14), newTimeRange(20, 20),
+	}
+	if !slices.EqualFunc(ranges, expected, TimeRange.Equal) {
 		t.Errorf("ranges %v, expected %v", ranges, expected)
 	}
 }
@@ -25,7 +28,8 @@ func TestAddTimeRangeOmitsTheOldestRanges(t *testing.T) {
 	for index := range int64(1000) {
 		ranges = AddTimeRange(ranges, newTimeRange(2*index, 2*index+1))
 	}
-	if len(ranges) != maxTimeRangeCount || !ranges[0].Equal(newTimeRange(0, 0)) || !ranges[len(ranges)-1].Equal(newTimeRange(1998, 1999)) {
+	if len(ranges) != maxTimeRangeCount || !ranges[0].Equal(newTimeRange(0, 0)) ||
+		!ranges[len(ranges)-1].Equal(newTimeRange(1998, 1999)) {
 		t.Errorf("ranges %v, expected %d from the empty first one to the newest", ranges, maxTimeRangeCount)
 	}
 }

@@ -52,7 +52,8 @@ func TestInvalidAccessFileGrantsNothing(t *testing.T) {
 		entry + "---\n  clusters: [alpha]\n": "expected one YAML document",
 	} {
 		grants, err := readAccessFile(t, content)
-		if grants != nil || err == nil || !strings.Contains(err.Error(), messagePart) || strings.Contains(err.Error(), "secret") {
+		if grants != nil || err == nil || !strings.Contains(err.Error(), messagePart) ||
+			strings.Contains(err.Error(), "secret") {
 			t.Errorf("%q gives %v, %v; expected an error with %q and without a token", content, grants, err, messagePart)
 		}
 	}

@@ -75,7 +75,8 @@ func findUpstream(key string, beaconNodes []string) (string, error) {
 		}
 	}
 	if len(matches) != 1 {
-		return "", fmt.Errorf("the key matches %d of --beacon-nodes, expected the URL or HOST[:PORT] of exactly one", len(matches))
+		return "", fmt.Errorf("the key matches %d of --beacon-nodes, expected the URL or HOST[:PORT] of exactly one",
+			len(matches))
 	}
 	return matches[0], nil
 }
@@ -99,5 +100,6 @@ func decodeHeader(node *yaml.Node) (http.Header, error) {
 }
 
 func isVisibleASCII(text string) bool {
-	return text != "" && !strings.ContainsFunc(text, func(character rune) bool { return character <= ' ' || character > '~' })
+	return text != "" &&
+		!strings.ContainsFunc(text, func(character rune) bool { return character <= ' ' || character > '~' })
 }

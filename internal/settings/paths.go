@@ -19,7 +19,8 @@ var variablePattern = regexp.MustCompile(`\$[{A-Za-z_][^/]*`)
 func expandPathFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if valueName, _ := pflag.UnquoteUsage(flag); flag.Changed && slices.Contains([]string{"DIR", "FILE", "PATH"}, valueName) {
+		valueName, _ := pflag.UnquoteUsage(flag)
+		if flag.Changed && slices.Contains([]string{"DIR", "FILE", "PATH"}, valueName) {
 			path, err := ExpandPath(flag.Value.String())
 			if err == nil && path != flag.Value.String() {
 				err = flag.Value.Set(path)
@@ -44,7 +45,8 @@ func ExpandPath(path string) (string, error) {
 	}
 	for _, bounds := range variablePattern.FindAllStringIndex(path, -1) {
 		if _, err := os.Lstat(path[:bounds[1]]); err != nil {
-			return "", fmt.Errorf("%q is not expanded; write the variable's value, or create a file of that name", path[bounds[0]:bounds[1]])
+			return "", fmt.Errorf("%q is not expanded; write the variable's value, or create a file of that name",
+				path[bounds[0]:bounds[1]])
 		}
 	}
 	return path, nil
@@ -57,7 +59,8 @@ func expandHomeDirectory(path string) (string, error) {
 	}
 	// Release 0.1.0 did not expand "~/data" and created "./~/data". Expanding it now would start with an empty store.
 	if _, err := os.Lstat(path); err == nil {
-		return "", fmt.Errorf("%q exists below the working directory; write %q to use it, or an absolute path", path, "./"+path)
+		return "", fmt.Errorf("%q exists below the working directory; write %q to use it, or an absolute path",
+			path, "./"+path)
 	}
 	if first != "~" {
 		return "", fmt.Errorf("%q is not expanded; write an absolute path, or one that starts with ~/", first)

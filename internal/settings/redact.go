@@ -12,9 +12,9 @@ var (
 	apiPathPattern  = regexp.MustCompile(`^/v1/(status|duties|events|reload|validators)\b`)
 )
 
-// RedactURLs removes whatever can be a credential from the URLs in message: the user information, and the path and query
-// unless they are those of dutyd's API. A URL reaches any message if it is given to the wrong flag, and the message can
-// cut it off before its @.
+// RedactURLs removes whatever can be a credential from the URLs in message: the user information, and the path and
+// query unless they are those of dutyd's API. A URL reaches any message if it is given to the wrong flag, and the
+// message can cut it off before its @.
 func RedactURLs(message string) string {
 	message = urlPattern.ReplaceAllStringFunc(message, func(url string) string {
 		parts := urlPattern.FindStringSubmatch(url)

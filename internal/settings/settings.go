@@ -60,7 +60,9 @@ func (s *Sources) loadFile(keys map[string]bool, path string) error {
 			return fmt.Errorf("%s: %w", key.Value, err)
 		}
 		if value.ShortTag() != "!!null" && text != "" {
-			s.values[key.Value] = sourcedValue{text, fmt.Sprintf("%s:%d: %s", path, key.Line, key.Value), value.Kind != yaml.ScalarNode}
+			s.values[key.Value] = sourcedValue{
+				text, fmt.Sprintf("%s:%d: %s", path, key.Line, key.Value), value.Kind != yaml.ScalarNode,
+			}
 		}
 		return nil
 	})

@@ -33,7 +33,9 @@ func resolveSettings(t *testing.T, config string, environment map[string]string,
 	if err := flags.Parse(arguments); err != nil {
 		return "", err
 	}
-	keys := map[string]bool{"data-dir": true, "max-drift": true, "beacon-nodes": true, "duty-offsets": true, "other-command": true}
+	keys := map[string]bool{
+		"data-dir": true, "max-drift": true, "beacon-nodes": true, "duty-offsets": true, "other-command": true,
+	}
 	sources, err := LoadSources(keys, writeFile(t, config), func(name string) string { return environment[name] })
 	if err == nil {
 		err = sources.SetFlags(flags)
@@ -49,7 +51,9 @@ func assertError(t *testing.T, input string, err error, expected string) {
 }
 
 func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
-	config, environment := "data-dir: file\nbeacon-nodes: [f1, f2]\nother-command: x\n", map[string]string{"DUTYD_DATA_DIR": "variable", "DUTYD_BEACON_NODES": "v1, v2"}
+	config, environment := "data-dir: file\nbeacon-nodes: [f1, f2]\nother-command: x\n", map[string]string{
+		"DUTYD_DATA_DIR": "variable", "DUTYD_BEACON_NODES": "v1, v2",
+	}
 	for _, test := range []struct {
 		config      string
 		environment map[string]string
@@ -60,9 +64,13 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 		{config, nil, nil, "file 1s [f1 f2] map[]"},
 		{config, environment, nil, "variable 1s [v1 v2] map[]"},
 		{config, environment, []string{"--data-dir=flag", "--beacon-nodes=a", "--beacon-nodes=b"}, "flag 1s [a b] map[]"},
-		{"\ufeff---\r\nmax-drift: 250ms\r\nduty-offsets: {attester: 3s, proposer: 0}\r\n---\r\n", nil, nil, "default 250ms [] map[proposer:0s attester:3s]"},
+		{
+			"\ufeff---\r\nmax-drift: 250ms\r\nduty-offsets: {attester: 3s, proposer: 0}\r\n---\r\n", nil, nil,
+			"default 250ms [] map[proposer:0s attester:3s]",
+		},
 	} {
-		if actual, err := resolveSettings(t, test.config, test.environment, test.arguments...); err != nil || actual != test.expected {
+		actual, err := resolveSettings(t, test.config, test.environment, test.arguments...)
+		if err != nil || actual != test.expected {
 			t.Errorf("settings = %q, %v; expected %q", actual, err, test.expected)
 		}
 	}
@@ -80,14 +88,17 @@ func TestEmptyValueIsUnset(t *testing.T) {
 		{"beacon-nodes: a", []string{"--beacon-nodes=", "--max-drift="}, "default 1s [a] map[]"},
 	} {
 		if actual, err := resolveSettings(t, test.config, nil, test.arguments...); err != nil || actual != test.expected {
-			t.Errorf("config %q, arguments %q: settings = %q, %v; expected %q", test.config, test.arguments, actual, err, test.expected)
+			t.Errorf("config %q, arguments %q: settings = %q, %v; expected %q",
+				test.config, test.arguments, actual, err, test.expected)
 		}
 	}
 }
 
 func TestVariableInAnyPathComponentIsRefusedUnlessItExists(t *testing.T) {
 	directory := t.TempDir()
-	for _, path := range []string{"$USER/data", directory + "/$USER/data", directory + "/node-${INDEX}", "~/$DUTYD_UNSET/data"} {
+	for _, path := range []string{
+		"$USER/data", directory + "/$USER/data", directory + "/node-${INDEX}", "~/$DUTYD_UNSET/data",
+	} {
 		_, err := ExpandPath(path)
 		assertError(t, path, err, "is not expanded")
 	}
@@ -138,8 +149,10 @@ func listBeaconNodes() []string {
 }
 
 func TestHeadersAreKeyedByTheMatchingBeaconNode(t *testing.T) {
-	headers, err := ReadHeaders(writeFile(t, "A:\n  x-key: 012\nhttp://b:5052/2:\n  Authorization: Bearer t\n"), listBeaconNodes())
-	if expected := "map[http://b:5052/2/:map[Authorization:[Bearer t]] https://user:secret@a/secret:map[X-Key:[012]]]"; err != nil || fmt.Sprint(headers) != expected {
+	headers, err := ReadHeaders(writeFile(t, "A:\n  x-key: 012\nhttp://b:5052/2:\n  Authorization: Bearer t\n"),
+		listBeaconNodes())
+	if expected := "map[http://b:5052/2/:map[Authorization:[Bearer t]] https://user:secret@a/secret:map[X-Key:[012]]]"; err != nil ||
+		fmt.Sprint(headers) != expected {
 		t.Errorf("ReadHeaders = %v, %v; expected %s", headers, err, expected)
 	}
 	for content, expected := range map[string]string{

@@ -25,7 +25,8 @@ func ReadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) 
 	return &certificate, nil
 }
 
-// ReadRootCAs returns the PEM certificates in the file at path, or nil, which stands for the system's, if path is empty.
+// ReadRootCAs returns the PEM certificates in the file at path, or nil, which stands for the system's, if path is
+// empty.
 func ReadRootCAs(path string) (*x509.CertPool, error) {
 	if path == "" {
 		return nil, nil

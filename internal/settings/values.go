@@ -64,7 +64,9 @@ func NewOptionalValue[T any](target **T, parse func(string) (T, error)) pflag.Va
 // and the flag can be repeated.
 func NewListValue(add func(element string) error) pflag.Value {
 	return &parsedValue{typeName: listType, set: func(text string) error {
-		for element := range strings.FieldsFuncSeq(text, func(character rune) bool { return character == ',' || unicode.IsSpace(character) }) {
+		for element := range strings.FieldsFuncSeq(text, func(character rune) bool {
+			return character == ',' || unicode.IsSpace(character)
+		}) {
 			if err := add(element); err != nil {
 				return err
 			}

@@ -28,7 +28,9 @@ func (n *testNode) runSlot(slot duty.Slot) []duty.Event {
 		n.commitState(newState(n.t, 10+int(slot)))
 	}
 	rows := newRows(slot, 10)
-	events := []duty.Event{n.fireRecord(newRecord(slot, duty.Attester, rows)), n.fireRecord(newRecord(slot, duty.Aggregator, rows))}
+	events := []duty.Event{
+		n.fireRecord(newRecord(slot, duty.Attester, rows)), n.fireRecord(newRecord(slot, duty.Aggregator, rows)),
+	}
 	require.NoError(n.t, n.Maintain(0))
 	return events
 }
@@ -80,7 +82,8 @@ func TestBackupOfARunningNodeIsAPrefixOfItsHistory(t *testing.T) {
 		require.NoError(t, err)
 		requireEqual(t, "records", copied, events[:max(len(copied), earlierCount)])
 		start := restored.loadStart()
-		requireEqual(t, "history loss and list", []any{start.HistoryLoss, start.ListOrigin}, []any{lossNoMarker, stored.ListLoaded})
+		requireEqual(t, "history loss and list", []any{start.HistoryLoss, start.ListOrigin},
+			[]any{lossNoMarker, stored.ListLoaded})
 		requireEqual(t, "number of sets", len(start.Sets), len(newState(t, 10).Sets))
 	}
 }
@@ -173,7 +176,9 @@ func takePlainCopy(snapshots []memfs.Snapshot, random *rand.Rand) memfs.Snapshot
 
 // checkPlainCopy requires that files restores without a report of corruption, with the first earlierCount of events and
 // with no others. It returns the number of reports of a partial copy.
-func checkPlainCopy(t *testing.T, name string, files memfs.Snapshot, events []duty.Event, earlierCount int) (partialCount int) {
+func checkPlainCopy(
+	t *testing.T, name string, files memfs.Snapshot, events []duty.Event, earlierCount int,
+) (partialCount int) {
 	restored := restoreNode(t, files)
 	var copied []duty.Event
 	for event, err := range ReadRecordsFrom(restored.disk, testDataDir, Filter{}) {
@@ -189,7 +194,8 @@ func checkPlainCopy(t *testing.T, name string, files memfs.Snapshot, events []du
 		}
 	}
 	requireEqual(t, name+": earlier records", copied[:min(len(copied), earlierCount)], events[:earlierCount])
-	if _, err := restored.loadEvents(0); restored.historyLoss == lossCorrupt || err != nil && !errors.Is(err, ErrPartialCopy) {
+	if _, err := restored.loadEvents(0); restored.historyLoss == lossCorrupt ||
+		err != nil && !errors.Is(err, ErrPartialCopy) {
 		t.Fatalf("%s: the history loss is %q, and the error %v", name, restored.historyLoss, err)
 	}
 	for slot := duty.Slot(1); slot < copied[len(copied)-1].Slot; slot++ {

@@ -43,7 +43,8 @@ func newWorkload(b *testing.B) *workload {
 	for position, index := range slices.Sorted(slices.Values(w.random.Perm(chainValidatorCount)[:*benchmarkValidatorCount])) {
 		publicKey := duty.PublicKey(sha512.Sum384(binary.AppendUvarint(nil, uint64(index))))
 		validators = append(validators, duty.Validator{PublicKey: publicKey, Cluster: fmt.Sprint("cluster-", position/4)})
-		w.lookups = append(w.lookups, dutyset.LookupRow{Index: duty.ValidatorIndex(index), PublicKey: publicKey, ExitEpoch: duty.FarFutureEpoch})
+		w.lookups = append(w.lookups,
+			dutyset.LookupRow{Index: duty.ValidatorIndex(index), PublicKey: publicKey, ExitEpoch: duty.FarFutureEpoch})
 	}
 	registry, err := dutyset.NewRegistry(validators)
 	require.NoError(b, err)
@@ -56,8 +57,9 @@ func (w *workload) drawSet(b *testing.B, epoch duty.Epoch) stored.Set {
 	builder := dutyset.NewBuilder(newTestSpec(), w.registry, dutyset.AttesterEndpoint, epoch)
 	for _, row := range w.lookups {
 		require.NoError(b, builder.AddDuty(&duty.Definition{ValidatorIndex: row.Index, PublicKey: row.PublicKey,
-			Slot: newTestSpec().FirstSlot(epoch) + w.drawSlot(testSlotsPerEpoch), CommitteeIndex: w.random.Uint64N(64), CommitteesAtSlot: 64,
-			CommitteeLength: 488 + w.random.Uint64N(2), ValidatorCommitteeIndex: w.random.Uint64N(488)}))
+			Slot: newTestSpec().FirstSlot(epoch) + w.drawSlot(testSlotsPerEpoch), CommitteeIndex: w.random.Uint64N(64),
+			CommitteesAtSlot: 64,
+			CommitteeLength:  488 + w.random.Uint64N(2), ValidatorCommitteeIndex: w.random.Uint64N(488)}))
 	}
 	set, err := builder.BuildSet(duty.Root{1})
 	require.NoError(b, err)
@@ -73,21 +75,33 @@ func (w *workload) fillStore(b *testing.B, n *testNode, slotCount duty.Slot) (du
 	for slot := range slotCount {
 		if slot%testSlotsPerEpoch == 0 {
 			w.sets = [2]stored.Set{w.sets[1], w.drawSet(b, w.sets[1].Epoch+1)}
-			n.commitState(stored.State{Spec: newTestSpec(), HeadSlot: slot, Sets: w.sets[:], List: stored.List{Registry: w.registry}})
+			n.commitState(stored.State{
+				Spec: newTestSpec(), HeadSlot: slot, Sets: w.sets[:], List: stored.List{Registry: w.registry},
+			})
 		}
 		attesters := cmp.Or(w.sets[0].Duties.GetView(w.registry, slot).BuildRows(w.registry), newRows(slot, 1))
-		members := attesters.SelectRows(func(rowIndex int) bool { return rowIndex <= 512*len(w.lookups)/activeValidatorCount }, true)
+		members := attesters.SelectRows(func(rowIndex int) bool {
+			return rowIndex <= 512*len(w.lookups)/activeValidatorCount
+		}, true)
 		for index := range members.Definitions {
 			d := &members.Definitions[index]
-			*d = duty.Definition{PublicKey: d.PublicKey, ValidatorIndex: d.ValidatorIndex, SyncCommitteeIndices: []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(index)}}
+			*d = duty.Definition{
+				PublicKey: d.PublicKey, ValidatorIndex: d.ValidatorIndex,
+				SyncCommitteeIndices: []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(index)},
+			}
 		}
 		n.PrepareRows(attesters)
 		n.PrepareRows(members)
 		if w.random.IntN(activeValidatorCount) < len(w.lookups) {
-			n.fireRecord(newRecord(slot, duty.Proposer, attesters.SelectRows(func(rowIndex int) bool { return rowIndex == 0 }, true)))
+			n.fireRecord(newRecord(slot, duty.Proposer,
+				attesters.SelectRows(func(rowIndex int) bool { return rowIndex == 0 }, true)))
 		}
-		for index, types := range [][2]duty.Type{{duty.Attester, duty.SyncMessage}, {duty.Aggregator, duty.SyncContribution}} {
-			records, start := []record.Record{newRecord(slot, types[0], attesters), newRecord(slot, types[1], members)}, time.Now()
+		for index, types := range [][2]duty.Type{
+			{duty.Attester, duty.SyncMessage}, {duty.Aggregator, duty.SyncContribution},
+		} {
+			records, start := []record.Record{
+				newRecord(slot, types[0], attesters), newRecord(slot, types[1], members),
+			}, time.Now()
 			if require.NoError(b, n.Commit(newCommit(records...))); index == 0 {
 				durations = append(durations, time.Since(start))
 			}
@@ -108,7 +122,9 @@ func BenchmarkStore(b *testing.B) {
 			b.StartTimer()
 			n.reopenStore()
 			start := n.loadStart()
-			_, err := n.LoadHistory(record.HistoryRequest{FromSlot: slotCount - testSlotsPerEpoch, DefinitionsFromSlot: slotCount - 1})
+			_, err := n.LoadHistory(record.HistoryRequest{
+				FromSlot: slotCount - testSlotsPerEpoch, DefinitionsFromSlot: slotCount - 1,
+			})
 			require.NoError(b, err)
 			requireEqual(b, "number of sets", len(start.Sets), len(w.sets))
 		}
@@ -128,8 +144,10 @@ func BenchmarkStore(b *testing.B) {
 		filter Filter
 	}{
 		{"Slot", Filter{Slot: &middle}}, {"EpochAndKey", Filter{Epoch: new(newTestSpec().EpochOf(middle)), Validator: key}},
-		{"AbsentKey", Filter{Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}}}, {"Missed", Filter{Status: new(duty.Missed)}},
-		{"Key", Filter{Validator: key}}, {"Cluster", Filter{Cluster: "cluster-0"}}, {"Proposer", Filter{Type: new(duty.Proposer)}},
+		{"AbsentKey", Filter{Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}}},
+		{"Missed", Filter{Status: new(duty.Missed)}},
+		{"Key", Filter{Validator: key}}, {"Cluster", Filter{Cluster: "cluster-0"}},
+		{"Proposer", Filter{Type: new(duty.Proposer)}},
 	} {
 		b.Run("Records/"+test.name, func(b *testing.B) {
 			for b.Loop() {

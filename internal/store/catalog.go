@@ -46,7 +46,9 @@ func (c *catalog) listSegments() error {
 }
 
 func (c *catalog) searchSegments(number uint64) (index int, isFound bool) {
-	return slices.BinarySearchFunc(c.segments, number, func(s *segment, number uint64) int { return cmp.Compare(s.Number, number) })
+	return slices.BinarySearchFunc(c.segments, number, func(s *segment, number uint64) int {
+		return cmp.Compare(s.Number, number)
+	})
 }
 
 func newSegment(number uint64) *segment {

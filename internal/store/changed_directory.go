@@ -12,7 +12,9 @@ import (
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
-var errDirectoryChanged = errors.New("the data directory was deleted, replaced or mounted over; the next commit continues in the one at its path")
+var errDirectoryChanged = errors.New(
+	"the data directory was deleted, replaced or mounted over; the next commit continues in the one at its path",
+)
 
 // GetDirectoryGeneration returns a number that increases whenever files of SaveState may be gone.
 func (s *Store) GetDirectoryGeneration() uint64 { return s.directoryGeneration.Load() }
@@ -37,7 +39,8 @@ func (s *Store) checkDirectory() error {
 	}
 	for _, table := range s.catalog.keyTables.getCurrent() {
 		err := s.directory.readFile(getKeyTableName(table.ID), func(*fileReader) error { return nil })
-		if errors.Is(err, fs.ErrNotExist) && slices.Contains(s.catalog.keyTables.getCurrent(), table) { // SaveState deletes a replaced one.
+		if errors.Is(err, fs.ErrNotExist) &&
+			slices.Contains(s.catalog.keyTables.getCurrent(), table) { // SaveState deletes a replaced one.
 			s.directory.isChanged.Store(true)
 		}
 	}
@@ -47,7 +50,8 @@ func (s *Store) checkDirectory() error {
 	return errDirectoryChanged
 }
 
-// checkSavedList lets the next SaveState write a deleted list again. Without it, a start counts every validator as added.
+// checkSavedList lets the next SaveState write a deleted list again. Without it, a start counts every validator as
+// added.
 func (s *Store) checkSavedList() {
 	id := s.savedListID.Load()
 	if id == 0 {
@@ -59,7 +63,8 @@ func (s *Store) checkSavedList() {
 	}
 }
 
-// ensureDirectory moves the store to the directory that is at its path, if that has changed. It then waits for the other writers.
+// ensureDirectory moves the store to the directory that is at its path, if that has changed. It then waits for the
+// other writers.
 func (s *Store) ensureDirectory(chain record.ChainID) error {
 	err := s.runWriter(func() error {
 		if s.active == nil {
@@ -79,7 +84,8 @@ func (s *Store) ensureDirectory(chain record.ChainID) error {
 	s.catalog.runLocked(func() {
 		next, sealed, s.shared.nextLog, s.shared.sealedLog = s.shared.nextLog, s.shared.sealedLog, nil, nil
 	})
-	if err := errors.Join(s.closeActiveLog(), s.discardLog(next), sealed.closeFile(), s.directory.releaseLock()); err != nil {
+	if err := errors.Join(s.closeActiveLog(), s.discardLog(next), sealed.closeFile(),
+		s.directory.releaseLock()); err != nil {
 		return err
 	}
 	if err = s.adoptDirectory(chain); s.hasOtherWriter {
@@ -96,9 +102,9 @@ func (s *Store) ensureDirectory(chain record.ChainID) error {
 	return nil
 }
 
-// adoptDirectory locks the directory at the path. It can be empty, or hold this store, a part of it, or another store of
-// the same chain, whose records stay until they expire. The process keeps its own fences and locks. They do not cover
-// another process that has held the lock or has left records or an epoch lock, so that sets hasOtherWriter.
+// adoptDirectory locks the directory at the path. It can be empty, or hold this store, a part of it, or another store
+// of the same chain, whose records stay until they expire. The process keeps its own fences and locks. They do not
+// cover another process that has held the lock or has left records or an epoch lock, so that sets hasOtherWriter.
 func (s *Store) adoptDirectory(chain record.ChainID) error {
 	if err := s.directory.acquireLock(); err != nil {
 		s.hasOtherWriter = s.hasOtherWriter || errors.Is(err, vfs.ErrLocked)
@@ -136,11 +142,12 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 	return nil
 }
 
-// HasLostRecords reports whether a change of the data directory has lost a record from slot on. A start that needs it is
-// fenced, whatever its lock.
+// HasLostRecords reports whether a change of the data directory has lost a record from slot on. A start that needs it
+// is fenced, whatever its lock.
 func (s *Store) HasLostRecords(slot duty.Slot) bool { return uint64(slot) < s.lostBefore.Load() }
 
-// findLostBefore returns the slot after the last one of those segments that the recovered directory does not hold whole.
+// findLostBefore returns the slot after the last one of those segments that the recovered directory does not hold
+// whole.
 func (r *recovery) findLostBefore(segments []*segment) (lostBefore duty.Slot) {
 	lengthsByLogID := map[uint64]int64{}
 	for _, s := range r.catalog.segments {
@@ -158,7 +165,8 @@ func (r *recovery) findLostBefore(segments []*segment) (lostBefore duty.Slot) {
 	return lostBefore
 }
 
-// lacksHistoryOf reports whether found has records or its epoch locks in a log that c does not list. It runs with the mutex.
+// lacksHistoryOf reports whether found has records or its epoch locks in a log that c does not list. It runs with the
+// mutex.
 func (c *catalog) lacksHistoryOf(found *recovery) bool {
 	knownLogIDs := map[uint64]bool{}
 	for _, s := range c.segments {
@@ -194,5 +202,6 @@ func (c *catalog) adoptSegments(found *catalog) {
 		summary.Number = adopted.Number
 		adopted.SegmentSummary = summary
 	}
-	c.segments, c.cachedSegments, c.prunedBefore = found.segments, found.cachedSegments, max(c.prunedBefore, found.prunedBefore)
+	c.segments, c.cachedSegments, c.prunedBefore = found.segments, found.cachedSegments, max(c.prunedBefore,
+		found.prunedBefore)
 }

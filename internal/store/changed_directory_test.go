@@ -64,10 +64,12 @@ func TestVolumeThatIsMountedLateKeepsItsRecords(t *testing.T) {
 	require.NoError(t, n.SaveState(newState(t, 5)).Err)
 	requireErrorText(t, n.Commit(newCommit()), errDirectoryChanged.Error())
 	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
-	requireEqual(t, "volume is unchanged before it is recovered", maps.Equal(readDirectory(t, n.options.DataDir), volumeFiles), true)
+	requireEqual(t, "volume is unchanged before it is recovered",
+		maps.Equal(readDirectory(t, n.options.DataDir), volumeFiles), true)
 
 	fenceOtherWriter(t, n, 5)
-	requireEqual(t, "lost records from slots 5 and 6", []bool{n.HasLostRecords(5), n.HasLostRecords(6)}, []bool{true, false})
+	requireEqual(t, "lost records from slots 5 and 6", []bool{n.HasLostRecords(5), n.HasLostRecords(6)},
+		[]bool{true, false})
 	expected = append(expected, n.fireSlots(6, 6)...)
 	n.commitState(newState(t, 6))
 	require.NoError(t, n.Maintain(0))
@@ -82,7 +84,8 @@ func TestVolumeThatIsMountedLateKeepsItsRecords(t *testing.T) {
 	requireSameState(t, n.loadStart().State, newState(t, 6))
 	_, hiddenErr := n.loadEvents(5)
 	_, laterErr := n.loadEvents(6)
-	requireEqual(t, "history loss, and gaps from slots 5 and 6", []any{n.historyLoss, errors.Is(hiddenErr, record.ErrIncompleteHistory), laterErr}, []any{"", true, nil})
+	requireEqual(t, "history loss, and gaps from slots 5 and 6",
+		[]any{n.historyLoss, errors.Is(hiddenErr, record.ErrIncompleteHistory), laterErr}, []any{"", true, nil})
 }
 
 func TestVolumeOfAnotherChainIsLeftUnchanged(t *testing.T) {
@@ -104,7 +107,9 @@ func TestFilesThatAreCopiedIntoARunningStoreAreNotDeleted(t *testing.T) {
 	n := &testNode{t: t, options: Options{DataDir: t.TempDir(), RuntimeDir: t.TempDir()}}
 	n.openStore()
 	defer func() { require.NoError(t, n.Close()) }()
-	require.NoError(t, errors.Join(os.Remove(filepath.Join(volume, "lock")), n.Commit(newFenceCommit(4)), os.CopyFS(n.options.DataDir, os.DirFS(volume))))
+	require.NoError(t,
+		errors.Join(os.Remove(filepath.Join(volume, "lock")), n.Commit(newFenceCommit(4)),
+			os.CopyFS(n.options.DataDir, os.DirFS(volume))))
 	n.commitState(newState(t, 5))
 	requireErrorText(t, n.Maintain(0), "exists")
 	fenceOtherWriter(t, n, 4)
@@ -151,7 +156,8 @@ func TestNewTargetOfASymbolicLinkIsAdopted(t *testing.T) {
 	n.options.DataDir = link
 	n.reopenStore()
 	expected := n.fireSlots(1, 2)
-	require.NoError(t, errors.Join(os.CopyFS(copied, os.DirFS(target)), os.Remove(link), os.Symlink(copied, link), os.RemoveAll(target)))
+	require.NoError(t,
+		errors.Join(os.CopyFS(copied, os.DirFS(target)), os.Remove(link), os.Symlink(copied, link), os.RemoveAll(target)))
 	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
 	expected = append(expected, n.fireSlots(3, 3)...)
 	events, err := collectEvents(ReadRecords(copied, Filter{}))
@@ -214,7 +220,8 @@ func TestFormerDirectoryDoesNotReachTheMarkerAfterAnotherProcessHasFired(t *test
 	former := n.replaceDirectory(t.TempDir())
 	other, err := Open(t.Context(), n.options)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(other.Commit(newFenceCommit(4)), other.Commit(newCommit(newRecord(5, duty.Attester, newRows(5, 1))))))
+	require.NoError(t,
+		errors.Join(other.Commit(newFenceCommit(4)), other.Commit(newCommit(newRecord(5, duty.Attester, newRows(5, 1))))))
 	requireErrorText(t, n.Commit(newCommit()), errDirectoryChanged.Error())
 	requireErrorText(t, n.Commit(newCommit()), vfs.ErrLocked.Error())
 	require.NoError(t, other.Close())

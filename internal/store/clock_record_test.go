@@ -23,7 +23,8 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	firstReleaseFields[0] = 1
 	require.NoError(t, n.clockRecord.overwriteContent(append(n.clockRecord.bootDigest[:], firstReleaseFields...)))
 	assertRecord(clock.Record{})
-	require.NoError(t, n.clockRecord.overwriteContent(codec.AppendUint64s(n.clockRecord.bootDigest[:], 3, uint64(time.Hour), 5, 1)))
+	require.NoError(t,
+		n.clockRecord.overwriteContent(codec.AppendUint64s(n.clockRecord.bootDigest[:], 3, uint64(time.Hour), 5, 1)))
 	assertRecord(clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, State: clock.Accepted})
 	// Release 0.3.0 has set each flag, WallLead and UndecidedSince in this record, and has no Date in the rejected one.
 	former := clock.FormerClock{LatestOffset: time.Minute, UsedUntil: 2}
@@ -34,7 +35,9 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 			3, uint64(time.Hour), 5, 0, flags, 7, uint64(time.Minute), 2, 4, uint64(time.Second))))
 		assertRecord(expected)
 	}
-	for _, written := range []clock.Record{used, rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, State: clock.Accepted}} {
+	for _, written := range []clock.Record{
+		used, rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, State: clock.Accepted},
+	} {
 		require.NoError(t, n.WriteClockRecord(written))
 		assertRecord(written)
 	}

@@ -24,7 +24,8 @@ var ErrOtherChain = errors.New("the store belongs to another chain")
 var errUnfenced = errors.New("records cannot be committed before the global fence of a history loss")
 
 // Commit makes commit and the appended outcomes durable with one write and one sync, and then updates the marker.
-// After an error the content may or may not be stored, and can be committed again. With record.ErrNotMarked the outcomes are stored.
+// After an error the content may or may not be stored, and can be committed again. With record.ErrNotMarked the
+// outcomes are stored.
 //
 // The first commit after Open or after an error also creates a log and syncs the directory, unless Maintain has
 // prepared one. After a history loss, records are refused until a global fence is committed with them or before them.
@@ -48,7 +49,8 @@ func (s *Store) Commit(commit record.Commit) error {
 		number, isMarked := s.active.segment.Number, true
 		var err error
 		if !s.state.NeedsFence {
-			isMarked, err = s.markers.advancePosition(position{s.state.StoreID, number, s.active.fileID, s.active.length}, commit.MarkerGeneration, commit.Uptime)
+			isMarked, err = s.markers.advancePosition(position{s.state.StoreID, number, s.active.fileID, s.active.length},
+				commit.MarkerGeneration, commit.Uptime)
 		}
 		if isMarked {
 			s.catalog.runLocked(func() { s.shared.firstRequiredSegment = number })
@@ -67,8 +69,10 @@ func (s *Store) commitOutcomes(commit *record.Commit) error {
 	if len(s.catalog.pending.mergeWith(commit.Outcomes)) == 0 {
 		return nil
 	}
-	if err := s.writeCommit(&record.Commit{Chain: commit.Chain, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince,
-		CompleteSince: commit.CompleteSince, CompleteRanges: commit.CompleteRanges, Outcomes: commit.Outcomes}); err != nil {
+	if err := s.writeCommit(&record.Commit{Chain: commit.Chain, Earliest: commit.Earliest,
+		UnreportedSince: commit.UnreportedSince,
+		CompleteSince:   commit.CompleteSince, CompleteRanges: commit.CompleteRanges,
+		Outcomes: commit.Outcomes}); err != nil {
 		return fmt.Errorf("commit outcomes: %w", err)
 	}
 	return nil
@@ -126,8 +130,18 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 }
 
 // encodeCommit encodes a frame for the active log.
-func (s *Store) encodeCommit(commit *record.Commit, records, outcomes []record.Record) (*frame.Metadata, *encodedFrame) {
-	metadata := &frame.Metadata{Changes: frame.Changes{Fences: commit.Fences, Locks: commit.Locks, List: commit.List, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince}}
+func (s *Store) encodeCommit(
+	commit *record.Commit, records, outcomes []record.Record,
+) (*frame.Metadata, *encodedFrame) {
+	metadata := &frame.Metadata{
+		Changes: frame.Changes{
+			Fences:          commit.Fences,
+			Locks:           commit.Locks,
+			List:            commit.List,
+			Earliest:        commit.Earliest,
+			UnreportedSince: commit.UnreportedSince,
+		},
+	}
 	if !commit.CompleteSince.Equal(s.state.CompleteSince) {
 		metadata.CompleteSince = commit.CompleteSince
 	}
@@ -150,7 +164,9 @@ func (s *Store) encodeCommit(commit *record.Commit, records, outcomes []record.R
 	})
 	return metadata, s.active.encodeFrame(metadata, records, outcomes, func(rows *record.Rows) frame.EncodedRows {
 		prepared := getPreparedRows(rows, tables)
-		if slices.ContainsFunc(prepared.GetContents().KeyTables, func(id uint64) bool { return !slices.Contains(pinnedIDs, id) }) {
+		if slices.ContainsFunc(prepared.GetContents().KeyTables, func(id uint64) bool {
+			return !slices.Contains(pinnedIDs, id)
+		}) {
 			return frame.EncodeRows(rows, tables)
 		}
 		return prepared
@@ -171,8 +187,8 @@ func (s *Store) newCheckpoint(chain record.ChainID) *frame.Checkpoint {
 	return c
 }
 
-// PrepareRows encodes rows ahead of time, so that Commit only writes them. rows can be nil. It does nothing until SaveState
-// has loaded the key tables, because rows with inline public keys take 20 times the space.
+// PrepareRows encodes rows ahead of time, so that Commit only writes them. rows can be nil. It does nothing until
+// SaveState has loaded the key tables, because rows with inline public keys take 20 times the space.
 func (s *Store) PrepareRows(rows *record.Rows) {
 	if tables := s.catalog.keyTables.getCurrent(); rows != nil && len(tables) > 0 {
 		getPreparedRows(rows, tables)

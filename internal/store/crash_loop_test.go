@@ -44,7 +44,8 @@ func TestCrashLoopDoesNotGrowTheDataDirectory(t *testing.T) {
 				return slices.Sorted(maps.Keys(n.disk.TakeSnapshot(testDataDir)))
 			}
 			if before, after := runStarts(10), runStarts(10); len(after) > len(before) {
-				t.Fatalf("10 more starts that end at call %d (reboots: %t) changed the files from %v to %v", crashIndex, reboots, before, after)
+				t.Fatalf("10 more starts that end at call %d (reboots: %t) changed the files from %v to %v",
+					crashIndex, reboots, before, after)
 			}
 			n.reopenStore()
 			actual, err := n.loadEvents(0)

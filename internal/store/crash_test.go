@@ -39,8 +39,8 @@ type crashModel struct {
 	hasList           bool
 }
 
-// TestRandomCrashesLoseNoDurableRecord checks that a start without a reported loss has every acknowledged commit and fence, and that
-// process crashes and failed syncs alone never cause a reported loss.
+// TestRandomCrashesLoseNoDurableRecord checks that a start without a reported loss has every acknowledged commit and
+// fence, and that process crashes and failed syncs alone never cause a reported loss.
 func TestRandomCrashesLoseNoDurableRecord(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
@@ -138,7 +138,8 @@ func (m *crashModel) restartProcess() {
 		require.NoError(m.t, err)
 	}
 	// The fence after a restore can be durable although its commit never returned. It then covers what the backup lacked.
-	if count := len(start.Fences); m.needsFence && !m.neverRestores && count > 0 && start.Fences[count-1].DueBefore.After(getSlotStart(m.fenceSlot)) {
+	count := len(start.Fences)
+	if m.needsFence && !m.neverRestores && count > 0 && start.Fences[count-1].DueBefore.After(getSlotStart(m.fenceSlot)) {
 		m.fenceSlot = newTestSpec().SlotAt(start.Fences[count-1].DueBefore)
 		m.acknowledgedSlots = slices.DeleteFunc(m.acknowledgedSlots, func(slot duty.Slot) bool { return slot < m.fenceSlot })
 		m.hasList = false
@@ -151,8 +152,10 @@ func (m *crashModel) restartProcess() {
 	// Without restores, acknowledged commits must survive whatever the start reports.
 	if !m.needsFence || m.neverRestores {
 		m.requireAcknowledgedCommits(history, start.Fences)
-		if m.hasList && (start.ListOrigin != stored.ListLoaded || !slices.Contains(m.possibleListSizes, start.List.Registry.GetValidatorCount())) {
-			m.t.Fatalf("slot %d: the list has origin %d, expected one with a size in %v", m.slot, start.ListOrigin, m.possibleListSizes)
+		if m.hasList && (start.ListOrigin != stored.ListLoaded ||
+			!slices.Contains(m.possibleListSizes, start.List.Registry.GetValidatorCount())) {
+			m.t.Fatalf("slot %d: the list has origin %d, expected one with a size in %v",
+				m.slot, start.ListOrigin, m.possibleListSizes)
 		}
 	}
 }
@@ -168,7 +171,9 @@ func (m *crashModel) requireAcknowledgedCommits(history record.History, fences [
 		}
 		requireEqual(m.t, "definitions", history.Records[index].Rows.Definitions, newRows(slot, 3).Definitions)
 	}
-	hasFence := slices.ContainsFunc(fences, func(fence record.Fence) bool { return !fence.DueBefore.Before(getSlotStart(m.fenceSlot)) }) // A later one replaces it.
+	hasFence := slices.ContainsFunc(fences, func(fence record.Fence) bool {
+		return !fence.DueBefore.Before(getSlotStart(m.fenceSlot))
+	}) // A later one replaces it.
 	if m.fenceSlot > 0 && m.fenceSlot+testSlotsPerEpoch >= m.getFromSlot() && !hasFence {
 		m.t.Fatalf("slot %d: the acknowledged fence of slot %d is missing", m.slot, m.fenceSlot)
 	}

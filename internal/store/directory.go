@@ -97,7 +97,10 @@ func (d *dataDirectory) lockEmptyDirectory() error {
 		return err
 	}
 	entries, err := d.listFiles()
-	if slices.ContainsFunc(entries, func(entry vfs.FileInfo) bool { _, isSegmentFile := parseFileName(entry.Name); return isSegmentFile }) {
+	if slices.ContainsFunc(entries, func(entry vfs.FileInfo) bool {
+		_, isSegmentFile := parseFileName(entry.Name)
+		return isSegmentFile
+	}) {
 		return duty.ErrStoreExists
 	}
 	return err

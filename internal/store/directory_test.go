@@ -20,5 +20,6 @@ func TestInitSyncsTheEntryOfEachNewDirectory(t *testing.T) {
 	})
 	require.NoError(t, Init(Options{DataDir: "/var/a/b/c", RuntimeDir: testRuntimeDir, FileSystem: disk}))
 	slices.Sort(syncedPaths)
-	requireEqual(t, "synced paths", syncedPaths, []string{"/var", "/var/a", "/var/a/b", "/var/a/b/c", "/var/a/b/c/0000000001.log"})
+	requireEqual(t, "synced paths", syncedPaths,
+		[]string{"/var", "/var/a", "/var/a/b", "/var/a/b/c", "/var/a/b/c/0000000001.log"})
 }

@@ -196,7 +196,8 @@ func requireOriginalContent(t *testing.T, events, fired []duty.Event) {
 	for _, event := range events {
 		expected := fired[event.Slot-fired[0].Slot]
 		if event.Status == duty.Unconfirmed {
-			expected = convertToEvent(newRecord(event.Slot, duty.Attester, nil).Header, newRows(event.Slot, len(expected.Validators)))
+			expected = convertToEvent(newRecord(event.Slot, duty.Attester, nil).Header,
+				newRows(event.Slot, len(expected.Validators)))
 		}
 		requireEqual(t, "event", event, expected)
 	}
@@ -207,7 +208,8 @@ func TestTornCommitIsNoLossOnlyIfTheMarkerProvesIt(t *testing.T) {
 	expected := n.fireSlots(1, 1)
 	require.NoError(t, n.Commit(newCommit()))
 	markerFiles, start := n.disk.TakeSnapshot(testRuntimeDir), int(n.active.segment.DurableLength)
-	require.NoError(t, n.Commit(newCommit(newRecord(2, duty.Proposer, newRows(2, 1)), newRecord(2, duty.Attester, newRows(2, 2)))))
+	require.NoError(t,
+		n.Commit(newCommit(newRecord(2, duty.Proposer, newRows(2, 1)), newRecord(2, duty.Attester, newRows(2, 2)))))
 	snapshot, logName := n.disk.TakeSnapshot(testDataDir), fileID{n.active.segment.Number, logFile}.getName()
 	for length := int(n.active.length) - 1; length > start; length-- {
 		snapshot[logName] = snapshot[logName][:length]

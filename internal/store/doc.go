@@ -1,10 +1,9 @@
 // Package store keeps what one node must remember: its duty records in a preallocated segment log, and the state that
 // a start needs. It detects a data directory that has lost history. docs/store.md lists its files.
 //
-// It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain and SaveState, and none
-// waits for another. Load precedes them.
-// The other methods are safe for concurrent use, and only Close waits for a write or a sync. So does a commit that
-// finds the data directory changed.
+// It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain and SaveState, and
+// none waits for another. Load precedes them. The other methods are safe for concurrent use, and only Close waits for a
+// write or a sync. So does a commit that finds the data directory changed.
 //
 // # Format 3
 //
@@ -26,20 +25,22 @@
 //
 // A record is stored as fired, or as unconfirmed if it is saved ahead. An outcome in a later frame, which aborts it or
 // decides it, replaces it and keeps its rows if it has none. A cluster key is the first
-// 8 bytes of the cluster ID's SHA-256. A key table lasts as long as the records that refer to it, and a list counts once
-// a commit names it. Package dutyset encodes lists and sets. The two manifests are written in turn. Each is one block:
-// length, sequence and head slot as u64, then JSON with the spec, the sets' keys, the key tables in use and the date of a list's lookup.
+// 8 bytes of the cluster ID's SHA-256. A key table lasts as long as the records that refer to it, and a list counts
+// once a commit names it. Package dutyset encodes lists and sets. The two manifests are written in turn. Each is one
+// block: length, sequence and head slot as u64, then JSON with the spec, the sets' keys, the key tables in use and the
+// date of a list's lookup.
 //
 // Format 2 has the same frames. It stored each record as unconfirmed, and kept the outcomes that waited for a commit in
 // unsynced files. The first commit takes over their content and deletes them.
 //
-// Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
-// they are pruned. testdata has a store of each format, which every release must open whole.
+// Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay
+// until they are pruned. testdata has a store of each format, which every release must open whole.
 //
-// The gaps are the holes between the complete ranges of the last commit. N.assignments holds the assignments of the gaps
-// that end in the 256 slots before slot N. Each is a block with its first slot, its end slot, the end slot of its gap, its
-// endpoint and a length as u64, and then the block of encodeAssignment. A cluster list is one block with a count and the
-// differences of the sorted keys. A reader treats an assignment or a list as unknown if it is damaged or missing.
+// The gaps are the holes between the complete ranges of the last commit. N.assignments holds the assignments of the
+// gaps that end in the 256 slots before slot N. Each is a block with its first slot, its end slot, the end slot of its
+// gap, its endpoint and a length as u64, and then the block of encodeAssignment. A cluster list is one block with a
+// count and the differences of the sorted keys. A reader treats an assignment or a list as unknown if it is damaged or
+// missing.
 //
 // # The marker
 //
@@ -50,7 +51,8 @@
 // The clock record beside it ends in ".clock".
 // While a removal of validators is not committed, a file that ends in ".removed" holds the body of a fence entry
 // that names them, and a checksum. If that cannot be written, the marker is emptied to one byte.
-// The length of a sparse file that ends in ".withdrawn" names the sets whose root a reorg has replaced since the last manifest.
+// The length of a sparse file that ends in ".withdrawn" names the sets whose root a reorg has replaced since the last
+// manifest.
 //
 // A store has lost history unless it reaches a marker of this boot. It also has if the marker is emptied, if a needed
 // record is corrupt or pruned, or if an earlier loss has no durable fence.

@@ -13,7 +13,9 @@ import (
 func TestOnlyANewFenceWithoutAnExemptionWaivesAGap(t *testing.T) {
 	newFence := func(slot duty.Slot, requestedAt time.Duration, exemption record.LockID) record.Commit {
 		commit := newFenceCommit(slot)
-		commit.Fences[0].Clock, commit.Fences[0].Exemption = record.FenceClock{BootID: 1, ClockID: int64(slot), Counter: requestedAt}, exemption
+		commit.Fences[0].Clock, commit.Fences[0].Exemption = record.FenceClock{
+			BootID: 1, ClockID: int64(slot), Counter: requestedAt,
+		}, exemption
 		return commit
 	}
 	for name, test := range map[string]struct {
@@ -21,8 +23,10 @@ func TestOnlyANewFenceWithoutAnExemptionWaivesAGap(t *testing.T) {
 		restarts    bool
 		isGapWaived bool
 	}{
-		"new fence":                   {commit: newFence(5, time.Hour, record.LockID{}), restarts: true, isGapWaived: true},
-		"fence with an exemption":     {commit: newFence(5, time.Hour, record.LockID{Set: record.SetDigest{1}}), restarts: true},
+		"new fence": {commit: newFence(5, time.Hour, record.LockID{}), restarts: true, isGapWaived: true},
+		"fence with an exemption": {
+			commit: newFence(5, time.Hour, record.LockID{Set: record.SetDigest{1}}), restarts: true,
+		},
 		"inherited fence dated again": {commit: newFence(2, time.Second, record.LockID{}), restarts: true},
 		"own fence dated again":       {commit: newFence(2, time.Second, record.LockID{})},
 	} {

@@ -10,7 +10,8 @@ import (
 )
 
 // Filter selects duty events and their rows. The zero value selects everything, and each field narrows the selection.
-// An event whose validators are unknown passes Cluster and Validator only if Slot is set, and Cluster only if it can concern that.
+// An event whose validators are unknown passes Cluster and Validator only if Slot is set, and Cluster only if it can
+// concern that.
 type Filter struct {
 	// FromSlot and ToSlot are inclusive.
 	Slot, FromSlot, ToSlot *duty.Slot
@@ -56,7 +57,8 @@ func (f *Filter) matchesKind(dutyType duty.Type, status duty.Status) bool {
 }
 
 func (f *Filter) matchesHeader(header *duty.Event) bool {
-	return header.Kind == duty.DutyEvent && f.matchesKind(header.Type, header.Status) && (f.Epoch == nil || *f.Epoch == header.Epoch)
+	return header.Kind == duty.DutyEvent && f.matchesKind(header.Type, header.Status) &&
+		(f.Epoch == nil || *f.Epoch == header.Epoch)
 }
 
 // getEventMask returns the bits of frame.Contents that a matching event can have.

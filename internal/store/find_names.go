@@ -43,7 +43,9 @@ func (q *query) findCluster() error {
 			return err
 		}
 	}
-	isKnown, err := q.visitInlineRows(withClusters, func(rows *record.Rows) bool { return slices.Contains(rows.Clusters, q.cluster) })
+	isKnown, err := q.visitInlineRows(withClusters, func(rows *record.Rows) bool {
+		return slices.Contains(rows.Clusters, q.cluster)
+	})
 	if err == nil && !isKnown {
 		return fmt.Errorf("no record has cluster %q", q.filter.Cluster)
 	}
@@ -78,7 +80,9 @@ func (q *query) findIndex(publicKey duty.PublicKey) (index duty.ValidatorIndex, 
 
 // visitKeyTables calls visit for the key tables of slots, newest first, until it returns true or an error.
 // The tables in use count for every range, so that a validator is known before its first record.
-func (q *query) visitKeyTables(slots frame.SlotRange, visit func(*keytable.Table) (bool, error)) (isDone bool, err error) {
+func (q *query) visitKeyTables(
+	slots frame.SlotRange, visit func(*keytable.Table) (bool, error),
+) (isDone bool, err error) {
 	m, err := readManifest(q.catalog.directory)
 	contents := q.catalog.getContents(slots)
 	contents.IncludeContents(frame.Contents{KeyTables: m.KeyTables})
@@ -106,7 +110,9 @@ func (q *query) probeKeyTableInUse(id uint64) bool {
 // the selected slots.
 func (q *query) visitInlineRows(detail rowDetail, visit func(*record.Rows) bool) (isDone bool, err error) {
 	for _, slots := range slices.Compact([]frame.SlotRange{q.slots, getAllSlots()}) {
-		isDone, err = q.visitEvents(slots, func(contents frame.Contents) bool { return contents.HasInlineNames }, func(event *locatedEvent) (bool, error) {
+		isDone, err = q.visitEvents(slots, func(contents frame.Contents) bool {
+			return contents.HasInlineNames
+		}, func(event *locatedEvent) (bool, error) {
 			if !event.hasRows() || !event.hasInlineNames {
 				return false, nil
 			}

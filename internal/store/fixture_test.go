@@ -52,7 +52,8 @@ func newRows(slot duty.Slot, rowCount int) *record.Rows {
 		rows.Clusters = append(rows.Clusters, record.NewClusterKey([]string{"even", "odd"}[index%2]))
 		rows.Definitions = append(rows.Definitions, duty.Definition{
 			PublicKey: sha512.Sum384(binary.AppendUvarint(nil, index)), ValidatorIndex: validator, Slot: slot,
-			CommitteeIndex: index % 64, CommitteeLength: 500, CommitteesAtSlot: 64, ValidatorCommitteeIndex: (index + uint64(slot)) % 500,
+			CommitteeIndex: index % 64, CommitteeLength: 500, CommitteesAtSlot: 64,
+			ValidatorCommitteeIndex: (index + uint64(slot)) % 500,
 		})
 	}
 	return rows
@@ -62,15 +63,20 @@ func newRecord(slot duty.Slot, dutyType duty.Type, rows *record.Rows) record.Rec
 	return record.Record{Rows: rows, Header: duty.Event{
 		ID: duty.EventID{Slot: slot, Incarnation: 1 << 60, Sequence: uint32(dutyType) + 1}, Kind: duty.DutyEvent,
 		Slot: slot, Epoch: duty.Epoch(slot / testSlotsPerEpoch), Type: dutyType, Status: duty.Unconfirmed, Verified: true,
-		SlotStart: getSlotStart(slot), SlotEnd: getSlotStart(slot + 1), Deadline: getSlotStart(slot + 1).Add(-500 * time.Millisecond),
-		DueAt: getSlotStart(slot).Add(4 * time.Second), DependentRoot: duty.Root{1, 2, 3},
+		SlotStart: getSlotStart(slot), SlotEnd: getSlotStart(slot + 1),
+		Deadline: getSlotStart(slot + 1).Add(-500 * time.Millisecond),
+		DueAt:    getSlotStart(slot).Add(4 * time.Second), DependentRoot: duty.Root{1, 2, 3},
 	}}
 }
 
 func newFiredOutcome(committed record.Record) record.Record {
 	header := committed.Header
 	header.Status, header.FiredAt, header.SyncDuration = duty.Fired, header.DueAt.Add(987654), 765432
-	header.ClockEarliest, header.ClockLatest = header.FiredAt.Add(-500*time.Millisecond), header.FiredAt.Add(500*time.Millisecond)
+	header.ClockEarliest, header.ClockLatest = header.FiredAt.Add(
+		-500*time.Millisecond,
+	), header.FiredAt.Add(
+		500*time.Millisecond,
+	)
 	return record.Record{Header: header}
 }
 
@@ -78,7 +84,9 @@ func newMissedRecord(slot duty.Slot, dutyType duty.Type, rows *record.Rows) reco
 	missed := newRecord(slot, dutyType, nil)
 	missed.Header.Status, missed.Header.Reason = duty.Missed, duty.ReasonUnresolved
 	if rows != nil {
-		missed.Header.Reason, missed.Rows = duty.ReasonDeadline, &record.Rows{Validators: rows.Validators, Clusters: rows.Clusters}
+		missed.Header.Reason, missed.Rows = duty.ReasonDeadline, &record.Rows{
+			Validators: rows.Validators, Clusters: rows.Clusters,
+		}
 	}
 	return missed
 }
@@ -88,7 +96,11 @@ func newCommit(records ...record.Record) record.Commit {
 }
 
 func newFenceCommit(slot duty.Slot, validators ...duty.ValidatorIndex) record.Commit {
-	return record.Commit{Fences: []record.Fence{{DueBefore: getSlotStart(slot), LastEpoch: duty.Epoch(slot / testSlotsPerEpoch), Indices: validators}}}
+	return record.Commit{
+		Fences: []record.Fence{
+			{DueBefore: getSlotStart(slot), LastEpoch: duty.Epoch(slot / testSlotsPerEpoch), Indices: validators},
+		},
+	}
 }
 
 func convertToEvent(header duty.Event, rows *record.Rows) duty.Event {
@@ -119,7 +131,9 @@ type testNode struct {
 
 func newMemoryNode(t testing.TB, seed uint64) *testNode {
 	disk := memfs.New(seed)
-	return startNode(&testNode{t: t, disk: disk, options: Options{DataDir: testDataDir, RuntimeDir: testRuntimeDir, FileSystem: disk}})
+	return startNode(&testNode{
+		t: t, disk: disk, options: Options{DataDir: testDataDir, RuntimeDir: testRuntimeDir, FileSystem: disk},
+	})
 }
 
 func newDiskNode(t testing.TB) *testNode {
@@ -146,14 +160,17 @@ func (n *testNode) reopenStore() {
 	n.openStore()
 }
 
-// reopenWithCurrentMarker makes the marker name the end of the newest log's valid frames, whatever has happened to either.
+// reopenWithCurrentMarker makes the marker name the end of the newest log's valid frames, whatever has happened to
+// either.
 func (n *testNode) reopenWithCurrentMarker() {
 	n.t.Helper()
 	n.reopenStore()
 	recovered, err := recoverCatalog(&catalog{directory: n.directory})
 	require.NoError(n.t, err)
 	newest := recovered.checkpointSegment
-	_, err = n.markers.advancePosition(position{recovered.state.StoreID, newest.Number, newest.FileID, recovered.intactLengths[newest]}, 0, 0)
+	_, err = n.markers.advancePosition(position{
+		recovered.state.StoreID, newest.Number, newest.FileID, recovered.intactLengths[newest],
+	}, 0, 0)
 	require.NoError(n.t, err)
 	n.reopenStore()
 }
@@ -212,7 +229,10 @@ func (n *testNode) getSize() int64 {
 // traceCalls returns the writes and syncs of run, each with the extension or the name of its file.
 func (n *testNode) traceCalls(run func()) (calls []string) {
 	n.disk.SetHook(func(operation memfs.Operation, path string) error {
-		if name, isTraced := map[memfs.Operation]string{memfs.Write: "write ", memfs.Sync: "sync ", memfs.Read: "read "}[operation]; isTraced {
+		name, isTraced := map[memfs.Operation]string{
+			memfs.Write: "write ", memfs.Sync: "sync ", memfs.Read: "read ",
+		}[operation]
+		if isTraced {
 			calls = append(calls, name+cmp.Or(filepath.Ext(path), filepath.Base(path)))
 		}
 		return nil

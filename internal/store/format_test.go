@@ -30,8 +30,11 @@ func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) 
 	fences[1].PublicKeys = []duty.PublicKey{{0xaa}}
 	require.NoError(n.t, n.Commit(record.Commit{Fences: fences}))
 	sharedRows, syncRows := newRows(3, 4), newRows(3, 1)
-	syncRows.Definitions[0] = duty.Definition{PublicKey: syncRows.Definitions[0].PublicKey, SyncCommitteeIndices: []duty.SyncCommitteeIndex{5, 511}}
-	events = append(events, n.fireRecord(newRecord(3, duty.Attester, sharedRows)), n.fireRecord(newRecord(3, duty.Aggregator, sharedRows)),
+	syncRows.Definitions[0] = duty.Definition{
+		PublicKey: syncRows.Definitions[0].PublicKey, SyncCommitteeIndices: []duty.SyncCommitteeIndex{5, 511},
+	}
+	events = append(events, n.fireRecord(newRecord(3, duty.Attester, sharedRows)),
+		n.fireRecord(newRecord(3, duty.Aggregator, sharedRows)),
 		n.fireRecord(newRecord(3, duty.SyncMessage, syncRows)))
 	unconfirmed, voided := newRecord(4, duty.Proposer, newRows(4, 1)), newRecord(4, duty.Attester, newRows(4, 2))
 	require.NoError(n.t, n.Commit(newCommit(unconfirmed, voided)))
@@ -70,7 +73,8 @@ func TestStoreOfFormatVersion1OpensWhole(t *testing.T) {
 	require.NoError(t, n.listRecord.overwriteContent(codec.AppendUint64s(nil, 2, 0, 10)))
 	for slot := range duty.Slot(2) { // The list record counts until a list is committed.
 		start := n.loadStart()
-		requireEqual(t, "imported list", []any{start.ListOrigin, start.ImportedNames}, []any{stored.ListImported, dutyset.ListDigest{0, 10}})
+		requireEqual(t, "imported list", []any{start.ListOrigin, start.ImportedNames},
+			[]any{stored.ListImported, dutyset.ListDigest{0, 10}})
 		expected = append(expected, n.fireSlots(6+slot, 6+slot)...)
 		n.reopenStore()
 	}
@@ -79,7 +83,8 @@ func TestStoreOfFormatVersion1OpensWhole(t *testing.T) {
 	n.reopenStore()
 	n.requireCompleteHistory(expected)
 	_, err := os.Stat(n.listRecord.path)
-	requireEqual(t, "list is committed and its record deleted", []any{n.loadStart().ListOrigin, errors.Is(err, fs.ErrNotExist)}, []any{stored.ListLoaded, true})
+	requireEqual(t, "list is committed and its record deleted",
+		[]any{n.loadStart().ListOrigin, errors.Is(err, fs.ErrNotExist)}, []any{stored.ListLoaded, true})
 }
 
 func TestStoreOfFormatVersion2OpensWhole(t *testing.T) {
@@ -110,7 +115,9 @@ func TestFirstCommitTakesOverTheOutcomeFilesOfFormatVersion2(t *testing.T) {
 
 func checkGoldenStore(t *testing.T, directory string, isRewritten bool) {
 	state := newState(t, 3)
-	lock := record.Lock{LockID: record.LockID{Set: sha256.Sum256(state.Sets[0].Duties.Encode()), Offset: time.Second}, IsConfirmed: true}
+	lock := record.Lock{
+		LockID: record.LockID{Set: sha256.Sum256(state.Sets[0].Duties.Encode()), Offset: time.Second}, IsConfirmed: true,
+	}
 	if directory != "testdata/format-2" {
 		lock.Root = state.Sets[0].Duties.DependentRoot
 	}
@@ -130,7 +137,8 @@ func checkGoldenStore(t *testing.T, directory string, isRewritten bool) {
 func TestNewerFormatVersionIsRefused(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	require.NoError(t, n.Close())
-	n.disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000001.log": frame.AppendHeader(nil, &frame.Header{Version: frame.Version + 1})})
+	n.disk.RestoreSnapshot(testDataDir,
+		memfs.Snapshot{"0000000001.log": frame.AppendHeader(nil, &frame.Header{Version: frame.Version + 1})})
 	_, err := Open(t.Context(), n.options)
 	requireErrorText(t, err, "needs a newer dutyd: its format version is 4")
 	_, err = collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
@@ -148,7 +156,10 @@ func FuzzOpenSegment(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, log, outcomes []byte) {
 		disk := memfs.New(1)
-		disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000002.log": log, "0000000002.outcomes": outcomes, migration.OutcomesName: outcomes, getManifestName(0): outcomes})
+		disk.RestoreSnapshot(testDataDir, memfs.Snapshot{
+			"0000000002.log": log, "0000000002.outcomes": outcomes, migration.OutcomesName: outcomes,
+			getManifestName(0): outcomes,
+		})
 		opened, err := Open(t.Context(), Options{DataDir: testDataDir, RuntimeDir: testRuntimeDir, FileSystem: disk})
 		if errors.Is(err, frame.ErrNewerFormat) {
 			return

@@ -33,8 +33,9 @@ func (r *fileReader) readDetailBlock(location frame.RowsLocation) []byte {
 func (r *fileReader) verifyChecksums(header *frame.Header, kind fileKind) bool {
 	metadata, err := r.readMetadata(header, kind)
 	for _, event := range metadata.Events {
-		if event.Rows != (frame.RowsLocation{}) && (codec.NewBlockDecoder(r.readValidatorBlock(event.Rows)).GetError() != nil ||
-			codec.NewBlockDecoder(r.readDetailBlock(event.Rows)).GetError() != nil) {
+		if event.Rows != (frame.RowsLocation{}) &&
+			(codec.NewBlockDecoder(r.readValidatorBlock(event.Rows)).GetError() != nil ||
+				codec.NewBlockDecoder(r.readDetailBlock(event.Rows)).GetError() != nil) {
 			return false
 		}
 	}

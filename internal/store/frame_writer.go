@@ -48,8 +48,13 @@ type encodedFrame struct {
 }
 
 // encodeFrame sets the events and contents of metadata, and encodes it. It copies no rows.
-func (w *frameWriter) encodeFrame(metadata *frame.Metadata, records, outcomes []record.Record, encodeRows func(*record.Rows) frame.EncodedRows) *encodedFrame {
-	f := &encodedFrame{header: frame.Header{Version: frame.Version, FileID: w.fileID, Offset: w.length, Slots: frame.NewEmptySlotRange()}, buffers: [][]byte{nil}}
+func (w *frameWriter) encodeFrame(
+	metadata *frame.Metadata, records, outcomes []record.Record, encodeRows func(*record.Rows) frame.EncodedRows,
+) *encodedFrame {
+	f := &encodedFrame{
+		header:  frame.Header{Version: frame.Version, FileID: w.fileID, Offset: w.length, Slots: frame.NewEmptySlotRange()},
+		buffers: [][]byte{nil},
+	}
 	known := slices.Clone(w.recentRows)
 	metadata.Events = make([]frame.Event, 0, len(records)+len(outcomes))
 	// The rows follow the metadata that locates them, so their offsets start at 0 until its length is known.
@@ -72,7 +77,10 @@ func (w *frameWriter) encodeFrame(metadata *frame.Metadata, records, outcomes []
 		if knownIndex < 0 {
 			encoded := encodeRows(stored.Rows)
 			validatorBlock, detailBlock := encoded.GetBlocks()
-			location := frame.RowsLocation{Offset: int64(f.header.RowsLength), ValidatorLength: int64(len(validatorBlock)), DetailLength: int64(len(detailBlock))}
+			location := frame.RowsLocation{
+				Offset: int64(f.header.RowsLength), ValidatorLength: int64(len(validatorBlock)),
+				DetailLength: int64(len(detailBlock)),
+			}
 			knownIndex, known = len(known), append(known, writtenRows{stored.Rows, slot, location, encoded.GetContents()})
 			f.buffers = append(f.buffers, validatorBlock, detailBlock)
 			f.header.RowsLength += uint32(len(validatorBlock) + len(detailBlock))

@@ -25,8 +25,10 @@ const listHeaderSize = 2*sha256.Size + 2*8 + codec.ChecksumSize
 func (s *Store) Load(ctx context.Context) (stored.Start, error) {
 	start := stored.Start{
 		Chain: s.state.Chain, LastEarliest: s.state.Earliest, HistoryLoss: s.historyLoss, ListOrigin: s.state.ListOrigin,
-		BootID: binary.LittleEndian.Uint64(s.clockRecord.bootDigest[:]), Marker: s.lastMarker, Fences: slices.Clone(s.state.Fences),
-		UnreportedSince: cmp.Or(s.state.UnreportedSince, s.state.Earliest), CompleteSince: s.state.CompleteSince, CompleteRanges: s.state.CompleteRanges,
+		BootID: binary.LittleEndian.Uint64(s.clockRecord.bootDigest[:]), Marker: s.lastMarker,
+		Fences:          slices.Clone(s.state.Fences),
+		UnreportedSince: cmp.Or(s.state.UnreportedSince, s.state.Earliest), CompleteSince: s.state.CompleteSince,
+		CompleteRanges:   s.state.CompleteRanges,
 		UnstoredRemovals: s.markers.removals.fence,
 	}
 	if err := s.loadFiles(ctx, &start); err != nil {

@@ -28,7 +28,8 @@ func (s *Store) listLockableSets(sets []stored.Set) (digests []record.SetDigest)
 		digests = append(digests, locked)
 	}
 	for _, set := range sets {
-		if digest, isSaved := s.saver.setDigests[set.Duties]; isSaved && set.Endpoint == dutyset.AttesterEndpoint && !set.IsOrphaned {
+		digest, isSaved := s.saver.setDigests[set.Duties]
+		if isSaved && set.Endpoint == dutyset.AttesterEndpoint && !set.IsOrphaned {
 			digests = append(digests, digest)
 		}
 	}
@@ -39,7 +40,9 @@ func (s *Store) listLockableSets(sets []stored.Set) (digests []record.SetDigest)
 // locked one. A process verifies a set's files once.
 func (s *Store) copyLockableSets(sets []stored.Set) (err error) {
 	saver, digests := &s.saver, s.listLockableSets(sets)
-	saver.copiedSets = slices.DeleteFunc(saver.copiedSets, func(digest record.SetDigest) bool { return !slices.Contains(digests, digest) })
+	saver.copiedSets = slices.DeleteFunc(saver.copiedSets, func(digest record.SetDigest) bool {
+		return !slices.Contains(digests, digest)
+	})
 	for _, digest := range digests {
 		if !slices.Contains(saver.copiedSets, digest) {
 			err = errors.Join(err, s.copySet(digest))

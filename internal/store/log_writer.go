@@ -31,7 +31,9 @@ func (s *Store) createLog() (*logWriter, error) {
 		s.catalog.forgetSegment(created)
 		return nil, err
 	}
-	return &logWriter{frameWriter: frameWriter{Writer: writer, fileID: s.directory.fileSystem.GenerateID()}, segment: created}, nil
+	return &logWriter{
+		frameWriter: frameWriter{Writer: writer, fileID: s.directory.fileSystem.GenerateID()}, segment: created,
+	}, nil
 }
 
 // discardLog deletes a log without a durable commit, so that retries on a failing disk add no segments. w can be nil.
@@ -100,7 +102,8 @@ func (s *Store) isNewestLog(w *logWriter) bool {
 }
 
 // closeFailedLog stops using the active log after cause: the kernel may have dropped its dirty pages, and a later sync
-// would succeed without them. It truncates the failed frame, whose records would read as fired until a commit aborts them.
+// would succeed without them. It truncates the failed frame, whose records would read as fired until a commit aborts
+// them.
 func (s *Store) closeFailedLog(cause error) error {
 	if errors.Is(cause, vfs.ErrDeleted) {
 		s.directory.isChanged.Store(true)

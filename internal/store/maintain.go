@@ -17,7 +17,8 @@ const (
 	minSegmentSlots      = 8
 	// maxPruneCount bounds the duration of one Maintain call after long downtime or a reduced retention.
 	maxPruneCount = 8
-	// maxAbortSlotDistance bounds how long a segment delays the pruning of later ones, since a fast clock can give it any slot.
+	// maxAbortSlotDistance bounds how long a segment delays the pruning of later ones, since a fast clock can give it any
+	// slot.
 	maxAbortSlotDistance = 1024
 
 	// getNextLogSize explains these.
@@ -35,8 +36,10 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 			return err
 		}
 		s.checkSavedList()
-		pruneErr := errors.Join(s.pruneSegments(pruneBefore), s.pruneClusterLists(pruneBefore), s.maintainAssignments(pruneBefore))
-		return errors.Join(pruneErr, s.trimAbandonedLogs(), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
+		pruneErr := errors.Join(s.pruneSegments(pruneBefore), s.pruneClusterLists(pruneBefore),
+			s.maintainAssignments(pruneBefore))
+		return errors.Join(pruneErr, s.trimAbandonedLogs(), s.removeImportedFiles(), s.RefreshMarker(0),
+			s.prepareNextLog(pruneBefore))
 	})
 	if err != nil {
 		return fmt.Errorf("maintain store: %w", err)
@@ -132,9 +135,9 @@ func (s *segment) getUsedFraction(pruneBefore duty.Slot) float64 {
 	}
 }
 
-// getNextLogSize returns DurableLength / getUsedFraction, the length that this log would have at its limits, but at most
-// twice DurableLength and typicalLogSize. The new log's last quarter must outlast one Maintain interval, so it also
-// holds minFramesPerLog times this log's largest frame, up to maxLogSize.
+// getNextLogSize returns DurableLength / getUsedFraction, the length that this log would have at its limits, but at
+// most twice DurableLength and typicalLogSize. The new log's last quarter must outlast one Maintain interval, so it
+// also holds minFramesPerLog times this log's largest frame, up to maxLogSize.
 func (s *segment) getNextLogSize(pruneBefore duty.Slot) int64 {
 	size := min(int64(float64(s.DurableLength)/min(max(s.getUsedFraction(pruneBefore), 0.5), 1)), typicalLogSize)
 	for _, header := range s.index[logFile] {
@@ -161,7 +164,8 @@ func (s *Store) trimAbandonedLogs() error {
 	abandoned := s.catalog.selectSegments(func(candidate *segment) bool {
 		size := candidate.fileSizes[logFile]
 		isSealed := s.shared.sealedLog != nil && candidate == s.shared.sealedLog.segment
-		return candidate.Number < s.shared.firstRequiredSegment && size%chunkSize == 0 && size > candidate.DurableLength && !isSealed && !candidate.isTrimChecked
+		return candidate.Number < s.shared.firstRequiredSegment && size%chunkSize == 0 && size > candidate.DurableLength &&
+			!isSealed && !candidate.isTrimChecked
 	})
 	for _, trimmed := range abandoned[:min(len(abandoned), maxPruneCount)] {
 		if err := s.trimLog(trimmed); err != nil {

@@ -109,7 +109,8 @@ func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest, wi
 	if err != nil {
 		return err
 	}
-	header := codec.AppendUint64s(nil, uint64(manifestHeaderSize+len(body)+codec.ChecksumSize), sequence, uint64(m.headSlot))
+	header := codec.AppendUint64s(nil, uint64(manifestHeaderSize+len(body)+codec.ChecksumSize), sequence,
+		uint64(m.headSlot))
 	w.syncedBody = nil
 	if err = writer.WriteBuffers(0, codec.AppendChecksum(append(header, body...), 0)); err == nil {
 		err = writer.Sync()

@@ -64,8 +64,8 @@ func newMarkerSet(baseFile runtimeFile, configuredDirectory string) *markerSet {
 }
 
 // RefreshMarker records that this process still serves the data directory at uptime, unless that is zero, and
-// restores a deleted marker. It does nothing while the marker is emptied, or from a history loss until its fence is durable.
-// Neither does it while the directory is changed, because the marker can then be another process's.
+// restores a deleted marker. It does nothing while the marker is emptied, or from a history loss until its fence is
+// durable. Neither does it while the directory is changed, because the marker can then be another process's.
 func (s *Store) RefreshMarker(uptime time.Duration) error {
 	if s.directory.isChanged.Load() {
 		return nil
@@ -127,7 +127,8 @@ func (m *markerSet) advancePosition(durable position, generation uint64, uptime 
 func (m *markerSet) writeFiles(uptime time.Duration) error {
 	m.uptime = max(m.uptime, uptime) // A slow commit carries an earlier time than a refresh during its sync.
 	content := append(make([]byte, 0, markerSize), m.files[0].bootDigest[:]...)
-	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber, m.durable.logID, uint64(m.durable.offset)), 0)
+	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber,
+		m.durable.logID, uint64(m.durable.offset)), 0)
 	content = appendUptime(content, m.uptime)
 	// A marker must not outlast the record of removals. A deletion of both after the files are open leaves no marker.
 	err := m.visitFiles(func(file *markerFile) error { return file.useWriter(func() error { return nil }) })
@@ -202,7 +203,11 @@ type markerFile struct {
 func (f *markerFile) checkAbsent() error {
 	_, err := f.readContent(markerSize)
 	if err == nil {
-		return fmt.Errorf("%w, or had one: it already has the rollback marker %s, so this is not a first start: run without init", duty.ErrStoreExists, f.path)
+		return fmt.Errorf(
+			"%w, or had one: it already has the rollback marker %s, so this is not a first start: run without init",
+			duty.ErrStoreExists,
+			f.path,
+		)
 	}
 	return ignoreMissing(err)
 }

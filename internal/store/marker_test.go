@@ -60,8 +60,10 @@ func tearMarker(n *testNode) {
 
 func listMarkerCases() map[string]markerCase {
 	return map[string]markerCase{
-		"killed":              {func(n *testNode) { n.disk.KillProcess() }, ""},
-		"current backup":      {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, n.disk.TakeSnapshot(testDataDir)) }, ""},
+		"killed": {func(n *testNode) { n.disk.KillProcess() }, ""},
+		"current backup": {
+			func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, n.disk.TakeSnapshot(testDataDir)) }, "",
+		},
 		"wiped":               {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, nil) }, lossWiped},
 		"never initialized":   {func(n *testNode) { n.options.DataDir = "/other" }, lossWiped},
 		"older backup":        {restoreOlderBackup, lossRestored},
@@ -70,9 +72,11 @@ func listMarkerCases() map[string]markerCase {
 		"rebooted":            {func(n *testNode) { n.disk.SetBootID("second boot") }, lossRebooted},
 		"old marker survives": {revertMarkerToPrunedSegment, lossRebooted},
 		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker},
-		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); require.NoError(n.t, n.Maintain(0)) }, ""},
-		"marker torn":         {tearMarker, lossNoMarker},
-		"marker emptied":      {func(n *testNode) { require.NoError(n.t, n.RecordRemovals(1, record.Fence{})) }, lossEmptied},
+		"marker recreated": {
+			func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); require.NoError(n.t, n.Maintain(0)) }, "",
+		},
+		"marker torn":    {tearMarker, lossNoMarker},
+		"marker emptied": {func(n *testNode) { require.NoError(n.t, n.RecordRemovals(1, record.Fence{})) }, lossEmptied},
 		"another store": {func(n *testNode) {
 			n.disk.RestoreSnapshot(testDataDir, newMemoryNode(n.t, 2).disk.TakeSnapshot(testDataDir))
 		}, lossReplaced},
@@ -99,9 +103,11 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), expectedLoss string) 
 		return
 	}
 	markerFiles := n.disk.TakeSnapshot(testRuntimeDir)
-	require.NoError(t, errors.Join(n.Maintain(0), n.Commit(newCommit()), n.Commit(newFenceCommit(30, 7)), n.RefreshMarker(time.Hour),
-		n.Commit(record.Commit{Fences: []record.Fence{{IsDueOnly: true}}})))
-	requireEqual(t, "error of a record before the fence", n.Commit(newCommit(newRecord(30, duty.Proposer, nil))), errUnfenced)
+	require.NoError(t,
+		errors.Join(n.Maintain(0), n.Commit(newCommit()), n.Commit(newFenceCommit(30, 7)), n.RefreshMarker(time.Hour),
+			n.Commit(record.Commit{Fences: []record.Fence{{IsDueOnly: true}}})))
+	requireEqual(t, "error of a record before the fence", n.Commit(newCommit(newRecord(30, duty.Proposer, nil))),
+		errUnfenced)
 	requireEqual(t, "marker before the global fence", n.disk.TakeSnapshot(testRuntimeDir), markerFiles)
 
 	n.disk.LosePower()
@@ -181,7 +187,8 @@ func TestFailedInitCanBeRepeated(t *testing.T) {
 
 func TestRuntimeDirectoryInsideTheDataDirectoryIsRefused(t *testing.T) {
 	for _, runtimeDir := range []string{testDataDir, testDataDir + "/run"} {
-		requireErrorText(t, Init(Options{DataDir: testDataDir, RuntimeDir: runtimeDir, FileSystem: memfs.New(1)}), "inside the data directory")
+		requireErrorText(t, Init(Options{DataDir: testDataDir, RuntimeDir: runtimeDir, FileSystem: memfs.New(1)}),
+			"inside the data directory")
 	}
 }
 
@@ -262,7 +269,9 @@ func TestEmptiedMarkerWaitsForTheCommitOfItsGeneration(t *testing.T) {
 		n.failOperation(memfs.Write, syscall.ENOSPC)
 		require.NoError(t, errors.Join(n.RecordRemovals(2, record.Fence{}), n.RecordRemovals(1, record.Fence{})))
 		n.disk.SetHook(nil)
-		require.NoError(t, errors.Join(n.Commit(record.Commit{MarkerGeneration: uint64(generation)}), n.RefreshMarker(time.Hour), n.Maintain(0)))
+		require.NoError(t,
+			errors.Join(n.Commit(record.Commit{MarkerGeneration: uint64(generation)}), n.RefreshMarker(time.Hour),
+				n.Maintain(0)))
 		n.reopenStore()
 		requireEqual(t, "history loss", n.historyLoss, expectedLoss)
 	}

@@ -8,8 +8,8 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// pendingOutcomes holds the outcomes that an earlier release has left outside its logs, until a commit has carried them.
-// It is safe for concurrent use.
+// pendingOutcomes holds the outcomes that an earlier release has left outside its logs, until a commit has carried
+// them. It is safe for concurrent use.
 type pendingOutcomes struct {
 	mutex sync.Mutex
 	// records is replaced, never modified.

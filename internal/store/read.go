@@ -29,7 +29,9 @@ func (c *catalog) readSlots(slots frame.SlotRange, detail rowDetail) ([]record.R
 	reader := recordReader{catalog: c}
 	records, err := reader.readRecords(slots, func(duty.Slot) rowDetail { return detail })
 	var isPruned bool
-	c.runLocked(func() { isPruned = slots.First < c.prunedBefore }) // This follows the read, because pruning can overtake it.
+	c.runLocked(func() {
+		isPruned = slots.First < c.prunedBefore
+	}) // This follows the read, because pruning can overtake it.
 	if err == nil && (isPruned || reader.lacksRecords) {
 		err = record.ErrNoRecord
 	}
@@ -40,12 +42,13 @@ func (c *catalog) readSlots(slots frame.SlotRange, detail rowDetail) ([]record.R
 // unless IsDurable is set. With record.ErrIncompleteHistory it returns what it could read.
 func (s *Store) LoadHistory(request record.HistoryRequest) (history record.History, err error) {
 	reader := recordReader{catalog: s.catalog}
-	history.Records, err = reader.readRecords(frame.SlotRange{First: request.FromSlot, Last: math.MaxUint64}, func(slot duty.Slot) rowDetail {
-		if slot < request.DefinitionsFromSlot {
-			return withValidators
-		}
-		return withDefinitions
-	})
+	history.Records, err = reader.readRecords(frame.SlotRange{First: request.FromSlot, Last: math.MaxUint64},
+		func(slot duty.Slot) rowDetail {
+			if slot < request.DefinitionsFromSlot {
+				return withValidators
+			}
+			return withDefinitions
+		})
 	if err != nil {
 		return record.History{}, fmt.Errorf("load the history from slot %d: %w", request.FromSlot, err)
 	}

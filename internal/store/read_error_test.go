@@ -13,7 +13,8 @@ import (
 )
 
 // failEachRead calls attempt with its first read failing, then with its second read failing, and so on, until no
-// read fails. Each failed read must surface as EIO and as nothing else. verify runs after each attempt, without a fault.
+// read fails. Each failed read must surface as EIO and as nothing else. verify runs after each attempt, without a
+// fault.
 func failEachRead(n *testNode, attempt func() error, verify func()) {
 	n.t.Helper()
 	for failingIndex := 0; ; failingIndex++ {

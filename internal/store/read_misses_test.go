@@ -34,7 +34,9 @@ func (n *testNode) readGapProposals() string {
 
 func newProposerAssignment(gapEndSlot duty.Slot) *miss.Assignment {
 	key := miss.Key{Endpoint: dutyset.ProposerEndpoint, FirstSlot: 2, EndSlot: 4, GapEndSlot: gapEndSlot}
-	return &miss.Assignment{Key: key, Root: duty.Root{7}, HistorySlot: 1, Rows: []*record.Rows{newRows(2, 1).StripDefinitions(), nil}}
+	return &miss.Assignment{
+		Key: key, Root: duty.Root{7}, HistorySlot: 1, Rows: []*record.Rows{newRows(2, 1).StripDefinitions(), nil},
+	}
 }
 
 func TestAssignmentIsReadableAtOnceAndSavedWhenTheDiskWorks(t *testing.T) {
@@ -77,7 +79,8 @@ func TestCrashLoopAddsNoAssignmentFiles(t *testing.T) {
 	}
 	requireEqual(t, "number of files", n.countFiles(".assignments"), 1)
 	for _, assignment := range expected {
-		actual, err := n.catalog.loadAssignment(assignment.Endpoint, assignment.FirstSlot, miss.Gap{EndSlot: assignment.EndSlot})
+		actual, err := n.catalog.loadAssignment(assignment.Endpoint, assignment.FirstSlot,
+			miss.Gap{EndSlot: assignment.EndSlot})
 		require.NoError(t, err)
 		requireEqual(t, "rows", actual.Rows, assignment.Rows)
 	}
@@ -172,6 +175,7 @@ func TestCorruptionRemovesOnlyTheAssignmentsOfLostCommits(t *testing.T) {
 	for gapEndSlot, isExpected := range map[duty.Slot]bool{4: true, 7: false} {
 		assignment, err := n.catalog.loadAssignment(dutyset.ProposerEndpoint, 2, miss.Gap{EndSlot: gapEndSlot})
 		require.NoError(t, err)
-		requireEqual(t, fmt.Sprint("an assignment of the gap before slot ", gapEndSlot, " exists"), assignment != nil, isExpected)
+		requireEqual(t, fmt.Sprint("an assignment of the gap before slot ", gapEndSlot, " exists"), assignment != nil,
+			isExpected)
 	}
 }

@@ -27,7 +27,10 @@ func ReadRecords(dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 // ReadRecordsFrom is ReadRecords on fileSystem.
 func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 	return func(yield func(duty.Event, error) bool) {
-		q := query{recordReader: recordReader{catalog: &catalog{directory: &dataDirectory{fileSystem: fileSystem, path: dataDir}}}, filter: filter}
+		q := query{
+			recordReader: recordReader{catalog: &catalog{directory: &dataDirectory{fileSystem: fileSystem, path: dataDir}}},
+			filter:       filter,
+		}
 		defer q.closeFiles()
 		isIterating := true
 		err := q.visitMatches(func(event duty.Event) bool {
@@ -115,7 +118,9 @@ func (q *query) narrowToEpoch(epoch duty.Epoch) error {
 
 // visitEvents calls visit for the events of slots until it returns true or an error. It reads in windows that end at
 // each segment's last slot, so that it holds about one segment's headers, and skips those that are not relevant.
-func (q *query) visitEvents(slots frame.SlotRange, isRelevant func(frame.Contents) bool, visit func(*locatedEvent) (bool, error)) (isDone bool, err error) {
+func (q *query) visitEvents(
+	slots frame.SlotRange, isRelevant func(frame.Contents) bool, visit func(*locatedEvent) (bool, error),
+) (isDone bool, err error) {
 	windowEnds := []duty.Slot{slots.Last}
 	for _, s := range q.catalog.selectSegments(func(s *segment) bool { return s.Slots.Overlaps(slots) }) {
 		windowEnds = append(windowEnds, min(s.Slots.Last, slots.Last))
@@ -127,7 +132,9 @@ func (q *query) visitEvents(slots frame.SlotRange, isRelevant func(frame.Content
 		contents := q.catalog.getContents(window)
 		for _, outcome := range q.catalog.pending.getRecords() {
 			if window.Contains(outcome.Header.Slot) {
-				contents.IncludeContents(frame.Contents{EventMask: frame.GetEventBit(outcome.Header.Type, outcome.Header.Status), HasInlineNames: outcome.Rows != nil})
+				contents.IncludeContents(frame.Contents{
+					EventMask: frame.GetEventBit(outcome.Header.Type, outcome.Header.Status), HasInlineNames: outcome.Rows != nil,
+				})
 			}
 		}
 		if !isRelevant(contents) {
@@ -182,7 +189,10 @@ func (q *query) matchesUnknownRows(unresolvedClusters []record.ClusterKey) bool 
 
 func (q *query) findCandidateRows(rowCount int, getValidator func(int) duty.ValidatorIndex) (rowIndices []int) {
 	for _, candidate := range q.candidates {
-		if rowIndex, isFound := sort.Find(rowCount, func(rowIndex int) int { return cmp.Compare(candidate, getValidator(rowIndex)) }); isFound {
+		rowIndex, isFound := sort.Find(rowCount, func(rowIndex int) int {
+			return cmp.Compare(candidate, getValidator(rowIndex))
+		})
+		if isFound {
 			rowIndices = append(rowIndices, rowIndex)
 		}
 	}

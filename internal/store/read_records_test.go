@@ -49,7 +49,10 @@ func checkFilters(t *testing.T, fileSystem vfs.FileSystem, dataDir string) {
 		{Filter{Cluster: "odd", Slot: new(duty.Slot(5))}, "5 proposer []; 5 attester [10 30]"},
 		{Filter{Cluster: "odd", Validator: &duty.Validator{Index: 20}}, ""},
 		{Filter{Validator: &duty.Validator{Index: 0}, Type: new(duty.SyncMessage)}, "3 sync_message [0]"},
-		{Filter{Validator: &duty.Validator{PublicKey: newRows(0, 3).Definitions[2].PublicKey}}, "3 attester [20]; 3 aggregator [20]; 5 attester [20]"},
+		{
+			Filter{Validator: &duty.Validator{PublicKey: newRows(0, 3).Definitions[2].PublicKey}},
+			"3 attester [20]; 3 aggregator [20]; 5 attester [20]",
+		},
 	} {
 		var summaries []string
 		for event, err := range ReadRecordsFrom(fileSystem, dataDir, test.filter) {
@@ -69,13 +72,18 @@ func TestFiltersReadOnlyTheSegmentsThatCanMatch(t *testing.T) {
 		n.commitState(newState(t, 4))
 		n.fireSlots(slot, slot)
 		if slot == 3*testSlotsPerEpoch {
-			require.NoError(t, n.Commit(record.Commit{Outcomes: []record.Record{newMissedRecord(slot, duty.Proposer, newRows(slot, 1))}}))
+			require.NoError(t,
+				n.Commit(record.Commit{Outcomes: []record.Record{newMissedRecord(slot, duty.Proposer, newRows(slot, 1))}}))
 		}
 		require.NoError(t, n.Commit(newCommit()))
 		n.reopenStore()
 		n.loadStart()
 	}
-	key, absentKey := &duty.Validator{PublicKey: newRows(0, 1).Definitions[0].PublicKey}, &duty.Validator{PublicKey: duty.PublicKey{1}}
+	key, absentKey := &duty.Validator{
+		PublicKey: newRows(0, 1).Definitions[0].PublicKey,
+	}, &duty.Validator{
+		PublicKey: duty.PublicKey{1},
+	}
 	for _, test := range []struct {
 		filter        Filter
 		expectedCount int

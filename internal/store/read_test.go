@@ -31,7 +31,8 @@ func TestReadSlotReturnsCorruptionWithTheReadableRecords(t *testing.T) {
 		records, err := n.ReadSlot(2)
 		requireErrorText(t, err, "0000000002.log: corrupt")
 		requireEqual(t, "number of readable records", len(records), 2)
-		requireEqual(t, "event IDs", []duty.EventID{records[0].Header.ID, records[1].Header.ID}, []duty.EventID{first.ID, last.ID})
+		requireEqual(t, "event IDs", []duty.EventID{records[0].Header.ID, records[1].Header.ID},
+			[]duty.EventID{first.ID, last.ID})
 		for _, intactSlot := range []duty.Slot{1, 3} {
 			records, err := n.ReadSlot(intactSlot)
 			require.NoError(t, err)
@@ -51,7 +52,8 @@ func TestReadSlotReportsAPrunedSlotAlsoWhileTheCheckpointListsIt(t *testing.T) {
 	requireNoRecord := func() {
 		records, err := n.ReadSlot(1)
 		_, laterErr := n.ReadSlot(2)
-		requireEqual(t, "number of records and errors", []any{len(records), errors.Is(err, record.ErrNoRecord), laterErr}, []any{0, true, nil})
+		requireEqual(t, "number of records and errors", []any{len(records), errors.Is(err, record.ErrNoRecord), laterErr},
+			[]any{0, true, nil})
 	}
 	require.NoError(t, n.pruneSegments(2))
 	requireNoRecord()
@@ -73,7 +75,8 @@ func TestOnlyASlotThatNeedsTheDiskReadsIt(t *testing.T) {
 		_, err := n.ReadSlot(slot)
 		require.NoError(t, err)
 		isStored := slot >= 3 && slot <= 5
-		requireEqual(t, "NeedsDisk and read", []bool{n.NewArchive(miss.Timing{}, miss.Coverage{}).NeedsDisk(slot), hasRead}, []bool{isStored, isStored})
+		requireEqual(t, "NeedsDisk and read", []bool{n.NewArchive(miss.Timing{}, miss.Coverage{}).NeedsDisk(slot), hasRead},
+			[]bool{isStored, isStored})
 	}
 }
 

@@ -88,12 +88,14 @@ func (r *recordReader) skipCorruption(file fileID, err error) error {
 }
 
 func (r *recordReader) addCorruption(file fileID, err error) {
-	if file.kind == logFile && !slices.ContainsFunc(r.corruptions, func(c corruption) bool { return c.segmentNumber == file.segmentNumber }) {
+	if file.kind == logFile &&
+		!slices.ContainsFunc(r.corruptions, func(c corruption) bool { return c.segmentNumber == file.segmentNumber }) {
 		r.corruptions = append(r.corruptions, corruption{file.segmentNumber, err})
 	}
 }
 
-// probeLogExists reports whether a segment's log exists. The newest checkpoint also lists the segments that were pruned after it.
+// probeLogExists reports whether a segment's log exists. The newest checkpoint also lists the segments that were pruned
+// after it.
 func (r *recordReader) probeLogExists(segmentNumber uint64) bool {
 	_, err := r.ensureOpen(fileID{segmentNumber, logFile}.getName())
 	return !errors.Is(err, fs.ErrNotExist)
@@ -126,7 +128,8 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 	}
 	for index := range pending {
 		if outcome := &pending[index]; slots.Contains(outcome.Header.ID.Slot) {
-			events = append(events, &locatedEvent{Event: new(frame.NewEvent(outcome, true)), pendingRows: outcome.Rows, hasInlineNames: true})
+			events = append(events,
+				&locatedEvent{Event: new(frame.NewEvent(outcome, true)), pendingRows: outcome.Rows, hasInlineNames: true})
 		}
 	}
 	events = mergeEvents(events)
@@ -188,7 +191,8 @@ func (r *recordReader) appendFileEvents(events []*locatedEvent, summary *frame.S
 // event replaces an earlier one of its kind, except that an event without rows keeps the earlier rows.
 func mergeEvents(events []*locatedEvent) []*locatedEvent {
 	slices.SortStableFunc(events, func(a, b *locatedEvent) int {
-		return cmp.Or(a.GetSavedID().Compare(b.GetSavedID()), cmp.Compare(codec.PackFlags(a.IsOutcome), codec.PackFlags(b.IsOutcome)))
+		return cmp.Or(a.GetSavedID().Compare(b.GetSavedID()),
+			cmp.Compare(codec.PackFlags(a.IsOutcome), codec.PackFlags(b.IsOutcome)))
 	})
 	merged := events[:0]
 	for _, event := range events {
@@ -211,7 +215,9 @@ func mergeEvents(events []*locatedEvent) []*locatedEvent {
 }
 
 // readRecords returns the readable records of slots. Events whose rows are stored once share them.
-func (r *recordReader) readRecords(slots frame.SlotRange, getDetail func(duty.Slot) rowDetail) (records []record.Record, err error) {
+func (r *recordReader) readRecords(
+	slots frame.SlotRange, getDetail func(duty.Slot) rowDetail,
+) (records []record.Record, err error) {
 	defer r.closeFiles()
 	events, err := r.readEvents(slots)
 	type rowsKey struct {

@@ -87,7 +87,8 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 			r.referencedFiles = addReferencedFiles(r.referencedFiles, &commit.Changes)
 		}
 	}
-	// Like a restored backup, a prefix of the history can use its lock. A gap can hide a fence that the lock must not lift.
+	// Like a restored backup, a prefix of the history can use its lock. A gap can hide a fence that the lock must not
+	// lift.
 	for index := range r.state.Locks {
 		r.state.Locks[index].IsConfirmed = r.state.Locks[index].IsConfirmed && !r.hasGap
 	}
@@ -107,7 +108,9 @@ func selectSummaries(checkpoint, newest *frame.Checkpoint) []frame.SegmentSummar
 	case checkpoint == nil || checkpoint.StoreID != newest.StoreID:
 		return nil
 	}
-	return slices.DeleteFunc(checkpoint.EarlierSegments, func(s frame.SegmentSummary) bool { return s.Slots.IsEmpty() || s.Slots.Last < newest.PrunedBefore })
+	return slices.DeleteFunc(checkpoint.EarlierSegments, func(s frame.SegmentSummary) bool {
+		return s.Slots.IsEmpty() || s.Slots.Last < newest.PrunedBefore
+	})
 }
 
 // readSegment summarizes a segment that no checkpoint lists, and returns the valid metadata in its log.
@@ -209,7 +212,8 @@ func (r *recovery) markDurable(published position) {
 	s.DurableLength = max(s.DurableLength, published.offset)
 }
 
-// listUnsyncedLogs returns the names of the logs with records that a kill may have left before the sync of their last frame.
+// listUnsyncedLogs returns the names of the logs with records that a kill may have left before the sync of their last
+// frame.
 func (r *recovery) listUnsyncedLogs() (names []string) {
 	for _, s := range r.catalog.segments {
 		if r.intactLengths[s] > s.DurableLength && !s.Slots.IsEmpty() {
@@ -220,8 +224,8 @@ func (r *recovery) listUnsyncedLogs() (names []string) {
 }
 
 // removeLeftovers deletes the segments without records that no later Open
-// needs. Each start creates a log, and a process in a crash loop does not live until Maintain. One log with invalid bytes
-// stays, to prove a history loss. An error is left to the first commit, which reports the state of the disk.
+// needs. Each start creates a log, and a process in a crash loop does not live until Maintain. One log with invalid
+// bytes stays, to prove a history loss. An error is left to the first commit, which reports the state of the disk.
 func (r *recovery) removeLeftovers(markedNumber uint64) {
 	for _, s := range slices.Clone(r.catalog.segments) {
 		_, isFromCheckpointOn := r.intactLengths[s]

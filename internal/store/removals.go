@@ -37,8 +37,9 @@ func (r *removalRecord) readFile() error {
 	return nil
 }
 
-// RecordRemovals makes the next start fence the validators of removed, until a commit has a MarkerGeneration of at least
-// generation, which must be positive. If their names cannot be written, it empties the marker, which fences all validators.
+// RecordRemovals makes the next start fence the validators of removed, until a commit has a MarkerGeneration of at
+// least generation, which must be positive. If their names cannot be written, it empties the marker, which fences all
+// validators.
 func (s *Store) RecordRemovals(generation uint64, removed record.Fence) error {
 	m, r := s.markers, &s.markers.removals
 	m.mutex.Lock()

@@ -45,7 +45,9 @@ func (r *recordReader) readRows(event *locatedEvent, detail rowDetail, selectRow
 	return rows, nil
 }
 
-func decodeFormat1Rows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
+func decodeFormat1Rows(
+	file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector,
+) (*record.Rows, error) {
 	rows, err := migration.DecodeFormat1Validators(file.readValidatorBlock(location))
 	if err == nil && detail == withDefinitions && (selectRows == nil || len(selectRows.selectAmong(rows.Validators)) > 0) {
 		rows.Definitions, err = migration.DecodeFormat1Definitions(file.readDetailBlock(location), rows.Validators)
@@ -66,7 +68,8 @@ func narrowRows(rows *record.Rows, detail rowDetail, selectRows rowSelector) *re
 	}
 	if selectRows != nil {
 		rowIndices := selectRows.selectAmong(rows.Validators)
-		narrowed.Validators, narrowed.Clusters = pickElements(rows.Validators, rowIndices), pickElements(narrowed.Clusters, rowIndices)
+		narrowed.Validators, narrowed.Clusters = pickElements(rows.Validators, rowIndices), pickElements(narrowed.Clusters,
+			rowIndices)
 		narrowed.Definitions = pickElements(narrowed.Definitions, rowIndices)
 	}
 	return narrowed
@@ -83,7 +86,9 @@ func pickElements[T any](column []T, indexes []int) (picked []T) {
 }
 
 // decodeRows reads rows of format 2 or 3. Besides checksums, its work is in proportion to the selected rows.
-func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
+func (r *recordReader) decodeRows(
+	file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector,
+) (*record.Rows, error) {
 	validators, rowCount, err := frame.DecodeValidators(file.readValidatorBlock(location))
 	if err != nil {
 		return nil, file.resolveBlockError(err, location.Offset, location.ValidatorLength)

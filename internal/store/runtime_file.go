@@ -38,7 +38,9 @@ func locateRuntimeFile(fileSystem vfs.FileSystem, dataDirectory string, options 
 	if err != nil {
 		return runtimeFile{}, fmt.Errorf("read boot ID: %w", err)
 	}
-	return runtimeFile{fileSystem, filepath.Join(directory, hashPath(dataDirectory)), hasSharedParent, sha256.Sum256([]byte(bootID))}, nil
+	return runtimeFile{
+		fileSystem, filepath.Join(directory, hashPath(dataDirectory)), hasSharedParent, sha256.Sum256([]byte(bootID)),
+	}, nil
 }
 
 func hashPath(path string) string {
@@ -103,8 +105,8 @@ func (f *runtimeFile) overwriteContent(content []byte) error {
 	return errors.Join(writer.WriteBuffers(0, codec.AppendChecksum(content, 0)), writer.Close())
 }
 
-// writeLength makes f a sparse file of length bytes. A full copy-on-write file system refuses even an overwrite, but can
-// still change a length.
+// writeLength makes f a sparse file of length bytes. A full copy-on-write file system refuses even an overwrite, but
+// can still change a length.
 func (f *runtimeFile) writeLength(length int64) error {
 	writer, err := f.openWriter()
 	if err != nil {

@@ -41,7 +41,9 @@ type stateSaver struct {
 }
 
 func newStateSaver(manifestSequence uint64) stateSaver {
-	return stateSaver{manifest: manifestWriter{syncedSequence: manifestSequence}, setDigests: map[*dutyset.Set]record.SetDigest{}}
+	return stateSaver{
+		manifest: manifestWriter{syncedSequence: manifestSequence}, setDigests: map[*dutyset.Set]record.SetDigest{},
+	}
 }
 
 // savedList is the content of a list file and its ID.
@@ -68,7 +70,10 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		err = errors.Join(err, s.removeUnusedFiles(state.Sets))
 	}
 	err = errors.Join(err, s.saveList(state))
-	m := manifest{headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed, StalledBranches: state.StalledBranches}
+	m := manifest{
+		headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed,
+		StalledBranches: state.StalledBranches,
+	}
 	m.MaxDrift = state.MaxDrift
 	m.HasRefutedClaim = state.HasRefutedClaim
 	var sets []stored.Set
@@ -82,7 +87,9 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 			set.Digest, hasFile = saver.manifest.findSyncedDigest(&set)
 		}
 		if hasFile {
-			m.Sets = append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.IsOfDowntime, duty.Root(set.Digest)})
+			m.Sets = append(m.Sets, manifestSet{
+				set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.IsOfDowntime, duty.Root(set.Digest),
+			})
 		}
 	}
 	err = errors.Join(err, s.saveKeyTables(state.List.Registry), s.copyLockableSets(sets))
@@ -101,7 +108,8 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		}
 	}
 	m.KeyTables = append(saver.keyTables.ListIDs(), saver.inheritedTableIDs...)
-	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m, s.withdrawalLength), s.removeUnusedFiles(sets))
+	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m, s.withdrawalLength),
+		s.removeUnusedFiles(sets))
 }
 
 func (s *Store) writeStateFile(name string, write func(io.Writer) error) error {
@@ -124,7 +132,8 @@ func (s *Store) saveList(state *stored.State) error {
 	}
 	list.id = record.ListID(s.directory.fileSystem.GenerateID() | 1)
 	err := s.writeStateFile(getListName(list.id), func(writer io.Writer) error {
-		header := codec.AppendUint64s(slices.Concat(list.SourceDigest[:], list.chain.GenesisValidatorsRoot[:]), uint64(list.chain.GenesisUnixSeconds), uint64(list.id))
+		header := codec.AppendUint64s(slices.Concat(list.SourceDigest[:], list.chain.GenesisValidatorsRoot[:]),
+			uint64(list.chain.GenesisUnixSeconds), uint64(list.id))
 		stream := &codec.Stream{Writer: writer}
 		_, stream.Err = writer.Write(codec.AppendChecksum(header, 0))
 		dutyset.WriteRegistry(stream, list.Registry)
@@ -157,7 +166,8 @@ func (s *Store) writeSetFile(name string, content []byte) error {
 	return s.writeStateFile(name, func(writer io.Writer) error { _, err := writer.Write(content); return err })
 }
 
-// removeUnusedFiles deletes the lists, sets and key tables that neither the saver, the manifest, sets nor the log refers to.
+// removeUnusedFiles deletes the lists, sets and key tables that neither the saver, the manifest, sets nor the log
+// refers to.
 func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 	saver := &s.saver
 	kept := []string{getListName(saver.list.id), getListName(saver.previousListID)}
@@ -171,7 +181,13 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 		for _, file := range s.shared.committedFiles {
 			kept = append(kept, file.getName())
 		}
-		tables := frame.Contents{KeyTables: slices.Concat(saver.keyTables.ListIDs(), saver.inheritedTableIDs, s.catalog.keyTables.getCurrent().ListIDs())}
+		tables := frame.Contents{
+			KeyTables: slices.Concat(
+				saver.keyTables.ListIDs(),
+				saver.inheritedTableIDs,
+				s.catalog.keyTables.getCurrent().ListIDs(),
+			),
+		}
 		for _, segment := range s.catalog.segments {
 			tables.IncludeContents(segment.Contents)
 		}
@@ -213,5 +229,6 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 // isStateFile reports whether name has the form of a list, a set or a key table. Other files are not the store's.
 func isStateFile(name string) bool {
 	extension := strings.TrimLeft(name, "0123456789abcdef")
-	return len(name)-len(extension) >= 16 && slices.Contains([]string{listExtension, setExtension, copyExtension, keyTableExtension}, extension)
+	return len(name)-len(extension) >= 16 &&
+		slices.Contains([]string{listExtension, setExtension, copyExtension, keyTableExtension}, extension)
 }

@@ -22,8 +22,12 @@ func TestFailedSaveKeepsTheSetOfTheSameRoot(t *testing.T) {
 		root             duty.Root
 		expectedSetCount int
 	}{
-		"full disk":               {func(operation memfs.Operation, _ string) bool { return operation == memfs.Write }, duty.Root{8}, 1},
-		"failing sync":            {func(operation memfs.Operation, _ string) bool { return operation == memfs.Sync }, duty.Root{8}, 1},
+		"full disk": {
+			func(operation memfs.Operation, _ string) bool { return operation == memfs.Write }, duty.Root{8}, 1,
+		},
+		"failing sync": {
+			func(operation memfs.Operation, _ string) bool { return operation == memfs.Sync }, duty.Root{8}, 1,
+		},
 		"no space for new files":  {failNewFiles, duty.Root{8}, 1},
 		"the same, after a reorg": {failNewFiles, duty.Root{9}, 0},
 	} {
@@ -89,7 +93,8 @@ func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
 			}
 			n.reopenStore()
 			sets := n.loadStart().Sets
-			requireEqual(t, "IsOrphaned of each set", [3]bool{sets[0].IsOrphaned, sets[1].IsOrphaned, sets[2].IsOrphaned}, [3]bool{false, true, test.isOrphaned})
+			requireEqual(t, "IsOrphaned of each set", [3]bool{sets[0].IsOrphaned, sets[1].IsOrphaned, sets[2].IsOrphaned},
+				[3]bool{false, true, test.isOrphaned})
 		})
 	}
 }
@@ -139,7 +144,8 @@ func TestSetThatIsLoadedAfterARemovalAndThenLockedGetsACopy(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 4)
 	state.List = newState(t, 3).List
 	digest := n.commitState(state).Sets[0].Digest
-	require.NoError(t, n.disk.RemoveFile(filepath.Join(testDataDir, getSetCopyName(digest)))) // Earlier releases write none.
+	require.NoError(t,
+		n.disk.RemoveFile(filepath.Join(testDataDir, getSetCopyName(digest)))) // Earlier releases write none.
 	n.reopenStore()
 	state = n.loadStart().State
 	require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{{LockID: record.LockID{Set: digest}}}}))

@@ -76,10 +76,13 @@ func (i *segmentIndex) mayLackCommit(summary *frame.SegmentSummary, slots frame.
 		if header.Slots.IsEmpty() {
 			continue
 		}
-		if hasGap && slots.Overlaps(frame.SlotRange{First: min(firstSlot, header.Slots.First), Last: max(firstSlot, header.Slots.Last)}) {
+		if hasGap && slots.Overlaps(frame.SlotRange{
+			First: min(firstSlot, header.Slots.First), Last: max(firstSlot, header.Slots.Last),
+		}) {
 			return true
 		}
 		firstSlot, hasGap = header.Slots.Last, false
 	}
-	return (hasGap || endOffset < summary.DurableLength) && slots.Overlaps(frame.SlotRange{First: firstSlot, Last: summary.Slots.Last})
+	return (hasGap || endOffset < summary.DurableLength) &&
+		slots.Overlaps(frame.SlotRange{First: firstSlot, Last: summary.Slots.Last})
 }

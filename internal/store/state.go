@@ -14,7 +14,8 @@ import (
 // fence can bar duties in the epoch after its LastEpoch.
 const fenceLifetimeEpochs = 2
 
-// coversHistoryLoss reports whether one of fences bars everything that a lost suffix of the history could have reserved.
+// coversHistoryLoss reports whether one of fences bars everything that a lost suffix of the history could have
+// reserved.
 func coversHistoryLoss(fences []record.Fence) bool {
 	return slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.IsGlobal() && !fence.IsDueOnly })
 }
@@ -23,9 +24,10 @@ func coversHistoryLoss(fences []record.Fence) bool {
 // A lock's exemption relies on the records from before the lock, and an inherited fence precedes some of those logs.
 func (s *Store) coversEarlierSegments(fences []record.Fence) bool {
 	return slices.ContainsFunc(fences, func(fence record.Fence) bool {
-		isInherited := fence.Clock != (record.FenceClock{}) && slices.ContainsFunc(s.inheritedFenceClocks, func(clock record.FenceClock) bool {
-			return clock.BootID == fence.Clock.BootID && clock.Counter == fence.Clock.Counter
-		})
+		isInherited := fence.Clock != (record.FenceClock{}) &&
+			slices.ContainsFunc(s.inheritedFenceClocks, func(clock record.FenceClock) bool {
+				return clock.BootID == fence.Clock.BootID && clock.Counter == fence.Clock.Counter
+			})
 		return coversHistoryLoss([]record.Fence{fence}) && fence.Exemption == (record.LockID{}) && !isInherited
 	})
 }
@@ -43,7 +45,8 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 	var newestEpoch duty.Epoch
 	for index := range metadata.Events {
 		newestEpoch = max(newestEpoch, metadata.Events[index].Header.Epoch)
-		// A duty has fired for a list that the store does not have yet, so the next start cannot tell which validators are new.
+		// A duty has fired for a list that the store does not have yet, so the next start cannot tell which validators are
+		// new.
 		if !metadata.Events[index].IsOutcome && state.ListOrigin == stored.ListNeverUsed {
 			state.ListOrigin = stored.ListUnknown
 		}
@@ -52,10 +55,13 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 		newestEpoch = max(newestEpoch, lock.Epoch)
 	}
 	firstEpoch := max(newestEpoch, fenceLifetimeEpochs) - fenceLifetimeEpochs
-	state.Fences = record.MergeFences(slices.DeleteFunc(state.Fences, func(fence record.Fence) bool { return fence.LastEpoch < firstEpoch }), metadata.Fences)
+	state.Fences = record.MergeFences(slices.DeleteFunc(state.Fences, func(fence record.Fence) bool {
+		return fence.LastEpoch < firstEpoch
+	}), metadata.Fences)
 	state.Locks = slices.DeleteFunc(state.Locks, func(lock record.Lock) bool { return lock.Epoch < firstEpoch })
 	for _, lock := range metadata.Locks {
-		if index := slices.IndexFunc(state.Locks, func(other record.Lock) bool { return other.LockID == lock.LockID }); index < 0 {
+		index := slices.IndexFunc(state.Locks, func(other record.Lock) bool { return other.LockID == lock.LockID })
+		if index < 0 {
 			state.Locks = append(state.Locks, lock)
 		} else if lock.IsConfirmed {
 			state.Locks[index] = lock
@@ -64,7 +70,8 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 	if metadata.List != 0 {
 		state.List, state.ListOrigin = metadata.List, stored.ListLoaded
 	}
-	state.Earliest, state.UnreportedSince = cmp.Or(metadata.Earliest, state.Earliest), cmp.Or(metadata.UnreportedSince, state.UnreportedSince)
+	state.Earliest, state.UnreportedSince = cmp.Or(metadata.Earliest, state.Earliest), cmp.Or(metadata.UnreportedSince,
+		state.UnreportedSince)
 	state.CompleteSince = cmp.Or(metadata.CompleteSince, state.CompleteSince)
 	if len(metadata.CompleteRanges) > 0 {
 		state.CompleteRanges = metadata.CompleteRanges

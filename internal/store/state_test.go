@@ -21,8 +21,10 @@ import (
 )
 
 func newTestSpec() *duty.ChainSpec {
-	return &duty.ChainSpec{GenesisTime: getSlotStart(0), GenesisValidatorsRoot: newTestChain().GenesisValidatorsRoot, SlotDuration: 12 * time.Second,
-		SlotsPerEpoch: testSlotsPerEpoch, GloasForkEpoch: duty.FarFutureEpoch, Offsets: [duty.TypeCount]time.Duration{duty.Attester: 4 * time.Second}}
+	return &duty.ChainSpec{GenesisTime: getSlotStart(0), GenesisValidatorsRoot: newTestChain().GenesisValidatorsRoot,
+		SlotDuration:  12 * time.Second,
+		SlotsPerEpoch: testSlotsPerEpoch, GloasForkEpoch: duty.FarFutureEpoch,
+		Offsets: [duty.TypeCount]time.Duration{duty.Attester: 4 * time.Second}}
 }
 
 // newState returns a list of the validators of newRows, and an attester set in which they attest in turn.
@@ -31,8 +33,10 @@ func newState(t testing.TB, validatorCount int) stored.State {
 	var validators []duty.Validator
 	var lookups []dutyset.LookupRow
 	for index, definition := range definitions {
-		validators = append(validators, duty.Validator{PublicKey: definition.PublicKey, Cluster: []string{"even", "odd"}[index%2]})
-		lookups = append(lookups, dutyset.LookupRow{Index: definition.ValidatorIndex, PublicKey: definition.PublicKey, ExitEpoch: duty.FarFutureEpoch})
+		validators = append(validators,
+			duty.Validator{PublicKey: definition.PublicKey, Cluster: []string{"even", "odd"}[index%2]})
+		lookups = append(lookups,
+			dutyset.LookupRow{Index: definition.ValidatorIndex, PublicKey: definition.PublicKey, ExitEpoch: duty.FarFutureEpoch})
 	}
 	registry, err := dutyset.NewRegistry(validators)
 	require.NoError(t, err)
@@ -44,7 +48,8 @@ func newState(t testing.TB, validatorCount int) stored.State {
 	}
 	set, err := builder.BuildSet(duty.Root{7})
 	require.NoError(t, err)
-	return stored.State{Spec: newTestSpec(), IsSpecConfirmed: true, HeadSlot: 3, List: stored.List{Registry: registry, SourceDigest: [32]byte{9}},
+	return stored.State{Spec: newTestSpec(), IsSpecConfirmed: true, HeadSlot: 3,
+		List: stored.List{Registry: registry, SourceDigest: [32]byte{9}},
 		Sets: []stored.Set{{Endpoint: dutyset.AttesterEndpoint, Root: duty.Root{8}, IsFinal: true, Duties: set}}}
 }
 
@@ -63,7 +68,9 @@ func (n *testNode) loadStart() stored.Start {
 }
 
 func (n *testNode) listFiles(extension string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.disk.TakeSnapshot(testDataDir))), func(name string) bool { return filepath.Ext(name) != extension })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.disk.TakeSnapshot(testDataDir))), func(name string) bool {
+		return filepath.Ext(name) != extension
+	})
 }
 
 func requireSameState(t *testing.T, actual, expected stored.State) {
@@ -73,7 +80,8 @@ func requireSameState(t *testing.T, actual, expected stored.State) {
 		values := []any{state.Spec, state.IsSpecConfirmed, state.HeadSlot, state.List.SourceDigest, indices, clusters}
 		values = append(values, slices.Concat(slices.Collect(publicKeys.ListRuns())...))
 		for _, set := range state.Sets {
-			values = append(values, set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.IsOfDowntime, set.Duties.Encode())
+			values = append(values, set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.IsOfDowntime,
+				set.Duties.Encode())
 		}
 		return values
 	}
@@ -83,20 +91,35 @@ func requireSameState(t *testing.T, actual, expected stored.State) {
 func TestStartLoadsWhatWasDurableAtAPowerLoss(t *testing.T) {
 	for seed := range uint64(20) {
 		n, state := newMemoryNode(t, seed), newState(t, 100)
-		state.Sets = append(state.Sets, stored.Set{Epoch: 1, IsOrphaned: true, IsOfDowntime: true, Duties: state.Sets[0].Duties.ReplaceDependentRoot(duty.Root{1})})
+		state.Sets = append(state.Sets, stored.Set{
+			Epoch: 1, IsOrphaned: true, IsOfDowntime: true, Duties: state.Sets[0].Duties.ReplaceDependentRoot(duty.Root{1}),
+		})
 		result := n.commitState(state)
 		lock := record.LockID{Set: result.Sets[0].Digest, Offset: 4 * time.Second}
-		fences := []record.Fence{{DueBefore: getSlotStart(1), IsDueOnly: true, PermittedRoot: duty.Root{7}, PermitsAnyRoot: true, IsHandover: true, Exemption: lock, Clock: record.FenceClock{BootID: 1 << 63, ClockID: -4, Counter: -5}}}
-		require.NoError(t, n.Commit(record.Commit{Fences: fences, Locks: []record.Lock{{LockID: lock}}, Earliest: getSlotStart(2)}))
+		fences := []record.Fence{
+			{
+				DueBefore:      getSlotStart(1),
+				IsDueOnly:      true,
+				PermittedRoot:  duty.Root{7},
+				PermitsAnyRoot: true,
+				IsHandover:     true,
+				Exemption:      lock,
+				Clock:          record.FenceClock{BootID: 1 << 63, ClockID: -4, Counter: -5},
+			},
+		}
+		require.NoError(t,
+			n.Commit(record.Commit{Fences: fences, Locks: []record.Lock{{LockID: lock}}, Earliest: getSlotStart(2)}))
 		require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{{LockID: lock, IsConfirmed: true}}}))
 		for range 2 { // The second start reads the commits' content from a checkpoint.
 			n.disk.LosePower()
 			n.reopenStore()
 			start := n.loadStart()
 			requireSameState(t, start.State, state)
-			requireEqual(t, "start", []any{start.ListOrigin, start.ListID, start.LastEarliest, start.Fences, start.Sets[0].Digest, start.Marker},
+			requireEqual(t, "start",
+				[]any{start.ListOrigin, start.ListID, start.LastEarliest, start.Fences, start.Sets[0].Digest, start.Marker},
 				[]any{stored.ListLoaded, result.ListID, getSlotStart(2), fences, lock.Set, stored.Marker{}})
-			requireEqual(t, "locks", start.Locks, []stored.LoadedLock{{Lock: record.Lock{LockID: lock, IsConfirmed: true}, Duties: start.Sets[0].Duties}})
+			requireEqual(t, "locks", start.Locks,
+				[]stored.LoadedLock{{Lock: record.Lock{LockID: lock, IsConfirmed: true}, Duties: start.Sets[0].Duties}})
 			require.NoError(t, n.Commit(newCommit()))
 		}
 	}
@@ -139,7 +162,8 @@ func TestListCountsOnlyOnceItIsCommitted(t *testing.T) {
 	requireEqual(t, "number of lists", len(n.listFiles(listExtension)), 3)
 	n.reopenStore()
 	start := n.loadStart()
-	requireEqual(t, "validators of the list and duties of the set", []int{start.List.Registry.GetValidatorCount(), start.Sets[0].Duties.GetDutyCount()}, []int{2, 2})
+	requireEqual(t, "validators of the list and duties of the set",
+		[]int{start.List.Registry.GetValidatorCount(), start.Sets[0].Duties.GetDutyCount()}, []int{2, 2})
 }
 
 func TestLockKeepsItsSetAndBindsUnlistedValidators(t *testing.T) {
@@ -149,7 +173,8 @@ func TestLockKeepsItsSetAndBindsUnlistedValidators(t *testing.T) {
 	n.commitState(newState(t, 2))
 	n.reopenStore()
 	start := n.loadStart()
-	requireEqual(t, "lock", []any{start.Locks[0].Duties.GetDutyCount(), start.Locks[0].Unlisted}, []any{2, []duty.ValidatorIndex{20}})
+	requireEqual(t, "lock", []any{start.Locks[0].Duties.GetDutyCount(), start.Locks[0].Unlisted},
+		[]any{2, []duty.ValidatorIndex{20}})
 	n.fireSlots(3*testSlotsPerEpoch, 3*testSlotsPerEpoch)
 	require.NoError(t, n.SaveState(start.State).Err)
 	requireEqual(t, "number of sets once the lock has expired", len(n.listFiles(setExtension)), 1)
@@ -159,7 +184,8 @@ func TestLockAfterACorruptCommitExemptsNothing(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	require.NoError(t, n.Commit(newCommit()))
 	fenceOffset := n.active.length
-	require.NoError(t, errors.Join(n.Commit(newFenceCommit(1)), n.Commit(record.Commit{Locks: []record.Lock{{IsConfirmed: true}}})))
+	require.NoError(t,
+		errors.Join(n.Commit(newFenceCommit(1)), n.Commit(record.Commit{Locks: []record.Lock{{IsConfirmed: true}}})))
 	snapshot := n.disk.TakeSnapshot(testDataDir)
 	snapshot["0000000002.log"][fenceOffset] ^= 1
 	n.disk.RestoreSnapshot(testDataDir, snapshot)
@@ -178,7 +204,8 @@ func TestLockBeforeATornCommitExemptsAfterAReboot(t *testing.T) {
 	n.disk.RestoreSnapshot(testRuntimeDir, nil)
 	n.reopenStore()
 	start := n.loadStart()
-	requireEqual(t, "loss and locks", []any{start.HistoryLoss, start.Locks}, []any{lossCorrupt, []stored.LoadedLock{{Lock: lock}}})
+	requireEqual(t, "loss and locks", []any{start.HistoryLoss, start.Locks},
+		[]any{lossCorrupt, []stored.LoadedLock{{Lock: lock}}})
 }
 
 func TestDamagedStateIsLeftOut(t *testing.T) {
@@ -194,7 +221,8 @@ func TestDamagedStateIsLeftOut(t *testing.T) {
 				n.reopenWithCurrentMarker()
 				start := n.loadStart()
 				extension := filepath.Ext(name)
-				requireEqual(t, name+": loss, list, spec and sets", []any{start.HistoryLoss, start.ListOrigin == stored.ListLoaded, start.Spec != nil, len(start.Sets) > 0},
+				requireEqual(t, name+": loss, list, spec and sets",
+					[]any{start.HistoryLoss, start.ListOrigin == stored.ListLoaded, start.Spec != nil, len(start.Sets) > 0},
 					[]any{"", extension != listExtension, extension != ".1", extension != listExtension && extension != ".1"})
 				n.commitState(state)
 				expected := n.fireSlots(1, 1)
@@ -211,7 +239,8 @@ func TestFailedSaveReportsNothingAsDurable(t *testing.T) {
 	for _, operation := range []memfs.Operation{memfs.OpenWriter, memfs.Write, memfs.Sync} {
 		n, state := newMemoryNode(t, 1), newState(t, 3)
 		n.failOperation(operation, syscall.ENOSPC)
-		if result := n.SaveState(state); !errors.Is(result.Err, syscall.ENOSPC) || result.ListID != 0 || len(result.Sets) > 0 {
+		result := n.SaveState(state)
+		if !errors.Is(result.Err, syscall.ENOSPC) || result.ListID != 0 || len(result.Sets) > 0 {
 			t.Fatalf("SaveState = %+v, expected only ENOSPC", result)
 		}
 		n.disk.SetHook(nil)
@@ -235,7 +264,9 @@ func TestCancellationEndsLoad(t *testing.T) {
 func TestRecordsKeepTheirNamesAcrossListChanges(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	var expected []duty.Event
-	for index, test := range []struct{ validatorCount, expectedTableCount int }{{1000, 1}, {1001, 2}, {1002, 3}, {900, 3}, {1100, 4}, {10, 5}} {
+	for index, test := range []struct{ validatorCount, expectedTableCount int }{
+		{1000, 1}, {1001, 2}, {1002, 3}, {900, 3}, {1100, 4}, {10, 5},
+	} {
 		slot := duty.Slot(index)
 		preparedEarlier := newRecord(slot, duty.Proposer, newRows(slot, test.validatorCount))
 		n.PrepareRows(preparedEarlier.Rows)

@@ -212,7 +212,8 @@ func (s *Store) runWriter(write func() error) error {
 
 // FillStatus sets the fields of status that describe the files. It performs no I/O.
 func (s *Store) FillStatus(status *duty.StoreStatus) {
-	status.SizeBytes, status.FreeBytes, status.IsMarkerOnDisk = s.catalog.getSize()+s.stateSize.Load(), s.freeBytes.Load(), s.isMarkerOnDisk.Load()
+	status.SizeBytes, status.FreeBytes, status.IsMarkerOnDisk = s.catalog.getSize()+
+		s.stateSize.Load(), s.freeBytes.Load(), s.isMarkerOnDisk.Load()
 }
 
 // measureVolumes keeps the earlier values of a directory that does not exist yet.
@@ -230,7 +231,8 @@ func (s *Store) Close() error {
 	s.writers.Lock()
 	defer s.writers.Unlock()
 	s.isClosed.Store(true)
-	err := errors.Join(s.active.closeFile(), s.shared.nextLog.closeFile(), s.shared.sealedLog.closeFile(), s.markers.closeFiles(), s.directory.releaseLock())
+	err := errors.Join(s.active.closeFile(), s.shared.nextLog.closeFile(), s.shared.sealedLog.closeFile(),
+		s.markers.closeFiles(), s.directory.releaseLock())
 	s.active, s.shared.nextLog, s.shared.sealedLog = nil, nil, nil
 	return err
 }

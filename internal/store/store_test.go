@@ -83,7 +83,8 @@ func TestCommitDoesNotWaitForAnotherWriter(t *testing.T) {
 			n.reopenStore()
 			events, err := n.loadEvents(0)
 			require.NoError(t, err)
-			requireEqual(t, "history", slices.DeleteFunc(events, func(event duty.Event) bool { return event.Status == duty.Missed }), expected)
+			requireEqual(t, "history",
+				slices.DeleteFunc(events, func(event duty.Event) bool { return event.Status == duty.Missed }), expected)
 		})
 	}
 }
@@ -103,11 +104,15 @@ func TestPowerLossLeavesOnlyTheLastCommitUnconfirmed(t *testing.T) {
 func TestOutcomeOfARecordSavedAheadGivesItsIDAndRows(t *testing.T) {
 	n, ahead := newMemoryNode(t, 1), newRecord(5, duty.Attester, newRows(5, 3))
 	fired, staleNextLog := newFiredOutcome(ahead), newRecord(5, duty.Proposer, newRows(5, 1))
-	ahead.Header.ID.Sequence, staleNextLog.Header.ID.Sequence, ahead.IsAhead, staleNextLog.IsAhead = 1<<31+1, 1<<31, true, true
+	ahead.Header.ID.Sequence, staleNextLog.Header.ID.Sequence, ahead.IsAhead, staleNextLog.IsAhead = 1<<31+
+		1, 1<<31, true, true
 	fired.SavedAs, fired.Rows = ahead.Header.ID, newRows(5, 2)
-	require.NoError(t, errors.Join(n.Commit(newCommit(staleNextLog, ahead)), n.Commit(record.Commit{Outcomes: []record.Record{fired}})))
+	require.NoError(t,
+		errors.Join(n.Commit(newCommit(staleNextLog, ahead)), n.Commit(record.Commit{Outcomes: []record.Record{fired}})))
 	n.reopenStore()
-	n.requireCompleteHistory([]duty.Event{convertToEvent(fired.Header, fired.Rows), convertToEvent(staleNextLog.Header, staleNextLog.Rows)})
+	n.requireCompleteHistory([]duty.Event{
+		convertToEvent(fired.Header, fired.Rows), convertToEvent(staleNextLog.Header, staleNextLog.Rows),
+	})
 	records, err := n.ReadSlot(5)
 	require.NoError(t, err)
 	requireEqual(t, "IsAhead", []bool{records[0].IsAhead, records[1].IsAhead}, []bool{false, true})
@@ -127,7 +132,8 @@ func TestRebindKeepsTheHistory(t *testing.T) {
 		n.reopenStore()
 		n.requireCompleteHistory(append(earlier, convertToEvent(kept.Header, kept.Rows)))
 		start := n.loadStart()
-		requireEqual(t, "start", []any{start.Chain, start.Spec == nil, start.ListOrigin, len(start.Sets)}, []any{rebind.Chain, true, stored.ListUnknown, 0})
+		requireEqual(t, "start", []any{start.Chain, start.Spec == nil, start.ListOrigin, len(start.Sets)},
+			[]any{rebind.Chain, true, stored.ListUnknown, 0})
 		require.NoError(t, n.Maintain(0))
 	}
 }
@@ -157,8 +163,14 @@ func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
 	}
 	missed.IsDurable = true
 	expected := []record.Record{missed,
-		{Header: fired.Header, IsDurable: true, Rows: &record.Rows{Validators: attester.Rows.Validators, Clusters: attester.Rows.Clusters}},
-		{Header: aggregator.Header, IsDurable: true, Rows: &record.Rows{Validators: aggregator.Rows.Validators, Clusters: aggregator.Rows.Clusters}}}
+		{
+			Header: fired.Header, IsDurable: true,
+			Rows: &record.Rows{Validators: attester.Rows.Validators, Clusters: attester.Rows.Clusters},
+		},
+		{
+			Header: aggregator.Header, IsDurable: true,
+			Rows: &record.Rows{Validators: aggregator.Rows.Validators, Clusters: aggregator.Rows.Clusters},
+		}}
 	for range 2 {
 		records, err := n.ReadSlot(5)
 		require.NoError(t, err)

@@ -48,7 +48,8 @@ func (s *Store) removeImportedFiles() error {
 	if !hasImportedFiles {
 		return nil
 	}
-	err := errors.Join(ignoreMissing(s.listRecord.fileSystem.RemoveFile(s.listRecord.path)), s.directory.removeFile(lookupCacheName))
+	err := errors.Join(ignoreMissing(s.listRecord.fileSystem.RemoveFile(s.listRecord.path)),
+		s.directory.removeFile(lookupCacheName))
 	s.catalog.runLocked(func() { s.shared.hasImportedFiles = err != nil })
 	return err
 }

@@ -12,8 +12,9 @@ import (
 	"bifrost.internal/dutyd/internal/store/codec"
 )
 
-// verifyStore checks the checksums of the logs, and of each file that they or the manifest refer to. It returns an error
-// for each corrupt file. A pruned log and the gaps of a partial copy are no corruption. No process may write to directory.
+// verifyStore checks the checksums of the logs, and of each file that they or the manifest refer to. It returns an
+// error for each corrupt file. A pruned log and the gaps of a partial copy are no corruption. No process may write to
+// directory.
 func verifyStore(directory *dataDirectory) error {
 	c := &catalog{directory: directory}
 	recovered, err := recoverCatalog(c)
@@ -46,7 +47,8 @@ func verifyStore(directory *dataDirectory) error {
 	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrPartialCopy) })...)
 }
 
-// verifyLog checks the durable frames of s. In the newest log, a last frame that a power loss has torn counts as corrupt.
+// verifyLog checks the durable frames of s. In the newest log, a last frame that a power loss has torn counts as
+// corrupt.
 func (r *recovery) verifyLog(s *segment) error {
 	_, index, err := r.catalog.loadIndex(s)
 	if err != nil {

@@ -7,9 +7,9 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// withdrawalExtension ends the name of a runtime file whose length names the manifest's sets that have since gone out of use.
-// Bit 0 is the manifest's parity, and each further bit stands for one of its sets in use, in their order. The save
-// that replaces the manifest can fail or hang, and a start in an outage would then fire the orphan's duties.
+// withdrawalExtension ends the name of a runtime file whose length names the manifest's sets that have since gone out
+// of use. Bit 0 is the manifest's parity, and each further bit stands for one of its sets in use, in their order. The
+// save that replaces the manifest can fail or hang, and a start in an outage would then fire the orphan's duties.
 const withdrawalExtension = ".withdrawn"
 
 // getParity returns bit 0 of the withdrawals that refer to m.
@@ -23,7 +23,9 @@ func (m *manifest) getParity() int64 {
 // saveWithdrawal precedes the save of sets. It writes nothing while the manifest's roots stay in use.
 func (s *Store) saveWithdrawal(sets []stored.Set) error {
 	var length int64
-	synced := slices.DeleteFunc(slices.Clone(s.saver.manifest.syncedSets), func(set manifestSet) bool { return set.IsOrphaned })
+	synced := slices.DeleteFunc(slices.Clone(s.saver.manifest.syncedSets), func(set manifestSet) bool {
+		return set.IsOrphaned
+	})
 	for index, old := range synced {
 		hasSameDuties := func(set stored.Set) bool { return set.Endpoint == old.Endpoint && set.Epoch == old.Epoch }
 		isInUse := func(set stored.Set) bool { return hasSameDuties(set) && set.Root == old.Root && !set.IsOrphaned }

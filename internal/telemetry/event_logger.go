@@ -87,7 +87,8 @@ func (l *eventLogger) logSummary() {
 	if len(s.missedByReason) > 0 || s.unconfirmedCount > 0 {
 		level = slog.LevelWarn
 	}
-	l.logger.Log(context.Background(), level, "epoch summary", "epoch", uint64(s.lastEpoch), "epoch_count", uint64(s.lastEpoch-s.firstEpoch)+1,
+	l.logger.Log(context.Background(), level, "epoch summary", "epoch", uint64(s.lastEpoch), "epoch_count",
+		uint64(s.lastEpoch-s.firstEpoch)+1,
 		"slot_count", s.slotCount, groupCounts("fired", s.firedByType), groupCounts("missed", s.missedByReason),
 		"late", s.lateCount, "unverified", s.unverifiedCount, "unconfirmed", s.unconfirmedCount,
 		"max_lag", s.maxLag, "max_sync_duration", s.maxSyncDuration)
@@ -105,7 +106,8 @@ func (l *eventLogger) logProposal(published *record.Record, validator duty.Valid
 	event, level := &published.Header, slog.LevelInfo
 	attributes := []any{"slot", uint64(event.Slot), "validator", uint64(validator), "due_at", event.DueAt}
 	if event.Status == duty.Fired {
-		attributes = append(attributes, "fired_at", event.FiredAt, "lag", published.Lag, "late", published.IsLate(), "verified", event.Verified)
+		attributes = append(attributes, "fired_at", event.FiredAt, "lag", published.Lag, "late", published.IsLate(),
+			"verified", event.Verified)
 	} else {
 		level = slog.LevelError
 		attributes = append(attributes, "reason", event.Reason, "voided", event.Voided)

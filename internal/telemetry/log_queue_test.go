@@ -14,7 +14,8 @@ func TestFullLogQueueDropsRecordsAndReportsTheirNumber(t *testing.T) {
 		logger.WithGroup("group").With("key", 1).Info("message")
 	}
 	queue.Start()()
-	if count := strings.Count(output.String(), "msg=message group.key=1"); count != maxQueuedLogRecords || !strings.HasSuffix(output.String(), "count=3\n") {
+	count := strings.Count(output.String(), "msg=message group.key=1")
+	if count != maxQueuedLogRecords || !strings.HasSuffix(output.String(), "count=3\n") {
 		t.Errorf("%d records, expected %d and a last one with the dropped count", count, maxQueuedLogRecords)
 	}
 }

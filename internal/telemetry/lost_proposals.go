@@ -27,7 +27,8 @@ func (l *lostProposals) observeDuty(event *record.Record) {
 	}
 }
 
-// hasUnknownProposer is false for an event that stands only for added validators, or that an earlier process has counted.
+// hasUnknownProposer is false for an event that stands only for added validators, or that an earlier process has
+// counted.
 func (l *lostProposals) hasUnknownProposer(event *record.Record) bool {
 	header := &event.Header
 	if event.IsRepublished || header.Reason == duty.ReasonHistoryUnknown {
@@ -50,7 +51,8 @@ func (t *Telemetry) ReportLostProposals(queryDuties func(duty.Type, duty.Slot) d
 	}
 }
 
-// observeLostProposal takes a miss whose proposer has become known since. If it is republished, an earlier process can have logged it.
+// observeLostProposal takes a miss whose proposer has become known since. If it is republished, an earlier process can
+// have logged it.
 func (t *Telemetry) observeLostProposal(event *record.Record) {
 	if delete(t.lostProposals.unresolvedSlots, event.Header.Slot); event.IsRepublished {
 		t.metrics.lostProposals.WithLabelValues().Inc()
@@ -61,5 +63,6 @@ func (t *Telemetry) observeLostProposal(event *record.Record) {
 
 func (t *Telemetry) reportLostProposal(slot duty.Slot, validator duty.ValidatorIndex, root duty.Root) {
 	t.metrics.lostProposals.WithLabelValues().Inc()
-	t.logger.Error("proposal missed", "slot", uint64(slot), "validator", uint64(validator), "reason", duty.ReasonUnresolved, "dependent_root", root)
+	t.logger.Error("proposal missed", "slot", uint64(slot), "validator", uint64(validator), "reason",
+		duty.ReasonUnresolved, "dependent_root", root)
 }

@@ -27,18 +27,27 @@ func newMetrics(status *statusCollector) *metrics {
 	m := &metrics{collectors: []prometheus.Collector{status}}
 	m.slots = m.addCounter("dutyd_slots_total", "Published slot events.")
 	m.fired = m.addCounter("dutyd_duties_fired_total", "Duties that fired.", "type")
-	m.late = m.addCounter("dutyd_duties_late_total", "Fired duties that resolved after their due time or fired over 100 ms after it.", "type")
-	m.unverified = m.addCounter("dutyd_duties_unverified_total", "Fired duties whose dependent root the upstreams did not confirm.", "type")
-	m.missed = m.addCounter("dutyd_duties_missed_total", "Duties that did not fire. A slot whose duties never resolved counts as one.", "type", "reason")
-	m.unconfirmed = m.addCounter("dutyd_duties_unconfirmed_total", "Duties that were saved ahead, and whose outcome is not stored.", "type")
-	m.lostProposals = m.addCounter("dutyd_proposals_lost_unresolved_total", "Managed proposals of slots that were missed as unresolved, counted once their epoch resolves.")
+	m.late = m.addCounter("dutyd_duties_late_total",
+		"Fired duties that resolved after their due time or fired over 100 ms after it.", "type")
+	m.unverified = m.addCounter("dutyd_duties_unverified_total",
+		"Fired duties whose dependent root the upstreams did not confirm.", "type")
+	m.missed = m.addCounter("dutyd_duties_missed_total",
+		"Duties that did not fire. A slot whose duties never resolved counts as one.", "type", "reason")
+	m.unconfirmed = m.addCounter("dutyd_duties_unconfirmed_total",
+		"Duties that were saved ahead, and whose outcome is not stored.", "type")
+	m.lostProposals = m.addCounter("dutyd_proposals_lost_unresolved_total",
+		"Managed proposals of slots that were missed as unresolved, counted once their epoch resolves.")
 	m.unknownProposers = m.addCounter("dutyd_proposer_unknown_slots_total",
 		"Slots that ended with an unknown proposer, in an outage or in a gap.")
 	m.rootChanges = m.addCounter("dutyd_dependent_root_changes_total", "Resolved duty sets that a reorg replaced.", "type")
-	m.requests = m.addCounter("dutyd_upstream_requests_total", "Completed upstream requests, retries and hedges included.", "upstream", "kind", "result")
-	m.firingLag = m.addHistogram("dutyd_firing_lag_seconds", "Time from the due time until the record was durable, per fired event.", latencyBuckets, "type")
-	m.syncDuration = m.addHistogram("dutyd_store_sync_duration_seconds", "Time to write and sync a record, per duty event.", latencyBuckets)
-	m.requestDuration = m.addHistogram("dutyd_upstream_request_duration_seconds", "Duration of successful upstream requests.", requestBuckets, "upstream", "kind")
+	m.requests = m.addCounter("dutyd_upstream_requests_total", "Completed upstream requests, retries and hedges included.",
+		"upstream", "kind", "result")
+	m.firingLag = m.addHistogram("dutyd_firing_lag_seconds",
+		"Time from the due time until the record was durable, per fired event.", latencyBuckets, "type")
+	m.syncDuration = m.addHistogram("dutyd_store_sync_duration_seconds",
+		"Time to write and sync a record, per duty event.", latencyBuckets)
+	m.requestDuration = m.addHistogram("dutyd_upstream_request_duration_seconds",
+		"Duration of successful upstream requests.", requestBuckets, "upstream", "kind")
 	m.initializeSeries()
 	return m
 }
@@ -50,7 +59,8 @@ func (m *metrics) initializeSeries() {
 	m.unknownProposers.WithLabelValues()
 	missedReasons := []duty.Reason{
 		duty.ReasonDeadline, duty.ReasonUnresolved, duty.ReasonAlreadyFired, duty.ReasonStoreError,
-		duty.ReasonHistoryUnknown, duty.ReasonReorg, duty.ReasonCancelled, duty.ReasonEpochLocked, duty.ReasonDowntime, duty.ReasonUnknownValidator,
+		duty.ReasonHistoryUnknown, duty.ReasonReorg, duty.ReasonCancelled, duty.ReasonEpochLocked, duty.ReasonDowntime,
+		duty.ReasonUnknownValidator,
 	}
 	for dutyType := range duty.TypeCount {
 		for _, counter := range []*prometheus.CounterVec{m.fired, m.late, m.unverified, m.unconfirmed, m.rootChanges} {

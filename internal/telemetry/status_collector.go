@@ -38,11 +38,12 @@ func newStatusCollector(getStatus func() duty.NodeStatus) *statusCollector {
 func (c *statusCollector) addNodeGauges() {
 	c.addGauge("dutyd_ready", "1 if the node can fire all of its duties.",
 		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Ready) })
-	c.addGaugeVector("dutyd_warning", "1 while the status has a warning of this kind.", func(s *duty.NodeStatus, emit emitFunc) {
-		for _, kind := range warningKinds {
-			emit(convertBoolToGauge(len(listWarningMessages(s, kind)) > 0), string(kind))
-		}
-	}, "kind")
+	c.addGaugeVector("dutyd_warning", "1 while the status has a warning of this kind.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			for _, kind := range warningKinds {
+				emit(convertBoolToGauge(len(listWarningMessages(s, kind)) > 0), string(kind))
+			}
+		}, "kind")
 	c.addGauge("dutyd_slot", "Slot in progress.",
 		func(s *duty.NodeStatus) float64 { return float64(s.Slot) })
 	c.addGauge("dutyd_epoch_progress_ratio", "Fraction of the current epoch's slots that have ended.", getEpochProgress)
@@ -50,7 +51,8 @@ func (c *statusCollector) addNodeGauges() {
 		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.FaultInjection) })
 	c.addGauge("dutyd_subscribers", "Open subscriptions.",
 		func(s *duty.NodeStatus) float64 { return float64(len(s.Subscribers)) })
-	c.addGauge("dutyd_subscriber_max_lag_slots", "Lag of the slowest subscriber. One that requests only past slots has none.", getMaxSubscriberLag)
+	c.addGauge("dutyd_subscriber_max_lag_slots",
+		"Lag of the slowest subscriber. One that requests only past slots has none.", getMaxSubscriberLag)
 }
 
 func (c *statusCollector) addStoreGauges() {
@@ -67,27 +69,34 @@ func (c *statusCollector) addStoreGauges() {
 }
 
 func (c *statusCollector) addDutyGauges() {
-	c.addGaugeVector("dutyd_validators", "Managed validators, by state on the chain.", func(s *duty.NodeStatus, emit emitFunc) {
-		emit(float64(s.Validators.Active), "active")
-		emit(float64(s.Validators.Pending), "pending")
-		emit(float64(s.Validators.Exited), "exited")
-		emit(float64(s.Validators.Unknown), "unknown")
-	}, "state")
-	c.addGaugeVector("dutyd_epoch_resolved", "1 if queries for the type and epoch are answered. Absent while the chain has not determined the duties.",
+	c.addGaugeVector("dutyd_validators", "Managed validators, by state on the chain.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			emit(float64(s.Validators.Active), "active")
+			emit(float64(s.Validators.Pending), "pending")
+			emit(float64(s.Validators.Exited), "exited")
+			emit(float64(s.Validators.Unknown), "unknown")
+		}, "state")
+	c.addGaugeVector("dutyd_epoch_resolved",
+		"1 if queries for the type and epoch are answered. Absent while the chain has not determined the duties.",
 		collectResolvedEpochs, "type", "epoch")
-	c.addRootGauge("dutyd_dependent_root_info", "Always 1. The labels hold the root under which the current epoch's attestations fire.", duty.Attester)
-	c.addRootGauge("dutyd_proposer_root_info", "Always 1. The labels hold the root of the current epoch's proposals, which is an epoch newer before Fulu.", duty.Proposer)
-	c.addGaugeVector("dutyd_duty_type_ready", "1 if the node can fire the type's duties, apart from those of fenced additions.",
+	c.addRootGauge("dutyd_dependent_root_info",
+		"Always 1. The labels hold the root under which the current epoch's attestations fire.", duty.Attester)
+	c.addRootGauge("dutyd_proposer_root_info",
+		"Always 1. The labels hold the root of the current epoch's proposals, which is an epoch newer before Fulu.",
+		duty.Proposer)
+	c.addGaugeVector("dutyd_duty_type_ready",
+		"1 if the node can fire the type's duties, apart from those of fenced additions.",
 		func(s *duty.NodeStatus, emit emitFunc) {
 			for dutyType := range duty.TypeCount {
 				emit(convertBoolToGauge(slices.Contains(s.ReadyTypes, dutyType)), dutyType.String())
 			}
 		}, "type")
-	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type's offset and max-drift leave it no firing window.", func(s *duty.NodeStatus, emit emitFunc) {
-		for dutyType := range duty.TypeCount {
-			emit(convertBoolToGauge(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
-		}
-	}, "type")
+	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type's offset and max-drift leave it no firing window.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			for dutyType := range duty.TypeCount {
+				emit(convertBoolToGauge(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
+			}
+		}, "type")
 }
 
 func (c *statusCollector) addRootGauge(name, help string, dutyType duty.Type) {
@@ -116,51 +125,61 @@ func (c *statusCollector) addClockGauges() {
 }
 
 func (c *statusCollector) addTimeSourceGauges() {
-	states := []duty.TimeSourceState{duty.TimeSourcePending, duty.TimeSourceSelected, duty.TimeSourceRejected, duty.TimeSourceUnavailable}
-	c.addGaugeVector("dutyd_time_source_state", "1 for the time source's current state, 0 for the others.", func(s *duty.NodeStatus, emit emitFunc) {
-		for _, source := range s.Clock.Sources {
-			for _, state := range states {
-				emit(convertBoolToGauge(source.State == state), source.Name, string(state))
+	states := []duty.TimeSourceState{
+		duty.TimeSourcePending, duty.TimeSourceSelected, duty.TimeSourceRejected, duty.TimeSourceUnavailable,
+	}
+	c.addGaugeVector("dutyd_time_source_state", "1 for the time source's current state, 0 for the others.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			for _, source := range s.Clock.Sources {
+				for _, state := range states {
+					emit(convertBoolToGauge(source.State == state), source.Name, string(state))
+				}
 			}
-		}
-	}, "source", "state")
-	c.addGaugeVector("dutyd_time_source_offset_seconds", "The source's time minus the wall clock. Absent without a measurement.", func(s *duty.NodeStatus, emit emitFunc) {
-		for _, source := range s.Clock.Sources {
-			if source.State == duty.TimeSourceSelected || source.State == duty.TimeSourceRejected {
-				emit(source.OffsetSeconds, source.Name)
+		}, "source", "state")
+	c.addGaugeVector("dutyd_time_source_offset_seconds",
+		"The source's time minus the wall clock. Absent without a measurement.", func(s *duty.NodeStatus, emit emitFunc) {
+			for _, source := range s.Clock.Sources {
+				if source.State == duty.TimeSourceSelected || source.State == duty.TimeSourceRejected {
+					emit(source.OffsetSeconds, source.Name)
+				}
 			}
-		}
-	}, "source")
+		}, "source")
 }
 
 func (c *statusCollector) addUpstreamGauges() {
 	states := []duty.UpstreamState{
-		duty.UpstreamVoting, duty.UpstreamConnecting, duty.UpstreamUnreachable, duty.UpstreamSlow, duty.UpstreamSyncing, duty.UpstreamOtherChain, duty.UpstreamFrozen,
+		duty.UpstreamVoting, duty.UpstreamConnecting, duty.UpstreamUnreachable, duty.UpstreamSlow, duty.UpstreamSyncing,
+		duty.UpstreamOtherChain, duty.UpstreamFrozen,
 	}
-	c.addGaugeVector("dutyd_upstream_state", "1 for the upstream's current state, 0 for the others.", func(s *duty.NodeStatus, emit emitFunc) {
-		for _, upstream := range s.Upstreams {
-			for _, state := range states {
-				emit(convertBoolToGauge(upstream.State == state), upstream.Name, string(state))
+	c.addGaugeVector("dutyd_upstream_state", "1 for the upstream's current state, 0 for the others.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			for _, upstream := range s.Upstreams {
+				for _, state := range states {
+					emit(convertBoolToGauge(upstream.State == state), upstream.Name, string(state))
+				}
 			}
-		}
-	}, "upstream", "state")
-	c.addGaugeVector("dutyd_upstream_stream_open", "1 while the upstream's event stream is open.", func(s *duty.NodeStatus, emit emitFunc) {
-		for _, upstream := range s.Upstreams {
-			emit(convertBoolToGauge(upstream.StreamOpen), upstream.Name)
-		}
-	}, "upstream")
-	c.addGaugeVector("dutyd_upstream_head_slot", "Slot of the upstream's head block.", func(s *duty.NodeStatus, emit emitFunc) {
-		for _, upstream := range s.Upstreams {
-			emit(float64(upstream.HeadSlot), upstream.Name)
-		}
-	}, "upstream")
+		}, "upstream", "state")
+	c.addGaugeVector("dutyd_upstream_stream_open", "1 while the upstream's event stream is open.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			for _, upstream := range s.Upstreams {
+				emit(convertBoolToGauge(upstream.StreamOpen), upstream.Name)
+			}
+		}, "upstream")
+	c.addGaugeVector("dutyd_upstream_head_slot", "Slot of the upstream's head block.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			for _, upstream := range s.Upstreams {
+				emit(float64(upstream.HeadSlot), upstream.Name)
+			}
+		}, "upstream")
 }
 
 func (c *statusCollector) addGauge(name, help string, getValue func(*duty.NodeStatus) float64) {
 	c.addGaugeVector(name, help, func(status *duty.NodeStatus, emit emitFunc) { emit(getValue(status)) })
 }
 
-func (c *statusCollector) addGaugeVector(name, help string, collect func(*duty.NodeStatus, emitFunc), labels ...string) {
+func (c *statusCollector) addGaugeVector(
+	name, help string, collect func(*duty.NodeStatus, emitFunc), labels ...string,
+) {
 	c.gauges = append(c.gauges, statusGauge{prometheus.NewDesc(name, help, labels, nil), prometheus.GaugeValue, collect})
 }
 

@@ -65,10 +65,12 @@ func (l *statusLogger) logTransitions(status *duty.NodeStatus) {
 	if len(status.DisabledTypes) > 0 {
 		disabledTypes = fmt.Sprintf("%v", status.DisabledTypes)
 	}
-	l.logProblem("firing_resumes_at", fencedUntil, slog.LevelWarn, "history unknown: duties that another process could have fired are fenced", "fence ended, all duties fire")
+	l.logProblem("firing_resumes_at", fencedUntil, slog.LevelWarn,
+		"history unknown: duties that another process could have fired are fenced", "fence ended, all duties fire")
 	l.logProblem("error", status.Store.Error, slog.LevelError, "store is failing", "store recovered")
 	l.logProblem("problem", status.Clock.Problem, slog.LevelError, "clock problem", "clock problem ended")
-	l.logProblem("types", disabledTypes, slog.LevelWarn, "duty types disabled: offset and max-drift leave no window", "all duty types enabled")
+	l.logProblem("types", disabledTypes, slog.LevelWarn, "duty types disabled: offset and max-drift leave no window",
+		"all duty types enabled")
 	l.logWarnings(status)
 	l.logReadiness(status)
 }
@@ -77,7 +79,8 @@ func (l *statusLogger) logTransitions(status *duty.NodeStatus) {
 func (l *statusLogger) logWarnings(status *duty.NodeStatus) {
 	for _, kind := range warningKinds {
 		if messages := listWarningMessages(status, kind); len(messages) > 0 {
-			l.logChange(string(kind), "started", slog.LevelWarn, "warning started", "kind", kind, "message", strings.Join(messages, "; "))
+			l.logChange(string(kind), "started", slog.LevelWarn, "warning started", "kind", kind, "message",
+				strings.Join(messages, "; "))
 		} else {
 			l.logChange(string(kind), "", slog.LevelInfo, "warning ended", "kind", kind)
 		}
@@ -107,7 +110,8 @@ func (l *statusLogger) logReadiness(status *duty.NodeStatus) {
 			category, _, _ := strings.Cut(reason, ":")
 			categories = append(categories, category)
 		}
-		l.logChange("readiness", fmt.Sprint(slices.Compact(categories)), slog.LevelWarn, "not ready", "reasons", strings.Join(status.NotReadyReasons, "; "))
+		l.logChange("readiness", fmt.Sprint(slices.Compact(categories)), slog.LevelWarn, "not ready", "reasons",
+			strings.Join(status.NotReadyReasons, "; "))
 	}
 }
 
@@ -170,7 +174,8 @@ func (l *statusLogger) observeRootChanges(status *duty.NodeStatus) (changedTypes
 		key := setKey{set.Type, set.Epoch}
 		if previous, known := l.roots[key]; known && previous != set.DependentRoot {
 			changedTypes = append(changedTypes, set.Type)
-			l.logChange("root "+set.Type.String(), fmt.Sprint(set.Epoch, set.DependentRoot), slog.LevelInfo, "reorg changed duties",
+			l.logChange("root "+set.Type.String(), fmt.Sprint(set.Epoch, set.DependentRoot), slog.LevelInfo,
+				"reorg changed duties",
 				"type", set.Type, "epoch", uint64(set.Epoch), "previous_root", previous, "dependent_root", set.DependentRoot)
 		}
 		l.roots[key] = set.DependentRoot

@@ -18,7 +18,8 @@ func newSubscriberLogger(logger *slog.Logger) *subscriberLogger {
 	return &subscriberLogger{logger: logger, limiter: rate.NewLimiter(rate.Every(transitionInterval), transitionBurst)}
 }
 
-// ObserveUnknownCluster logs a subscription to a cluster that is not in the validator list. It is safe for concurrent use.
+// ObserveUnknownCluster logs a subscription to a cluster that is not in the validator list. It is safe for concurrent
+// use.
 func (t *Telemetry) ObserveUnknownCluster(subscriber, clusterID string) {
 	l := t.subscriberLogger
 	if !l.limiter.Allow() {

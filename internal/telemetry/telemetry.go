@@ -18,7 +18,8 @@ import (
 )
 
 // Telemetry holds one scheduler's metrics and log state.
-// ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest and ObserveStreamEvent are safe for concurrent use.
+// ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest and ObserveStreamEvent are safe for
+// concurrent use.
 type Telemetry struct {
 	logger           *slog.Logger
 	metrics          *metrics
@@ -38,9 +39,11 @@ func New(logger *slog.Logger, getStatus func() duty.NodeStatus) *Telemetry {
 
 func newTelemetry(logger *slog.Logger, status *statusCollector) *Telemetry {
 	return &Telemetry{
-		firstSlot: math.MaxUint64, logger: logger, metrics: newMetrics(status), lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
-		eventLogger: newEventLogger(logger), statusLogger: newStatusLogger(logger), subscriberLogger: newSubscriberLogger(logger),
-		upstreamLogger: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
+		firstSlot: math.MaxUint64, logger: logger, metrics: newMetrics(status),
+		lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
+		eventLogger:   newEventLogger(logger), statusLogger: newStatusLogger(logger),
+		subscriberLogger: newSubscriberLogger(logger),
+		upstreamLogger:   &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
 	}
 }
 
@@ -121,11 +124,15 @@ func (t *Telemetry) ObserveUnknownValidators(count int) {
 		value = strconv.Itoa(count)
 	}
 	t.statusLogger.logProblem("count", value, slog.LevelWarn,
-		"the chain does not know listed validators: their deposits are queued, or their names are wrong, such as key shares", "the chain knows all listed validators")
+		"the chain does not know listed validators: their deposits are queued, or their names are wrong, such as key shares",
+		"the chain knows all listed validators")
 }
 
-// ObserveRequest counts a completed request to the upstream named upstreamName, warns if it fails, and logs it at debug level.
-func (t *Telemetry) ObserveRequest(upstreamName string, request exchange.Request, response exchange.Response, duration time.Duration) {
+// ObserveRequest counts a completed request to the upstream named upstreamName, warns if it fails, and logs it at debug
+// level.
+func (t *Telemetry) ObserveRequest(
+	upstreamName string, request exchange.Request, response exchange.Response, duration time.Duration,
+) {
 	kind, result := request.Kind.String(), classifyResponse(&response)
 	t.metrics.requests.WithLabelValues(upstreamName, kind, result).Inc()
 	if response.Err == nil {

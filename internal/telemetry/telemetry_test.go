@@ -52,7 +52,8 @@ func (f *fixture) assertLogs(expected ...string) {
 func (f *fixture) assertSamples(expected ...string) {
 	f.t.Helper()
 	response := httptest.NewRecorder()
-	promhttp.HandlerFor(f.registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	promhttp.HandlerFor(f.registry, promhttp.HandlerOpts{}).ServeHTTP(response,
+		httptest.NewRequest(http.MethodGet, "/", nil))
 	for _, sample := range expected {
 		if !strings.Contains(response.Body.String(), "\n"+sample+"\n") {
 			f.t.Fatalf("no sample %s in:\n%s", sample, response.Body)
@@ -73,7 +74,9 @@ func (f *fixture) observeSlot(slot duty.Slot) {
 
 // observeDuty reports a duty that fired after 2 ms, or that was missed if reason is set.
 func (f *fixture) observeDuty(dutyType duty.Type, reason duty.Reason, validators ...duty.ValidatorIndex) {
-	event := record.Record{Header: duty.Event{Kind: duty.DutyEvent, Type: dutyType, Status: duty.Missed, Reason: reason, DueAt: time.Now()}}
+	event := record.Record{
+		Header: duty.Event{Kind: duty.DutyEvent, Type: dutyType, Status: duty.Missed, Reason: reason, DueAt: time.Now()},
+	}
 	if reason == "" {
 		event.Header.Status, event.Lag, event.SyncDuration = duty.Fired, 2*time.Millisecond, time.Millisecond
 	}
@@ -85,18 +88,24 @@ func (f *fixture) observeDuty(dutyType duty.Type, reason duty.Reason, validators
 
 func TestEventsGiveProposalLinesSummaryAndCounters(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		f.assertSamples(`dutyd_duties_missed_total{reason="deadline",type="proposer"} 0`, `dutyd_duties_late_total{type="proposer"} 0`)
+		f.assertSamples(`dutyd_duties_missed_total{reason="deadline",type="proposer"} 0`,
+			`dutyd_duties_late_total{type="proposer"} 0`)
 		f.observeSlot(31)
 		f.observeDuty(duty.Proposer, "", 7)
 		f.observeDuty(duty.Proposer, duty.ReasonDeadline, 8)
 		f.observeDuty(duty.Attester, "", 1, 2, 3)
 		f.observeDuty(duty.Aggregator, duty.ReasonStoreError, 1, 2, 3)
 		f.observeSlot(32)
-		f.assertLogs(`INFO msg="proposal fired" slot=0 validator=7`, `ERROR msg="proposal missed" slot=0 validator=8`,
+		f.assertLogs(
+			`INFO msg="proposal fired" slot=0 validator=7`,
+			`ERROR msg="proposal missed" slot=0 validator=8`,
 			`WARN msg="epoch summary" epoch=0 epoch_count=1 slot_count=1 fired.attester=3 fired.proposer=1 missed.deadline=1 missed.store_error=3 `+
-				`late=0 unverified=4 unconfirmed=0 max_lag=2ms max_sync_duration=1ms`)
-		f.assertSamples(`dutyd_slots_total 2`, `dutyd_duties_fired_total{type="attester"} 3`, `dutyd_duties_unverified_total{type="attester"} 3`,
-			`dutyd_duties_missed_total{reason="store_error",type="aggregator"} 3`, `dutyd_firing_lag_seconds_sum{type="proposer"} 0.002`,
+				`late=0 unverified=4 unconfirmed=0 max_lag=2ms max_sync_duration=1ms`,
+		)
+		f.assertSamples(`dutyd_slots_total 2`, `dutyd_duties_fired_total{type="attester"} 3`,
+			`dutyd_duties_unverified_total{type="attester"} 3`,
+			`dutyd_duties_missed_total{reason="store_error",type="aggregator"} 3`,
+			`dutyd_firing_lag_seconds_sum{type="proposer"} 0.002`,
 			`dutyd_store_sync_duration_seconds_count 2`)
 	})
 }
@@ -109,7 +118,8 @@ func TestCatchingUpMergesSummaries(t *testing.T) {
 		}
 		time.Sleep(12 * time.Second)
 		f.observeSlot(100 * 32)
-		f.assertLogs("epoch=0 epoch_count=1 slot_count=32 missed.unresolved=32 ", "epoch=99 epoch_count=99 slot_count=3168 missed.unresolved=3168 ")
+		f.assertLogs("epoch=0 epoch_count=1 slot_count=32 missed.unresolved=32 ",
+			"epoch=99 epoch_count=99 slot_count=3168 missed.unresolved=3168 ")
 	})
 }
 
@@ -118,12 +128,17 @@ func TestOutageLogsOnlyItsStartAndEnd(t *testing.T) {
 		for epoch := range 10 {
 			f.status = duty.NodeStatus{
 				NotReadyReasons: []string{fmt.Sprint("unresolved: epoch ", epoch)},
-				Upstreams:       []duty.UpstreamStatus{{Name: "a", State: duty.UpstreamUnreachable, LastError: fmt.Sprint("error", epoch)}},
+				Upstreams: []duty.UpstreamStatus{
+					{Name: "a", State: duty.UpstreamUnreachable, LastError: fmt.Sprint("error", epoch)},
+				},
 			}
 			f.observeStatusFor(384 * time.Second)
 		}
-		f.ObserveStatus(duty.NodeStatus{Ready: true, Upstreams: []duty.UpstreamStatus{{Name: "a", State: duty.UpstreamVoting}}})
-		f.assertLogs("upstream=a state=unreachable last_error=error0", `msg="not ready" reasons="unresolved: epoch 0"`, "state=voting", "msg=ready")
+		f.ObserveStatus(duty.NodeStatus{
+			Ready: true, Upstreams: []duty.UpstreamStatus{{Name: "a", State: duty.UpstreamVoting}},
+		})
+		f.assertLogs("upstream=a state=unreachable last_error=error0", `msg="not ready" reasons="unresolved: epoch 0"`,
+			"state=voting", "msg=ready")
 	})
 }
 
@@ -156,14 +171,24 @@ func TestFlappingIsRateLimitedAndFinalStateIsLogged(t *testing.T) {
 
 func TestStartAndEndOfEachProblemAreLogged(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		f.status.Store.FencedUntil, f.status.Clock.Problem, f.status.DisabledTypes = time.Now().Add(time.Minute), "stepped", []duty.Type{duty.PayloadAttester}
+		f.status.Store.FencedUntil, f.status.Clock.Problem, f.status.DisabledTypes = time.Now().
+			Add(time.Minute),
+			"stepped", []duty.Type{
+				duty.PayloadAttester,
+			}
 		f.status.Epochs = []duty.EpochStatus{{Type: duty.Attester, Resolved: true, DependentRoot: duty.Root{1}}}
 		f.observeStatusFor(time.Minute)
-		f.assertLogs("firing_resumes_at=2000-01-01T00:01:00Z", "problem=stepped", `offset and max-drift leave no window" types=[payload_attester]`, "msg=ready")
+		f.assertLogs("firing_resumes_at=2000-01-01T00:01:00Z", "problem=stepped",
+			`offset and max-drift leave no window" types=[payload_attester]`, "msg=ready")
 
-		f.ObserveStatus(duty.NodeStatus{Ready: true, Epochs: []duty.EpochStatus{{Type: duty.Attester, Reason: duty.ReasonReorg}}})
-		f.ObserveStatus(duty.NodeStatus{Ready: true, Epochs: []duty.EpochStatus{{Type: duty.Attester, Resolved: true, DependentRoot: duty.Root{2}}}})
-		f.assertLogs("fence ended", "clock problem ended", "all duty types enabled", `msg="reorg changed duties" type=attester epoch=0 previous_root=0x01`)
+		f.ObserveStatus(duty.NodeStatus{
+			Ready: true, Epochs: []duty.EpochStatus{{Type: duty.Attester, Reason: duty.ReasonReorg}},
+		})
+		f.ObserveStatus(duty.NodeStatus{
+			Ready: true, Epochs: []duty.EpochStatus{{Type: duty.Attester, Resolved: true, DependentRoot: duty.Root{2}}},
+		})
+		f.assertLogs("fence ended", "clock problem ended", "all duty types enabled",
+			`msg="reorg changed duties" type=attester epoch=0 previous_root=0x01`)
 		f.assertSamples(`dutyd_dependent_root_changes_total{type="attester"} 1`)
 	})
 }
@@ -173,12 +198,16 @@ func TestGaugesFollowStatus(t *testing.T) {
 		f.assertSamples("dutyd_ready 1")
 		f.status = duty.NodeStatus{
 			Slot: 56, Epoch: 1, Chain: &duty.ChainSpec{SlotsPerEpoch: 32},
-			Clock:       duty.ClockStatus{UncertaintySeconds: 0.5, Sources: []duty.TimeSourceStatus{{Name: "kernel", State: duty.TimeSourceRejected, OffsetSeconds: 3}}},
+			Clock: duty.ClockStatus{
+				UncertaintySeconds: 0.5,
+				Sources:            []duty.TimeSourceStatus{{Name: "kernel", State: duty.TimeSourceRejected, OffsetSeconds: 3}},
+			},
 			Epochs:      []duty.EpochStatus{{Epoch: 1, Resolved: true}, {Epoch: 2, Reason: duty.ReasonFetching}},
 			Upstreams:   []duty.UpstreamStatus{{Name: "a", State: duty.UpstreamFrozen}},
 			Subscribers: []duty.SubscriberStatus{{LagSlots: 150}, {LagSlots: 1}},
 		}
-		f.assertSamples("dutyd_ready 0", "dutyd_epoch_progress_ratio 0.75", "dutyd_clock_uncertainty_seconds 0.5", "dutyd_subscriber_max_lag_slots 150",
+		f.assertSamples("dutyd_ready 0", "dutyd_epoch_progress_ratio 0.75", "dutyd_clock_uncertainty_seconds 0.5",
+			"dutyd_subscriber_max_lag_slots 150",
 			`dutyd_epoch_resolved{epoch="current",type="proposer"} 1`, `dutyd_epoch_resolved{epoch="next",type="proposer"} 0`,
 			`dutyd_upstream_state{state="frozen",upstream="a"} 1`, `dutyd_upstream_state{state="voting",upstream="a"} 0`,
 			`dutyd_time_source_state{source="kernel",state="rejected"} 1`, `dutyd_time_source_offset_seconds{source="kernel"} 3`)
@@ -189,8 +218,10 @@ func TestRequestsAreCountedByResult(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		failure := errors.New("failure")
 		for result, response := range map[string]exchange.Response{
-			"success": {}, "cancelled": {Err: context.Canceled}, "no_response": {Err: failure}, "invalid_body": {Err: failure, StatusCode: 200},
-			"rejected": {Err: failure, StatusCode: 400}, "rate_limited": {Err: failure, StatusCode: 429}, "server_error": {Err: failure, StatusCode: 503},
+			"success": {}, "cancelled": {Err: context.Canceled}, "no_response": {Err: failure},
+			"invalid_body": {Err: failure, StatusCode: 200},
+			"rejected":     {Err: failure, StatusCode: 400}, "rate_limited": {Err: failure, StatusCode: 429},
+			"server_error": {Err: failure, StatusCode: 503},
 		} {
 			f.ObserveRequest("a", exchange.Request{Kind: exchange.FetchDuties}, response, time.Second)
 			f.assertSamples(`dutyd_upstream_requests_total{kind="duties",result="` + result + `",upstream="a"} 1`)
@@ -205,7 +236,8 @@ func TestOnlyRepeatedRejectionsAndClosedStreamsAreLogged(t *testing.T) {
 		failure := errors.New("failure")
 		observeFailures := func(count int) {
 			for range count {
-				f.ObserveRequest("a", exchange.Request{Kind: exchange.FetchHead}, exchange.Response{Err: failure, StatusCode: 404}, time.Second)
+				f.ObserveRequest("a", exchange.Request{Kind: exchange.FetchHead}, exchange.Response{Err: failure, StatusCode: 404},
+					time.Second)
 				f.ObserveStreamEvent("a", exchange.Event{Kind: exchange.StreamOpened})
 				f.ObserveStreamEvent("a", exchange.Event{Kind: exchange.StreamClosed, Err: failure})
 			}

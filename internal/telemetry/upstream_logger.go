@@ -36,7 +36,8 @@ func (l *upstreamLogger) observeRequest(upstreamName string, request *exchange.R
 	if request.Kind == exchange.FetchDuties {
 		kind = request.Endpoint.String()
 	}
-	isServerError := response.StatusCode == exchange.StatusInternalError || response.StatusCode == exchange.StatusInvalidResponse
+	isServerError := response.StatusCode == exchange.StatusInternalError ||
+		response.StatusCode == exchange.StatusInvalidResponse
 	if l.recordResult(upstreamRoute{upstreamName, kind}, response.Err, isServerError) {
 		l.logger.Warn("upstream request failed", "upstream", upstreamName, "kind", kind, "error", response.Err)
 	}
@@ -46,7 +47,8 @@ func (l *upstreamLogger) observeRequest(upstreamName string, request *exchange.R
 // of a stream that it then buffers or closes.
 func (l *upstreamLogger) observeStreamEvent(upstreamName string, event *exchange.Event) {
 	if event.Kind != exchange.StreamOpened && l.recordResult(upstreamRoute{upstreamName, "events"}, event.Err, false) {
-		l.logger.Warn("upstream event stream delivers no events, so only probes detect a reorg", "upstream", upstreamName, "error", event.Err)
+		l.logger.Warn("upstream event stream delivers no events, so only probes detect a reorg", "upstream", upstreamName,
+			"error", event.Err)
 	}
 }
 
@@ -64,7 +66,8 @@ func (l *upstreamLogger) recordResult(route upstreamRoute, err error, isServerEr
 		return false
 	}
 	failures.consecutiveCount++
-	if (failures.consecutiveCount < repeatedFailureCount && !isServerError) || time.Since(failures.loggedAt) < failureLogInterval {
+	if (failures.consecutiveCount < repeatedFailureCount && !isServerError) ||
+		time.Since(failures.loggedAt) < failureLogInterval {
 		return false
 	}
 	failures.loggedAt = time.Now()

@@ -46,18 +46,27 @@ func (l *columnLayout) getValidator(fields []string) (duty.Validator, error) {
 	l.rowCount++
 	switch validator.Cluster = getField(fields, l.clusterColumn); {
 	case len(fields) > l.columnCount:
-		return validator, fmt.Errorf("%d fields, expected at most %d; list one validator per line, or add a header row that names every column", len(fields), l.columnCount)
+		return validator, fmt.Errorf(
+			"%d fields, expected at most %d; list one validator per line, or add a header row that names every column",
+			len(fields),
+			l.columnCount,
+		)
 	case len(validator.Cluster) >= publicKeyDigitCount && countHexDigits(validator.Cluster) == publicKeyDigitCount:
-		return validator, errors.New(`the cluster ID is a public key; list one validator per line, or add a header row such as "index,pubkey"`)
+		return validator, errors.New(
+			`the cluster ID is a public key; list one validator per line, or add a header row such as "index,pubkey"`,
+		)
 	case l.hasUnnamedCluster && validator.Cluster != "" && strings.Trim(validator.Cluster, "0123456789") == "":
-		return validator, errors.New(`either column can be the validator index; name the columns in a header row such as "validator,cluster"`)
+		return validator, errors.New(
+			`either column can be the validator index; name the columns in a header row such as "validator,cluster"`,
+		)
 	case l.alternateIndexColumn != noColumn && validator.PublicKey.IsZero():
 		validator.Index, err = l.selectIndex(uint64(validator.Index), getField(fields, l.alternateIndexColumn))
 	}
 	return validator, err
 }
 
-// selectIndex returns the value of validatorColumn or alternateIndexColumn: the right one, if only the left one numbers the rows.
+// selectIndex returns the value of validatorColumn or alternateIndexColumn: the right one, if only the left one numbers
+// the rows.
 func (l *columnLayout) selectIndex(index uint64, alternateText string) (duty.ValidatorIndex, error) {
 	alternate, err := strconv.ParseUint(alternateText, 10, 64)
 	if isNumber := err == nil; !isNumber || alternate == index {
@@ -70,7 +79,8 @@ func (l *columnLayout) selectIndex(index uint64, alternateText string) (duty.Val
 	if isRowNumber := func(value uint64) bool { return l.rowCount-value <= 1 }; isRowNumber(left) && !isRowNumber(right) {
 		return duty.ValidatorIndex(right), nil
 	}
-	return 0, fmt.Errorf(`either column %d or %d can be the validator index; name one of them "validator index"`, l.validatorColumn+1, l.alternateIndexColumn+1)
+	return 0, fmt.Errorf(`either column %d or %d can be the validator index; name one of them "validator index"`,
+		l.validatorColumn+1, l.alternateIndexColumn+1)
 }
 
 func getField(fields []string, column int) string {
@@ -83,7 +93,9 @@ func getField(fields []string, column int) string {
 // The names of columns, in order of preference. A public key is preferred, and the vague names come last, because such
 // a column can hold row numbers.
 var (
-	exactNames     = []string{"distributedpublickey", "validatorpubkey", "validatorpublickey", "pubkey", "publickey", "validatorindex"}
+	exactNames = []string{
+		"distributedpublickey", "validatorpubkey", "validatorpublickey", "pubkey", "publickey", "validatorindex",
+	}
 	ambiguousNames = []string{"validatorid", "validator", "index", "validatornumber", "validatorno", "validatoridx", "idx"}
 	validatorNames = slices.Concat(exactNames, ambiguousNames)
 	clusterNames   = []string{"clusterid", "cluster", "clustername", "lockhash"}
@@ -116,7 +128,9 @@ func findColumn(fields, names []string) int {
 	for _, name := range names {
 		for column, field := range fields {
 			field = cutComment(field, 0, func(int) bool { return true })
-			words := strings.FieldsFunc(field, func(character rune) bool { return isPadding(character) || strings.ContainsRune("_-.:#", character) })
+			words := strings.FieldsFunc(field, func(character rune) bool {
+				return isPadding(character) || strings.ContainsRune("_-.:#", character)
+			})
 			if strings.EqualFold(strings.Join(words, ""), name) {
 				return column
 			}
@@ -129,7 +143,8 @@ func findColumn(fields, names []string) int {
 // Otherwise it can be a row without a validator, one of whose cells happens to be a column's name.
 func canFollowHeader(fields, previousHeader []string) bool {
 	return len(fields) >= min(len(previousHeader), 2) && !slices.ContainsFunc(fields, func(field string) bool {
-		return !slices.Contains(previousHeader, field) && findColumn([]string{field}, slices.Concat(validatorNames, clusterNames)) == noColumn
+		return !slices.Contains(previousHeader, field) &&
+			findColumn([]string{field}, slices.Concat(validatorNames, clusterNames)) == noColumn
 	})
 }
 
@@ -148,5 +163,6 @@ func isTitle(fields []string) bool {
 		return true
 	}
 	name := words[0][:digitIndex]
-	return strings.ContainsFunc(name, unicode.IsLetter) && countHexDigits(name) == 0 && (len(name) > 2 || strings.Contains(fields[0], " "))
+	return strings.ContainsFunc(name, unicode.IsLetter) && countHexDigits(name) == 0 &&
+		(len(name) > 2 || strings.Contains(fields[0], " "))
 }

@@ -36,7 +36,8 @@ func TestDigestChangesWithTheFilesAndTheRelease(t *testing.T) {
 func TestLoadingYieldsTheDigestOfEveryFormat(t *testing.T) {
 	directory := t.TempDir()
 	for name, content := range map[string]string{
-		"plain": "1\n2", "utf-16": "\xff\xfe3\x00\n\x00", "json": `["0x` + strings.Repeat("ab", 48) + `"]` + strings.Repeat("\n", 100_000),
+		"plain": "1\n2", "utf-16": "\xff\xfe3\x00\n\x00",
+		"json": `["0x` + strings.Repeat("ab", 48) + `"]` + strings.Repeat("\n", 100_000),
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}

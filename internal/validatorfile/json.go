@@ -92,7 +92,9 @@ func (p *jsonParser) decodeTopLevelObject() error {
 	case single.line != 0 && !isLock && !isOtherList:
 		return p.addShare(&single)
 	case isLock == isOtherList: // The document has neither format, or both.
-		return errors.New(`unknown JSON format, expected a cluster lock ("distributed_validators"), keyshares ("shares" or "payload"), a key list ("data"), or an array of keys or deposit data`)
+		return errors.New(
+			`unknown JSON format, expected a cluster lock ("distributed_validators"), keyshares ("shares" or "payload"), a key list ("data"), or an array of keys or deposit data`,
+		)
 	case !isLock:
 		return nil
 	case lockHash == "":

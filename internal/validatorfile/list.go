@@ -34,7 +34,8 @@ func newValidatorList() *validatorList {
 func (l *validatorList) reserveCapacity(capacity int) {
 	capacity = min(capacity, dutyset.MaxValidatorCount)
 	if cap(l.validators) == 0 {
-		l.validators, l.locations, l.positions = make([]duty.Validator, 0, capacity), make([]location, 0, capacity), make(map[uint32]int32, capacity)
+		l.validators, l.locations, l.positions = make([]duty.Validator, 0, capacity), make([]location, 0,
+			capacity), make(map[uint32]int32, capacity)
 	}
 }
 
@@ -67,7 +68,8 @@ func (l *validatorList) addValidator(validator duty.Validator, line int) error {
 		return fmt.Errorf("the list exceeds the limit of %d validators", dutyset.MaxValidatorCount)
 	}
 	l.positions[hash] = int32(len(l.validators))
-	l.validators, l.locations = append(l.validators, validator), append(l.locations, location{int32(len(l.paths) - 1), int32(line)})
+	l.validators, l.locations = append(l.validators, validator), append(l.locations,
+		location{int32(len(l.paths) - 1), int32(line)})
 	return nil
 }
 

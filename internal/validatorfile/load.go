@@ -29,7 +29,9 @@ func Load(path string, logger *slog.Logger) ([]duty.Validator, error) {
 }
 
 // loadFiles copies each file to rawCopy, and then calls endFile.
-func loadFiles(path string, logger *slog.Logger, rawCopy io.Writer, endFile func(path string)) ([]duty.Validator, error) {
+func loadFiles(
+	path string, logger *slog.Logger, rawCopy io.Writer, endFile func(path string),
+) ([]duty.Validator, error) {
 	paths, err := listFiles(path, logger)
 	if err != nil {
 		return nil, err
@@ -70,7 +72,8 @@ func listFiles(path string, logger *slog.Logger) ([]string, error) {
 		}
 	}
 	if len(skippedNames) > 0 {
-		logger.Warn("skipped subdirectories and backup files", "directory", path, "count", len(skippedNames), "first", skippedNames[0])
+		logger.Warn("skipped subdirectories and backup files", "directory", path, "count", len(skippedNames), "first",
+			skippedNames[0])
 	}
 	if len(paths) == 0 {
 		// An error would keep the last removed file's validators firing after they have moved to another node.

@@ -18,7 +18,8 @@ import (
 
 // expandKeys replaces the placeholders $a and $b with public keys, and $A with $a in upper case.
 func expandKeys(text string) string {
-	return strings.NewReplacer("$a", strings.Repeat("a1", 48), "$A", strings.Repeat("A1", 48), "$b", strings.Repeat("b2", 48)).Replace(text)
+	return strings.NewReplacer("$a", strings.Repeat("a1", 48), "$A", strings.Repeat("A1", 48), "$b",
+		strings.Repeat("b2", 48)).Replace(text)
 }
 
 func formatValidators(validators []duty.Validator) string {
@@ -69,7 +70,9 @@ func TestTextListsLoadAsPeopleSaveThem(t *testing.T) {
 		"padding":               {" \u00a01\u200b ,\ta\u00a0\n", "1=a"},
 		"aligned with tabs":     {"1\t\ta\n1048576\tb\n", "1=a|1048576=b"},
 		"quotes":                {`"1","a,""b"""` + "\n" + `"2"; "c # d" ` + "\n\"\",\"\"\n", `1=a,"b"|2=c # d`},
-		"comments":              {"// x\n  # y\n\"# z, w\",\n1 # it's 5\" wide, first\n2,a #second\n3,Cluster #3\n", "1=|2=a|3=Cluster #3"},
+		"comments": {
+			"// x\n  # y\n\"# z, w\",\n1 # it's 5\" wide, first\n2,a #second\n3,Cluster #3\n", "1=|2=a|3=Cluster #3",
+		},
 		"title and header":      {"Q3 validators (2027);;\nSheet1\n\nValidator Index;Cluster ID\n1;a\n", "1=a"},
 		"unknown header":        {"Nummer,Gruppe\n1,a\n", "1=a"},
 		"unknown cluster name":  {"index,group\n1,a\n", "1=a"},
@@ -106,38 +109,44 @@ func TestSampleFilesOfOtherToolsLoad(t *testing.T) {
 	assertValidators(t, "testdata/cluster-lock.json", "0x$a="+lockHash+"|0x$b="+lockHash)
 	assertValidators(t, "testdata/keyshares.json", "0x$a="+owner+"-1-2-3-10|0x$b="+owner+"-1-2-3-4")
 	assertValidators(t, "testdata/deposit-data.json", "0x$a=|0x$b=")
-	paddedOwner := `{"shares":[{"data":{"ownerAddress ":" ` + owner + `"},"payload":{"publicKey":"$a","operatorIds":["1",2.0]}}]}`
+	paddedOwner := `{"shares":[{"data":{"ownerAddress ":" ` + owner +
+		`"},"payload":{"publicKey":"$a","operatorIds":["1",2.0]}}]}`
 	assertValidators(t, writeFile(t, t.TempDir(), "list", paddedOwner), "0x$a="+owner+"-1-2")
-	ownerInPayload := `{"data":{"publicKey":"$a"},"payload":{"ownerAddress":"` + owner + `","publicKey":"$a","operatorIds":[1,2]}}`
+	ownerInPayload := `{"data":{"publicKey":"$a"},"payload":{"ownerAddress":"` + owner +
+		`","publicKey":"$a","operatorIds":[1,2]}}`
 	assertValidators(t, writeFile(t, t.TempDir(), "list", ownerInPayload), "0x$a="+owner+"-1-2")
 }
 
 func TestErrorNamesFileAndLine(t *testing.T) {
 	for name, test := range map[string]struct{ content, location, cause string }{
-		"only white space":        {" \r\n\n", "list:1:", "file is empty"},
-		"empty":                   {"", "list:1:", "file is empty"},
-		"word after a row":        {"1\r\n\r\nseven\r\n", "list:3:", "column 1: expected a decimal validator index"},
-		"only prose":              {"\nnot a validator\n", "list:2:", "column 1: expected a decimal validator index"},
-		"too many title lines":    {strings.Repeat("title\n", 6) + "1\n", "list:6:", "no validator or header"},
-		"mistyped first index":    {"12x\n1\n", "list:1:", "column 1: expected a decimal validator index"},
-		"letter before digits":    {"l23\n1\n", "list:1:", "column 1: expected a decimal validator index"},
-		"negative index":          {"-1\n1\n", "list:1:", "format the column as text"},
-		"index overflow":          {"18446744073709551616\n", "list:1:", "format the column as text"},
-		"scientific notation":     {"1.05E+06\n", "list:1:", "format the column as text"},
-		"truncated first key":     {strings.Repeat("abc1", 23) + "\n1\n", "list:1:", "92 hex digits"},
-		"mistyped first key":      {"zz" + strings.Repeat("a1", 47) + "\n1\n", "list:1:", "column 1: expected a decimal validator index"},
-		"zero key":                {"0x" + strings.Repeat("0", 96), "list:1:", "all zeros"},
-		"swapped columns":         {"alpha,0x$a\n1\n", "list:1:", "column 1: expected a decimal validator index"},
-		"indices on one line":     {"1,2,3\n", "list:1:", "3 fields"},
-		"unknown row numbers":     {"#,Nummer\n1,500\n", "list:2:", "either column"},
-		"two index columns":       {"Validator,Index\n7,500\n", "list:2:", "either column 1 or 2"},
-		"failed lookup":           {"index,cluster\n1,a\n#N/A,a\n", "list:3:", "column 1"},
-		"failed first lookup":     {"#N/A,a\n2,b\n", "list:1:", "column 1"},
-		"quoted failed lookup":    {"1,a\n\"#REF!\",a\n", "list:2:", "column 1"},
-		"empty first cell":        {",a\n2,b\n", "list:1:", "column 1"},
-		"missing first value":     {"NaN,a\n2,b\n", "list:1:", "column 1"},
-		"text in the first row":   {"validator 1,a\n2,b\n3,a\n", "list:1:", "column 1"},
-		"numbered name, no key":   {"name,pubkey\nValidator #1,$a\nValidator #2,#N/A\nValidator #3,$b\n", "list:3:", "column 2"},
+		"only white space":     {" \r\n\n", "list:1:", "file is empty"},
+		"empty":                {"", "list:1:", "file is empty"},
+		"word after a row":     {"1\r\n\r\nseven\r\n", "list:3:", "column 1: expected a decimal validator index"},
+		"only prose":           {"\nnot a validator\n", "list:2:", "column 1: expected a decimal validator index"},
+		"too many title lines": {strings.Repeat("title\n", 6) + "1\n", "list:6:", "no validator or header"},
+		"mistyped first index": {"12x\n1\n", "list:1:", "column 1: expected a decimal validator index"},
+		"letter before digits": {"l23\n1\n", "list:1:", "column 1: expected a decimal validator index"},
+		"negative index":       {"-1\n1\n", "list:1:", "format the column as text"},
+		"index overflow":       {"18446744073709551616\n", "list:1:", "format the column as text"},
+		"scientific notation":  {"1.05E+06\n", "list:1:", "format the column as text"},
+		"truncated first key":  {strings.Repeat("abc1", 23) + "\n1\n", "list:1:", "92 hex digits"},
+		"mistyped first key": {
+			"zz" + strings.Repeat("a1", 47) + "\n1\n", "list:1:", "column 1: expected a decimal validator index",
+		},
+		"zero key":              {"0x" + strings.Repeat("0", 96), "list:1:", "all zeros"},
+		"swapped columns":       {"alpha,0x$a\n1\n", "list:1:", "column 1: expected a decimal validator index"},
+		"indices on one line":   {"1,2,3\n", "list:1:", "3 fields"},
+		"unknown row numbers":   {"#,Nummer\n1,500\n", "list:2:", "either column"},
+		"two index columns":     {"Validator,Index\n7,500\n", "list:2:", "either column 1 or 2"},
+		"failed lookup":         {"index,cluster\n1,a\n#N/A,a\n", "list:3:", "column 1"},
+		"failed first lookup":   {"#N/A,a\n2,b\n", "list:1:", "column 1"},
+		"quoted failed lookup":  {"1,a\n\"#REF!\",a\n", "list:2:", "column 1"},
+		"empty first cell":      {",a\n2,b\n", "list:1:", "column 1"},
+		"missing first value":   {"NaN,a\n2,b\n", "list:1:", "column 1"},
+		"text in the first row": {"validator 1,a\n2,b\n3,a\n", "list:1:", "column 1"},
+		"numbered name, no key": {
+			"name,pubkey\nValidator #1,$a\nValidator #2,#N/A\nValidator #3,$b\n", "list:3:", "column 2",
+		},
 		"role, no first key":      {"role,pubkey\nvalidator,pending\nvalidator,$b\n", "list:2:", "column 2"},
 		"role, empty key":         {"role,pubkey\nvalidator,$a\nvalidator,\nvalidator,$b\n", "list:3:", "column 2"},
 		"row or comment":          {"name,index\n#x,1\n", "list:2:", "a comment or a row"},
@@ -164,10 +173,13 @@ func TestErrorNamesFileAndLine(t *testing.T) {
 		"missing key":             {`[{"amount":1}]`, "list:1:", `no "pubkey"`},
 		"tab in a CSV field":      {"1,a\n2\tx,b\n", "list:2:", "column 1: expected a decimal validator index"},
 		"comment before JSON":     {"// lock\n{\n}", "list:2:", "JSON after other text"},
-		"invalid owner":           {`{"shares":[{"data":{"ownerAddress":"me"},"payload":{"publicKey":"$a","operatorIds":[1]}}]}`, "list:1:", "ownerAddress is not"},
-		"keystore":                {`{"crypto":{},"pubkey":"$a"}`, "list:1:", "unknown JSON format"},
-		"lock without hash":       {`{"distributed_validators":[]}`, "list:1:", "lock_hash"},
-		"share without payload":   {`{"shares":[{"data":{}}]}`, "list:1:", "payload.publicKey"},
+		"invalid owner": {
+			`{"shares":[{"data":{"ownerAddress":"me"},"payload":{"publicKey":"$a","operatorIds":[1]}}]}`, "list:1:",
+			"ownerAddress is not",
+		},
+		"keystore":              {`{"crypto":{},"pubkey":"$a"}`, "list:1:", "unknown JSON format"},
+		"lock without hash":     {`{"distributed_validators":[]}`, "list:1:", "lock_hash"},
+		"share without payload": {`{"shares":[{"data":{}}]}`, "list:1:", "payload.publicKey"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			assertError(t, writeFile(t, t.TempDir(), "list", test.content), test.location, test.cause)
@@ -237,7 +249,8 @@ func FuzzParseFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content string) {
 		list, bytewiseList, logger := newValidatorList(), newValidatorList(), slog.New(slog.DiscardHandler)
 		err := parseFile("list", bufio.NewReader(strings.NewReader(content)), list, logger)
-		bytewiseErr := parseFile("list", bufio.NewReaderSize(iotest.OneByteReader(strings.NewReader(content)), 512), bytewiseList, logger)
+		bytewiseErr := parseFile("list", bufio.NewReaderSize(iotest.OneByteReader(strings.NewReader(content)), 512),
+			bytewiseList, logger)
 		if (err == nil) != (bytewiseErr == nil) || !slices.Equal(list.validators, bytewiseList.validators) {
 			t.Fatalf("result depends on read boundaries: %v, %v", err, bytewiseErr)
 		}
@@ -291,7 +304,8 @@ func TestLargeListKeepsItsRecordsAndLineNumbers(t *testing.T) {
 		t.Fatalf("%d validators and error %v, expected %d", len(validators), err, rowCount)
 	}
 	for index, validator := range validators {
-		if expected := (duty.Validator{Index: duty.ValidatorIndex(index), Cluster: fmt.Sprint("c", index)}); validator != expected {
+		expected := (duty.Validator{Index: duty.ValidatorIndex(index), Cluster: fmt.Sprint("c", index)})
+		if validator != expected {
 			t.Fatalf("row %d is %+v, expected %+v", index, validator, expected)
 		}
 	}

@@ -20,7 +20,9 @@ var spreadsheetError = regexp.MustCompile(`^#(N/A\b|[A-Z/0]+[!?])`)
 // rowNumber matches a first cell such as #7.
 var rowNumber = regexp.MustCompile(`^#\d+$`)
 
-var errAmbiguousComment = errors.New(`a line that starts with # can be a comment or a row; write "# " before a comment, without quotes, and remove # or // from a row's first cell`)
+var errAmbiguousComment = errors.New(
+	`a line that starts with # can be a comment or a row; write "# " before a comment, without quotes, and remove # or // from a row's first cell`,
+)
 
 // textParser reads a plain list or a CSV file.
 type textParser struct {
@@ -49,7 +51,9 @@ func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Log
 	window := newLineWindow(reader)
 	text, err := window.extendText("")
 	list.reserveCapacity(window.estimateLineCount(size))
-	parser := textParser{list: list, records: newRecordReader(), layout: getDefaultLayout(), line: 1, rowLikeTitles: map[string]error{}}
+	parser := textParser{
+		list: list, records: newRecordReader(), layout: getDefaultLayout(), line: 1, rowLikeTitles: map[string]error{},
+	}
 	for ; text != "" || err != nil; text, err = window.extendText(text) {
 		if err != nil {
 			return list.locateError(parser.line+strings.Count(text, "\n"), err)
@@ -66,7 +70,8 @@ func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Log
 	switch {
 	case !window.hasText:
 		// A failed export or a shell redirection in progress leaves this, and a reload must not remove its validators.
-		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
+		return list.locateError(1,
+			errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
 	case !parser.hasRow() && parser.titleErr != nil:
 		return parser.titleErr
 	case !parser.hasValidator:
@@ -102,7 +107,8 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 		delimiter = findDelimiter(cutComment(line, 0, func(int) bool { return true }), delimiter)
 	}
 	row := text
-	if uncommented := cutComment(line, cmp.Or(delimiter, ','), p.layout.canStartComment); uncommented != line || !strings.Contains(line, `"`) {
+	uncommented := cutComment(line, cmp.Or(delimiter, ','), p.layout.canStartComment)
+	if uncommented != line || !strings.Contains(line, `"`) {
 		row = uncommented
 	}
 	fields, length, err := p.records.readRecord(row, cmp.Or(delimiter, ','))
@@ -123,7 +129,8 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 	return p.parseHeading(text, line, hasCommentPrefix, err)
 }
 
-// canChangeDelimiter is true for a line of a plain list in which the previous record's delimiter is absent or can be quoted.
+// canChangeDelimiter is true for a line of a plain list in which the previous record's delimiter is absent or can be
+// quoted.
 func (p *textParser) canChangeDelimiter(line string) bool {
 	return p.layout.columnCount <= 2 && (strings.IndexByte(line, p.delimiter) < 0 || strings.Contains(line, `"`))
 }
@@ -138,7 +145,8 @@ func (p *textParser) canBeRecord(start string) bool {
 	if strings.IndexAny(strings.TrimPrefix(next, `"`), delimiters) == 0 && !p.hasRow() {
 		return true
 	}
-	return spreadsheetError.MatchString(start) || (p.layout.isIgnored(0) && !strings.HasPrefix(strings.TrimLeft(next, "#"), " "))
+	return spreadsheetError.MatchString(start) ||
+		(p.layout.isIgnored(0) && !strings.HasPrefix(strings.TrimLeft(next, "#"), " "))
 }
 
 func (p *textParser) parseRow(fields []string) error {

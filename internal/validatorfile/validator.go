@@ -16,8 +16,8 @@ const (
 
 var errNoValidator = errors.New("expected a decimal validator index or a public key of 96 hex digits")
 
-// ParseValidator parses a decimal index, or a public key in either letter case with or without 0x. No error quotes text:
-// it can be a password, a mnemonic or a private key, in a directory that was given by mistake.
+// ParseValidator parses a decimal index, or a public key in either letter case with or without 0x. No error quotes
+// text: it can be a password, a mnemonic or a private key, in a directory that was given by mistake.
 func ParseValidator(text string) (duty.Validator, error) {
 	var validator duty.Validator
 	if len(text) >= publicKeyDigitCount && validator.PublicKey.UnmarshalText([]byte(text)) == nil {
@@ -33,7 +33,10 @@ func ParseValidator(text string) (duty.Validator, error) {
 		return validator, fmt.Errorf("%w, but the value has %d hex digits", errNoValidator, count)
 	}
 	if _, err := strconv.ParseFloat(text, 64); err == nil {
-		return validator, fmt.Errorf("%w, but the number is too large or has a sign, a fraction or an exponent; format the column as text", errNoValidator)
+		return validator, fmt.Errorf(
+			"%w, but the number is too large or has a sign, a fraction or an exponent; format the column as text",
+			errNoValidator,
+		)
 	}
 	return validator, errNoValidator
 }

@@ -37,7 +37,8 @@ func startChronyd(t *testing.T, directives ...string) string {
 		fmt.Sprint("port ", address.Port()), "bindaddress 127.0.0.1", "allow 127.0.0.1",
 		"cmdport 0", "bindcmdaddress /", "pidfile "+filepath.Join(directory, "chronyd.pid"), ""), "\n"))
 	// With -x, chronyd never adjusts the system clock.
-	process := harness.StartProcess(t, exec.Command(*chronydPath, "-x", "-d", "-4", "-U", "-u", currentUser.Username, "-f", configPath))
+	process := harness.StartProcess(t,
+		exec.Command(*chronydPath, "-x", "-d", "-4", "-U", "-u", currentUser.Username, "-f", configPath))
 	process.WaitForOutput("Disabled control of system clock")
 	return "ntp://" + address.String()
 }
@@ -48,11 +49,12 @@ func startDutyd(t *testing.T, clockError time.Duration, sources ...string) (*har
 	dataDirectory, runtimeDirectory := filepath.Join(directory, "data"), filepath.Join(directory, "runtime")
 	harness.RunCommand(t, directory, *dutydPath, "init", "--data-dir", dataDirectory, "--runtime-dir", runtimeDirectory)
 	faults := fmt.Sprintf(`{"clock_offset_ms": %d, "clock_rate_ppm": 100}`, clockError.Milliseconds())
-	return harness.StartProcess(t, exec.Command(*dutydPath, "run", "--data-dir", dataDirectory, "--runtime-dir", runtimeDirectory,
-		"--listen", "127.0.0.1:0", "--beacon-nodes", harness.ServeHandler(t, harness.NewBeaconNode(t)),
-		"--validators", harness.WriteFile(t, directory, "validators.txt", harness.ValidatorList),
-		"--fault-file", harness.WriteFile(t, directory, "faults.json", faults),
-		"--time-sources", strings.Join(sources, ","))), dataDirectory
+	return harness.StartProcess(t,
+		exec.Command(*dutydPath, "run", "--data-dir", dataDirectory, "--runtime-dir", runtimeDirectory,
+			"--listen", "127.0.0.1:0", "--beacon-nodes", harness.ServeHandler(t, harness.NewBeaconNode(t)),
+			"--validators", harness.WriteFile(t, directory, "validators.txt", harness.ValidatorList),
+			"--fault-file", harness.WriteFile(t, directory, "faults.json", faults),
+			"--time-sources", strings.Join(sources, ","))), dataDirectory
 }
 
 func waitForClock(t *testing.T, url, description string, condition func(duty.ClockStatus) bool) duty.ClockStatus {
@@ -66,7 +68,8 @@ func waitForClock(t *testing.T, url, description string, condition func(duty.Clo
 }
 
 func readFiredProposals(t *testing.T, dataDirectory string, minSlotStart time.Time) (proposals []duty.Event) {
-	for line := range strings.Lines(harness.RunCommand(t, "", *dutydPath, "records", "--data-dir", dataDirectory, "--type", "proposer")) {
+	for line := range strings.Lines(harness.RunCommand(t, "", *dutydPath, "records", "--data-dir", dataDirectory, "--type",
+		"proposer")) {
 		var event duty.Event
 		require.NoError(t, json.Unmarshal([]byte(line), &event))
 		if event.Status == duty.Fired && event.SlotStart.After(minSlotStart) {
@@ -81,12 +84,15 @@ func TestChronydCorrectsTheClockError(t *testing.T) {
 		t.Run(clockError.String(), func(t *testing.T) {
 			t.Parallel()
 			start := time.Now()
-			process, dataDirectory := startDutyd(t, clockError, startChronyd(t, "local stratum 8"), startChronyd(t, "local stratum 8"), startChronyd(t))
-			status := waitForClock(t, process.WaitForURL(), "two selected sources and an unsynchronized one", func(status duty.ClockStatus) bool {
-				return status.Synchronized && strings.Contains(status.Sources[2].Error, "not synchronized")
-			})
+			process, dataDirectory := startDutyd(t, clockError, startChronyd(t, "local stratum 8"),
+				startChronyd(t, "local stratum 8"), startChronyd(t))
+			status := waitForClock(t, process.WaitForURL(), "two selected sources and an unsynchronized one",
+				func(status duty.ClockStatus) bool {
+					return status.Synchronized && strings.Contains(status.Sources[2].Error, "not synchronized")
+				})
 			t.Logf("offset %.6f s, uncertainty %.6f s", status.OffsetSeconds, status.UncertaintySeconds)
-			if maxRateDrift := 100e-6 * time.Since(start).Seconds(); math.Abs(status.OffsetSeconds+clockError.Seconds()) > status.UncertaintySeconds+maxRateDrift {
+			maxRateDrift := 100e-6 * time.Since(start).Seconds()
+			if math.Abs(status.OffsetSeconds+clockError.Seconds()) > status.UncertaintySeconds+maxRateDrift {
 				t.Errorf("status %+v does not contain the clock error %s", status, clockError)
 			}
 

@@ -20,7 +20,9 @@ const slotDuration = 12 * time.Second
 
 // newConfig returns a chain of 64 validators whose slot 100 (epoch 3) starts in the current second.
 func newConfig() beacontest.Config {
-	return beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 64)}
+	return beacontest.Config{
+		Chain: beacontest.NewChainConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 64),
+	}
 }
 
 // connectEth2Client serves a Gloas chain of 64 validators on a socket and connects go-eth2-client to it.
@@ -31,7 +33,8 @@ func connectEth2Client(t *testing.T) (*beacontest.Node, *eth2http.Service) {
 	require.NoError(t, err)
 	server := httptest.NewServer(node)
 	t.Cleanup(server.Close)
-	service, err := eth2http.New(t.Context(), eth2http.WithAddress(server.URL), eth2http.WithTimeout(time.Minute), eth2http.WithLogLevel(zerolog.Disabled))
+	service, err := eth2http.New(t.Context(), eth2http.WithAddress(server.URL), eth2http.WithTimeout(time.Minute),
+		eth2http.WithLogLevel(zerolog.Disabled))
 	require.NoError(t, err)
 	return node, service.(*eth2http.Service)
 }
@@ -41,7 +44,8 @@ func TestEth2ClientDecodesMetadata(t *testing.T) {
 	truth := node.GetChain()
 	genesis, err := client.Genesis(t.Context(), &api.GenesisOpts{})
 	require.NoError(t, err)
-	if !genesis.Data.GenesisTime.Equal(truth.GetConfig().GenesisTime) || duty.Root(genesis.Data.GenesisValidatorsRoot) != truth.GetGenesisValidatorsRoot() {
+	if !genesis.Data.GenesisTime.Equal(truth.GetConfig().GenesisTime) ||
+		duty.Root(genesis.Data.GenesisValidatorsRoot) != truth.GetGenesisValidatorsRoot() {
 		t.Errorf("genesis %v", genesis.Data)
 	}
 	spec, err := client.Spec(t.Context(), &api.SpecOpts{})
@@ -51,13 +55,16 @@ func TestEth2ClientDecodesMetadata(t *testing.T) {
 	}
 	header, err := client.BeaconBlockHeader(t.Context(), &api.BeaconBlockHeaderOpts{Block: "head"})
 	require.NoError(t, err)
-	if block, ok := truth.FindBlock(duty.Root(header.Data.Root)); !ok || block.Slot != duty.Slot(header.Data.Header.Message.Slot) {
+	block, ok := truth.FindBlock(duty.Root(header.Data.Root))
+	if !ok || block.Slot != duty.Slot(header.Data.Header.Message.Slot) {
 		t.Errorf("header %v", header.Data)
 	}
 	key := phase0.BLSPubKey(beacontest.GetPublicKey(7))
-	validators, err := client.Validators(t.Context(), &api.ValidatorsOpts{State: "head", PubKeys: []phase0.BLSPubKey{key, {1}}})
+	validators, err := client.Validators(t.Context(),
+		&api.ValidatorsOpts{State: "head", PubKeys: []phase0.BLSPubKey{key, {1}}})
 	require.NoError(t, err)
-	if len(validators.Data) != 1 || validators.Data[7].Validator.PublicKey != key || validators.Data[7].Status != apiv1.ValidatorStateActiveOngoing {
+	if len(validators.Data) != 1 || validators.Data[7].Validator.PublicKey != key ||
+		validators.Data[7].Status != apiv1.ValidatorStateActiveOngoing {
 		t.Errorf("validators %v", validators.Data)
 	}
 }
@@ -83,12 +90,15 @@ func TestEth2ClientDecodesDuties(t *testing.T) {
 	proposersV2, err := client.ProposerDutiesV2(t.Context(), &api.ProposerDutiesOpts{Epoch: 3})
 	require.NoError(t, err)
 	for index := range 32 {
-		assertAssigned(duty.Proposer, proposersV1.Metadata, proposersV1.Data[index].Slot, proposersV1.Data[index].ValidatorIndex)
-		assertAssigned(duty.Proposer, proposersV2.Metadata, proposersV2.Data[index].Slot, proposersV2.Data[index].ValidatorIndex)
+		assertAssigned(duty.Proposer, proposersV1.Metadata, proposersV1.Data[index].Slot,
+			proposersV1.Data[index].ValidatorIndex)
+		assertAssigned(duty.Proposer, proposersV2.Metadata, proposersV2.Data[index].Slot,
+			proposersV2.Data[index].ValidatorIndex)
 	}
 	members, err := client.SyncCommitteeDuties(t.Context(), &api.SyncCommitteeDutiesOpts{Epoch: 3, Indices: indices})
 	require.NoError(t, err)
-	if expected, _ := node.GetChain().GetDuties(duty.SyncMessage, 3, duty.Root{}).GetCommittee(7); uint64(members.Data[0].ValidatorSyncCommitteeIndices[0]) != uint64(expected.SyncCommitteeIndices[0]) {
+	expected, _ := node.GetChain().GetDuties(duty.SyncMessage, 3, duty.Root{}).GetCommittee(7)
+	if uint64(members.Data[0].ValidatorSyncCommitteeIndices[0]) != uint64(expected.SyncCommitteeIndices[0]) {
 		t.Errorf("sync duties %v, expected committee index %d", members.Data, expected)
 	}
 }
@@ -96,12 +106,13 @@ func TestEth2ClientDecodesDuties(t *testing.T) {
 func TestEth2ClientDecodesEvents(t *testing.T) {
 	node, client := connectEth2Client(t)
 	events := make(chan *apiv1.Event)
-	require.NoError(t, client.Events(t.Context(), &api.EventsOpts{Topics: []string{"head", "head_v2", "chain_reorg"}, Handler: func(event *apiv1.Event) {
-		select {
-		case events <- event:
-		case <-t.Context().Done():
-		}
-	}}))
+	require.NoError(t, client.Events(t.Context(), &api.EventsOpts{Topics: []string{"head", "head_v2", "chain_reorg"},
+		Handler: func(event *apiv1.Event) {
+			select {
+			case events <- event:
+			case <-t.Context().Done():
+			}
+		}}))
 	// The client does not report when it has connected, so reorgs repeat until their events arrive.
 	ticks, timeout := time.Tick(100*time.Millisecond), time.After(time.Minute)
 	roots := map[string]phase0.Root{}
@@ -123,7 +134,8 @@ func TestEth2ClientDecodesEvents(t *testing.T) {
 		}
 	}
 	for topic, expectedEpoch := range map[string]duty.Epoch{"head": 1, "head_v2": 2, "chain_reorg": 3} {
-		if block, ok := node.GetChain().FindBlock(duty.Root(roots[topic])); !ok || node.GetChain().GetEpoch(block.Slot) != expectedEpoch {
+		block, ok := node.GetChain().FindBlock(duty.Root(roots[topic]))
+		if !ok || node.GetChain().GetEpoch(block.Slot) != expectedEpoch {
 			t.Errorf("%s: root %s is not a block of epoch %d", topic, roots[topic], expectedEpoch)
 		}
 	}

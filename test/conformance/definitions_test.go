@@ -30,9 +30,11 @@ func expectBeaconAPIType[T any](t *testing.T, expected duty.Definition) {
 func TestDefinitionsDecodeWithGoEth2Client(t *testing.T) {
 	publicKey := duty.PublicKey{0xab}
 	expectBeaconAPIType[eth2.AttesterDuty](t, duty.Definition{
-		PublicKey: publicKey, ValidatorIndex: 1_234_567, Slot: 16_000_000, CommitteeIndex: 12, CommitteeLength: 480, CommitteesAtSlot: 64, ValidatorCommitteeIndex: 345,
+		PublicKey: publicKey, ValidatorIndex: 1_234_567, Slot: 16_000_000, CommitteeIndex: 12, CommitteeLength: 480,
+		CommitteesAtSlot: 64, ValidatorCommitteeIndex: 345,
 	})
 	expectBeaconAPIType[eth2.ProposerDuty](t, duty.Definition{PublicKey: publicKey, ValidatorIndex: 7, Slot: 100})
 	expectBeaconAPIType[eth2.PTCDuty](t, duty.Definition{PublicKey: publicKey, ValidatorIndex: 7, Slot: 100})
-	expectBeaconAPIType[eth2.SyncCommitteeDuty](t, duty.Definition{PublicKey: publicKey, ValidatorIndex: 7, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0, 511}})
+	expectBeaconAPIType[eth2.SyncCommitteeDuty](t,
+		duty.Definition{PublicKey: publicKey, ValidatorIndex: 7, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0, 511}})
 }

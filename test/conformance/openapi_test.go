@@ -48,7 +48,9 @@ func (f *fixture) expectSchema(schema *openapi3.SchemaRef, text string) {
 	}
 }
 
-func (f *fixture) sendExampleRequest(method, path string, operation *openapi3.Operation, headers ...string) harness.Response {
+func (f *fixture) sendExampleRequest(
+	method, path string, operation *openapi3.Operation, headers ...string,
+) harness.Response {
 	query := url.Values{}
 	for _, parameter := range operation.Parameters {
 		name, example := parameter.Value.Name, strings.Trim(fmt.Sprint(parameter.Value.Example), "[]")
@@ -74,7 +76,8 @@ func (f *fixture) expectDocumentedResponse(operation *openapi3.Operation, respon
 	contentType := response.Header.Get("Content-Type")
 	content, body := documented.Value.Content.Get(contentType), f.readText(response.Body)
 	if response.Code != expectedCode || content == nil {
-		f.t.Errorf("%s returned %d %s %s, expected %d with a documented type", operation.OperationID, response.Code, contentType, body, expectedCode)
+		f.t.Errorf("%s returned %d %s %s, expected %d with a documented type",
+			operation.OperationID, response.Code, contentType, body, expectedCode)
 	} else if contentType == "application/json" {
 		f.expectSchema(content.Schema, body)
 	}
@@ -92,7 +95,8 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 				codeWithoutToken = http.StatusOK
 			}
 			f.expectDocumentedResponse(operation, f.sendExampleRequest(method, path, operation), codeWithoutToken)
-			f.expectDocumentedResponse(operation, f.sendExampleRequest(method, path, operation, "Authorization", "Bearer secret"), http.StatusOK)
+			f.expectDocumentedResponse(operation,
+				f.sendExampleRequest(method, path, operation, "Authorization", "Bearer secret"), http.StatusOK)
 		}
 	}
 }
@@ -130,7 +134,8 @@ func TestOpenAPIDescribesNotices(t *testing.T) {
 		return f.node.QueryFilteredDuties(dutyType, slot, nil)
 	})
 	var received []string
-	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100&notices=epoch,upcoming,head,batch_end").Body, nil) {
+	for event, err := range sse.Read(f.sendRequest(http.MethodGet,
+		"/v1/events?from_slot=100&notices=epoch,upcoming,head,batch_end").Body, nil) {
 		require.NoError(t, err)
 		f.expectStreamEvent(document, event)
 		if received = append(received, event.Type+" "+event.LastEventID); event.Type == "upcoming" {
@@ -138,14 +143,23 @@ func TestOpenAPIDescribesNotices(t *testing.T) {
 		}
 	}
 	// An EventSource keeps the last ID, so a notice does not move its cursor.
-	if expected := []string{"slot 100-1-0", "duty 100-1-1", "batch_end 100-1-1", "epoch 100-1-1", "head 100-1-1", "upcoming 100-1-1"}; !slices.Equal(received, expected) {
+	expected := []string{
+		"slot 100-1-0", "duty 100-1-1", "batch_end 100-1-1", "epoch 100-1-1", "head 100-1-1", "upcoming 100-1-1",
+	}
+	if !slices.Equal(received, expected) {
 		t.Errorf("received %q, expected %q", received, expected)
 	}
 }
 
 func (f *fixture) expectStreamEvent(document *openapi3.T, event sse.Event) {
 	f.t.Helper()
-	schema := document.Paths.Find("/v1/events").Get.Responses.Status(http.StatusOK).Value.Content.Get("text/event-stream").Schema
+	schema := document.Paths.Find(
+		"/v1/events",
+	).Get.Responses.Status(
+		http.StatusOK,
+	).Value.Content.Get(
+		"text/event-stream",
+	).Schema
 	f.expectSchema(schema, fmt.Sprintf(`{"event":%q,"data":%s}`, event.Type, event.Data))
 }
 
@@ -154,7 +168,8 @@ func TestCursorInTheFutureIsReportedByHeartbeatStatusAndLog(t *testing.T) {
 	f := newFixture(t)
 	var logs bytes.Buffer
 	f.Logger = slog.New(slog.NewTextHandler(&logs, nil))
-	response := f.startServer().sendRequest(http.MethodGet, "/v1/events?notices=heartbeat&subscriber=signer&lastEventId=5100-1-0")
+	response := f.startServer().sendRequest(http.MethodGet,
+		"/v1/events?notices=heartbeat&subscriber=signer&lastEventId=5100-1-0")
 	for event, err := range sse.Read(response.Body, nil) {
 		require.NoError(t, err)
 		f.expectStreamEvent(f.loadDocument(), event)
@@ -164,7 +179,8 @@ func TestCursorInTheFutureIsReportedByHeartbeatStatusAndLog(t *testing.T) {
 		break
 	}
 	status, err := f.newClient().GetStatus(t.Context())
-	if expected := []duty.SubscriberStatus{{Name: "signer", Slot: 5100, AheadSlots: 5000}}; err != nil || !slices.Equal(status.Subscribers, expected) {
+	expected := []duty.SubscriberStatus{{Name: "signer", Slot: 5100, AheadSlots: 5000}}
+	if err != nil || !slices.Equal(status.Subscribers, expected) {
 		t.Errorf("subscribers %+v with error %v, expected %+v", status.Subscribers, err, expected)
 	}
 	if f.stopServer(); !strings.Contains(logs.String(), "subscriber=signer slot=5100 ahead_slots=5000") {

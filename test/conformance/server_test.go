@@ -36,7 +36,9 @@ func (fakeScheduler) QueryFilteredDuty(duty.Type, duty.Slot, duty.Validator, []s
 }
 
 func (fakeScheduler) QueryFilteredDuties(duty.Type, duty.Slot, []string) duty.SetResult {
-	return duty.SetResult{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definitions: duty.NewDefinitionList(singleDefinition{})}
+	return duty.SetResult{
+		Status: duty.Assigned, DependentRoot: duty.Root{1}, Definitions: duty.NewDefinitionList(singleDefinition{}),
+	}
 }
 
 func (f fakeScheduler) GetStatus() duty.NodeStatus {
@@ -44,7 +46,10 @@ func (f fakeScheduler) GetStatus() duty.NodeStatus {
 }
 
 func (fakeScheduler) ListValidators([]string) (iter.Seq[duty.ValidatorStatus], error) {
-	status := duty.ValidatorStatus{Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive, ActivationEpoch: new(duty.Epoch(0))}
+	status := duty.ValidatorStatus{
+		Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive,
+		ActivationEpoch: new(duty.Epoch(0)),
+	}
 	return slices.Values([]duty.ValidatorStatus{status}), nil
 }
 
@@ -68,7 +73,9 @@ func newFixture(t *testing.T) *fixture {
 	node.PublishSlot(100)
 	return &fixture{t: t, node: node, Options: httpapi.Options{
 		Scheduler: node, GetHandoverNode: func() (duty.HandoverNode, error) { return fakeHandoverNode{}, nil },
-		Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
+		Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, "up 1\n")
+		}),
 		Explain: explainSlot,
 		Reload: func(context.Context) (duty.ValidatorChanges, error) {
 			return duty.ValidatorChanges{Added: []duty.Validator{{Index: 7, Cluster: "a"}, {PublicKey: duty.PublicKey{1}}}}, nil

@@ -37,7 +37,8 @@ func TestEachAlertIsTestedAndLinksToItsRunbookItem(t *testing.T) {
 	for _, rule := range slices.DeleteFunc(listRules(t), func(r rule) bool { return r.Alert == "" }) {
 		harness.AssertContains(t, readRepositoryFile(t, "deploy/prometheus/alerts_test.yaml"), "alertname: "+rule.Alert+"\n")
 		page, anchor, _ := strings.Cut(rule.Annotations["runbook_url"], "#")
-		if item := fmt.Sprintf("<a id=%q></a>`%s`", anchor, rule.Alert); !strings.Contains(readRepositoryFile(t, page), item) {
+		item := fmt.Sprintf("<a id=%q></a>`%s`", anchor, rule.Alert)
+		if !strings.Contains(readRepositoryFile(t, page), item) {
 			t.Errorf("%s lacks %s", page, item)
 		}
 	}

@@ -49,7 +49,10 @@ type operator struct {
 }
 
 func startOperator(t *testing.T, binary string, upstream *beacontest.Node, validators string) *operator {
-	o := &operator{t: t, binary: binary, directory: t.TempDir(), address: harness.FindFreeAddress(t), upstream: upstream, upstreamURL: harness.ServeHandler(t, upstream)}
+	o := &operator{
+		t: t, binary: binary, directory: t.TempDir(), address: harness.FindFreeAddress(t), upstream: upstream,
+		upstreamURL: harness.ServeHandler(t, upstream),
+	}
 	harness.WriteFile(t, o.directory, "dutyd.yaml", readRepositoryFile(t, "deploy/dutyd.yaml"))
 	harness.WriteFile(t, o.directory, "validators", validators)
 	require.NoError(t, o.newCommand("init").Run())
@@ -119,11 +122,15 @@ func startPrometheus(t *testing.T, operators ...*operator) prometheusServer {
 	}
 	exporterAddress := strings.TrimPrefix(harness.StartProcess(t, exporter).WaitForURL(), "http://")
 	directory, address := t.TempDir(), harness.FindFreeAddress(t)
-	config := strings.ReplaceAll(readRepositoryFile(t, "deploy/prometheus/prometheus.yaml"), "127.0.0.1:3700", strings.Join(targets, `", "`))
+	config := strings.ReplaceAll(readRepositoryFile(t, "deploy/prometheus/prometheus.yaml"), "127.0.0.1:3700",
+		strings.Join(targets, `", "`))
 	config = strings.ReplaceAll(config, "127.0.0.1:3701", exporterAddress)
-	harness.WriteFile(t, directory, "alerts.yaml", scaleDurations(t, readRepositoryFile(t, "deploy/prometheus/alerts.yaml")))
-	harness.StartProcess(t, exec.Command("prometheus", "--config.file", harness.WriteFile(t, directory, "prometheus.yaml", scaleDurations(t, config)),
-		"--storage.tsdb.path", filepath.Join(directory, "data"), "--web.listen-address", address))
+	harness.WriteFile(t, directory, "alerts.yaml",
+		scaleDurations(t, readRepositoryFile(t, "deploy/prometheus/alerts.yaml")))
+	harness.StartProcess(t,
+		exec.Command("prometheus", "--config.file",
+			harness.WriteFile(t, directory, "prometheus.yaml", scaleDurations(t, config)),
+			"--storage.tsdb.path", filepath.Join(directory, "data"), "--web.listen-address", address))
 	harness.WaitForOK(t, "http://"+address+"/-/ready")
 	return prometheusServer{t, "http://" + address}
 }

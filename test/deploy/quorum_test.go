@@ -33,8 +33,11 @@ type cluster struct {
 // startCluster starts at the beginning of an epoch, so that a fence lasts for the whole test. No epoch is justified,
 // so no epoch lock shortens that fence. Prometheus also scrapes a node for each list in otherLists.
 func startCluster(t *testing.T, binary string, otherLists ...string) *cluster {
-	config := beacontest.NewChainConfig(1, time.Now().Add(-(startEpoch*32+1)*slotDuration).Truncate(time.Second), 2*managedCount)
-	config.SlotDuration, config.Periods = slotDuration, []beacontest.Period{{EndSlot: 1000, BlockInterval: 1, Unjustified: true}}
+	config := beacontest.NewChainConfig(1, time.Now().Add(-(startEpoch*32+1)*slotDuration).Truncate(time.Second),
+		2*managedCount)
+	config.SlotDuration, config.Periods = slotDuration, []beacontest.Period{
+		{EndSlot: 1000, BlockInterval: 1, Unjustified: true},
+	}
 	chain, err := beacontest.NewChain(config)
 	require.NoError(t, err)
 	c := &cluster{chain: chain}
@@ -78,7 +81,9 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 				operators[2].reboot()
 				operators[3].reboot()
 			},
-			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool { return last.Up && last.Fenced }, "sum(up{job=\"dutyd\"}) == 4 and sum(dutyd_store_fenced) == 2",
+			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool {
+				return last.Up && last.Fenced
+			}, "sum(up{job=\"dutyd\"}) == 4 and sum(dutyd_store_fenced) == 2",
 		},
 		"two operators paused": {
 			func(_ *testing.T, operators []*operator) {
@@ -98,7 +103,9 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 		},
 		"three operators on a fork": {
 			func(t *testing.T, operators []*operator) {
-				fork := beacontest.Fault{Kind: beacontest.FaultMinorityFork, Start: operators[0].upstream.Now(), Depth: 80, Probability: 1}
+				fork := beacontest.Fault{
+					Kind: beacontest.FaultMinorityFork, Start: operators[0].upstream.Now(), Depth: 80, Probability: 1,
+				}
 				for _, o := range operators[1:] {
 					require.NoError(t, o.upstream.AddFault(fork))
 				}
@@ -124,7 +131,8 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 			test.stageLoss(t, c.operators)
 			harness.WaitUntil(t, "the loss in dutyd quorum", func() bool {
 				quorum, exitStatus := runQuorum(t, c.operators)
-				return exitStatus == 1 && quorum.Clusters[0].Margin == test.expectedMargin && test.isAffected(quorum.Operators[3], quorum.Operators[0])
+				return exitStatus == 1 && quorum.Clusters[0].Margin == test.expectedMargin &&
+					test.isAffected(quorum.Operators[3], quorum.Operators[0])
 			})
 			assertDelay("dutyd quorum")
 			for _, alert := range []string{"DutydMarginLost", test.expectedAlert} {
@@ -147,7 +155,8 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 
 // findValidatorWithoutProposal returns an unmanaged validator whose fence cannot cost a proposal in startEpoch.
 func (c *cluster) findValidatorWithoutProposal() duty.ValidatorIndex {
-	duties := c.chain.GetDuties(duty.Proposer, startEpoch, c.chain.GetCanonicalRoot(duty.Proposer, startEpoch, c.operators[0].upstream.Now()))
+	duties := c.chain.GetDuties(duty.Proposer, startEpoch,
+		c.chain.GetCanonicalRoot(duty.Proposer, startEpoch, c.operators[0].upstream.Now()))
 	var proposers []duty.ValidatorIndex
 	for slot := c.chain.GetFirstSlot(startEpoch); slot < c.chain.GetFirstSlot(startEpoch+1); slot++ {
 		proposers = slices.AppendSeq(proposers, duties.GetValidators(slot))
@@ -192,20 +201,36 @@ func TestHealthyRunWithAReloadAndAPendingDepositRaisesNoAlert(t *testing.T) {
 	reloadAt := c.chain.GetSlotStart(c.chain.GetSlot(now)+1) + slotDuration - 700*time.Millisecond
 	time.Sleep(reloadAt - now)
 	for _, o := range c.operators {
-		require.NoError(t, o.upstream.AddFault(beacontest.Fault{Kind: beacontest.FaultSlow, Start: reloadAt, End: reloadAt + 200*time.Millisecond, Delay: 300 * time.Millisecond}))
-		harness.WriteFile(t, o.directory, "validators", fmt.Sprintf("%s%d,alpha\n%s", c.validators, c.findValidatorWithoutProposal(), pendingDeposit))
+		require.NoError(t,
+			o.upstream.AddFault(beacontest.Fault{
+				Kind: beacontest.FaultSlow, Start: reloadAt, End: reloadAt + 200*time.Millisecond, Delay: 300 * time.Millisecond,
+			}))
+		harness.WriteFile(t, o.directory, "validators",
+			fmt.Sprintf("%s%d,alpha\n%s", c.validators, c.findValidatorWithoutProposal(), pendingDeposit))
 		require.NoError(t, o.newCommand("reload").Run())
 	}
-	c.waitForSample(fmt.Sprintf(`sum(dutyd_validators{state="active"}) == %d and sum(dutyd_validators{state="unknown"}) == 5`, 4*(managedCount+1)))
+	c.waitForSample(
+		fmt.Sprintf(
+			`sum(dutyd_validators{state="active"}) == %d and sum(dutyd_validators{state="unknown"}) == 5`,
+			4*(managedCount+1),
+		),
+	)
 	for end := time.Now().Add(8 * slotDuration); time.Now().Before(end); time.Sleep(slotDuration / 4) {
-		if quorum, exitStatus := runQuorum(t, c.operators); exitStatus != 0 || quorum.Clusters[1].State != inspect.ClusterIdle {
+		quorum, exitStatus := runQuorum(t, c.operators)
+		if exitStatus != 0 || quorum.Clusters[1].State != inspect.ClusterIdle {
 			t.Fatalf("exit status %d, expected 0 and an idle second cluster: %+v", exitStatus, quorum)
 		}
 	}
 	// An alert that is still pending would fire in a longer run. The two exceptions are true: the chain does not know
 	// the deposit, which is information, and the host of this test need not have a time daemon.
-	if alerts := c.runQuery(fmt.Sprintf(`last_over_time(ALERTS{alertstate="firing"}[%dms]) or ALERTS{alertname!~"DutydUnknownValidator|DutydTimeSourcesFailing"}`,
-		time.Since(startedAt).Milliseconds())); len(alerts) > 0 {
+	if alerts := c.runQuery(
+		fmt.Sprintf(
+			`last_over_time(ALERTS{alertstate="firing"}[%dms]) or ALERTS{alertname!~"DutydUnknownValidator|DutydTimeSourcesFailing"}`,
+			time.Since(startedAt).Milliseconds(),
+		),
+	); len(
+		alerts,
+	) > 0 {
 		t.Errorf("alerts of a healthy run: %v", alerts)
 	}
 }

@@ -7,7 +7,8 @@ import (
 	"testing"
 )
 
-// A time daemon that follows a wrong server keeps the clock within max-drift, and would put proposals before their slot.
+// A time daemon that follows a wrong server keeps the clock within max-drift, and would put proposals before their
+// slot.
 func TestShippedConfigurationEnablesNoTimeSource(t *testing.T) {
 	for path, pattern := range map[string]string{
 		"deploy/dutyd.yaml":            `(?m)^time-sources:.*`,

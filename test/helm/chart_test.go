@@ -62,8 +62,10 @@ func testInvalidValues(t *testing.T, server apiServer) {
 func newFiles(certificate harness.Certificate) map[string]map[string]string {
 	return map[string]map[string]string{
 		"tokens": {"admin": "admin-token", "gateway": "gateway-token", "signer": "signer-token", "keys": "keys-token"},
-		"tls":    {"tls.crt": certificate.CertificatePEM, "tls.key": certificate.KeyPEM, "ca.crt": certificate.CertificatePEM},
-		"first":  {"alpha.csv": "0,alpha\n1,alpha\n"}, "second": {"beta.csv": "2,beta\n"},
+		"tls": {
+			"tls.crt": certificate.CertificatePEM, "tls.key": certificate.KeyPEM, "ca.crt": certificate.CertificatePEM,
+		},
+		"first": {"alpha.csv": "0,alpha\n1,alpha\n"}, "second": {"beta.csv": "2,beta\n"},
 	}
 }
 
@@ -115,7 +117,8 @@ awaitInit: true
 		t.Errorf("the first start is fenced like a lost disk:\n%s", output)
 	}
 
-	_, err = server.runHelm(values, "upgrade", "single", chartPath, "--set", "replicas=3,beaconAPI.enabled=false,beaconAPI.gate=false")
+	_, err = server.runHelm(values, "upgrade", "single", chartPath, "--set",
+		"replicas=3,beaconAPI.enabled=false,beaconAPI.gate=false")
 	harness.AssertContains(t, fmt.Sprint(err), "this release has 1")
 	_, err = server.runHelm(values, "upgrade", "single", chartPath)
 	require.NoError(t, err)

@@ -35,7 +35,8 @@ func runSimulation(t *testing.T, binaryDirectory string) {
 		DutyCount           int `json:"duty_count"`
 		DutiesWithoutQuorum int `json:"duties_without_quorum"`
 	}
-	require.NoError(t, json.Unmarshal([]byte(harness.ReadFile(t, filepath.Join(directory, "output/report.json"))), &report))
+	require.NoError(t,
+		json.Unmarshal([]byte(harness.ReadFile(t, filepath.Join(directory, "output/report.json"))), &report))
 	if report.DutyCount == 0 || report.DutiesWithoutQuorum > 0 {
 		t.Errorf("report %+v, expected duties that all have a quorum", report)
 	}
@@ -75,9 +76,11 @@ func TestSeparateModuleReceivesDuties(t *testing.T) {
 	module := t.TempDir()
 	require.NoError(t, os.CopyFS(module, os.DirFS("testdata/host")))
 	harness.RunCommand(t, module, "go", "mod", "init", "example.com/host")
-	harness.RunCommand(t, module, "go", "mod", "edit", "-require=bifrost.internal/dutyd@v0.0.0", "-replace=bifrost.internal/dutyd="+cloneRepository(t))
+	harness.RunCommand(t, module, "go", "mod", "edit", "-require=bifrost.internal/dutyd@v0.0.0",
+		"-replace=bifrost.internal/dutyd="+cloneRepository(t))
 	harness.RunCommand(t, module, "go", "build", "-mod=mod", ".")
-	harness.AssertContains(t, harness.RunCommand(t, module, "go", "test", "-mod=mod", "-v", "."), "--- PASS: TestValidatorAttestsOncePerEpochBesideAHungNode")
+	harness.AssertContains(t, harness.RunCommand(t, module, "go", "test", "-mod=mod", "-v", "."),
+		"--- PASS: TestValidatorAttestsOncePerEpochBesideAHungNode")
 
 	node := harness.NewBeaconNode(t)
 	output := harness.RunCommand(t, module, "./host", harness.ServeHandler(t, node))
@@ -87,7 +90,8 @@ func TestSeparateModuleReceivesDuties(t *testing.T) {
 	require.NoError(t, err)
 	truth := node.GetChain()
 	epoch := truth.GetEpoch(slot)
-	duties := truth.GetDuties(duty.Attester, epoch, truth.GetCanonicalRoot(duty.Attester, epoch, truth.GetElapsed(time.Now())))
+	duties := truth.GetDuties(duty.Attester, epoch,
+		truth.GetCanonicalRoot(duty.Attester, epoch, truth.GetElapsed(time.Now())))
 	if !duties.IsAssigned(slot, 2) || publicKey != beacontest.GetPublicKey(2).String() {
 		t.Errorf("host received %q, which is not an attestation of validator 2", output)
 	}

@@ -15,9 +15,10 @@ import (
 // testVariable holds the name of the test that a child process runs unmarked.
 const testVariable = "DUTYD_KNOWN_BUG_TEST"
 
-// ExpectFailure must be the first statement of a test or subtest that shows an open bug, outside any synctest bubble. It runs
-// the test in a child process, and skips it if it fails there with output that matches the regular expression failurePattern.
-// If it passes there, or fails with other output, t fails. It also fails unless docs/known-issues.md lists bugName.
+// ExpectFailure must be the first statement of a test or subtest that shows an open bug, outside any synctest bubble.
+// It runs the test in a child process, and skips it if it fails there with output that matches the regular expression
+// failurePattern. If it passes there, or fails with other output, t fails. It also fails unless docs/known-issues.md
+// lists bugName.
 func ExpectFailure(t *testing.T, bugName, failurePattern string) {
 	t.Helper()
 	requireKnownIssue(t, bugName)
@@ -65,7 +66,8 @@ func checkKnownIssue(bugName string) error {
 	return err
 }
 
-// getChildArguments keeps the package's own flags, and replaces those of the testing package by a selection of testName.
+// getChildArguments keeps the package's own flags, and replaces those of the testing package by a selection of
+// testName.
 func getChildArguments(parentArguments []string, testName string) []string {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
 	arguments := []string{"-test.run=" + pattern}

@@ -13,7 +13,8 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// hasConcurrency reports whether source uses a goroutine or a channel. Neither needs an import that depguard could deny.
+// hasConcurrency reports whether source uses a goroutine or a channel. Neither needs an import that depguard could
+// deny.
 func hasConcurrency(source []byte) bool {
 	var tokens scanner.Scanner
 	tokens.Init(token.NewFileSet().AddFile("", -1, len(source)), source, nil, 0)

@@ -44,7 +44,8 @@ func listPages(t *testing.T, directory string) []string {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, path := range slices.Concat(listPages(t, "."), listPages(t, "docs"), listPages(t, "journal"), listPages(t, "journal/bugs")) {
+	for _, path := range slices.Concat(listPages(t, "."), listPages(t, "docs"), listPages(t, "journal"),
+		listPages(t, "journal/bugs")) {
 		for _, match := range linkPattern.FindAllStringSubmatch(readProse(t, path), -1) {
 			name, anchor, hasAnchor := strings.Cut(match[1], "#")
 			targetPath := path

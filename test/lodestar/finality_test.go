@@ -109,7 +109,8 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 		}
 		const committeeSize = validatorCount / slotsPerEpoch
 		if (slot < powerOffSlot || slot > lastFencedSlot) && (!hasBlock || attestationCounts[slot] != committeeSize) {
-			t.Errorf("slot %d: has a block: %t; %d attestations, expected %d", slot, hasBlock, attestationCounts[slot], committeeSize)
+			t.Errorf("slot %d: has a block: %t; %d attestations, expected %d",
+				slot, hasBlock, attestationCounts[slot], committeeSize)
 		}
 	}
 	finalizedEpoch := node.fetchFinalizedEpoch(ctx, t)

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// checkHeadEvents requires that the event stream stays open, and that dutyd knows most blocks by the middle of their slot.
-// Only events can do that, because probes are at least a slot apart.
+// checkHeadEvents requires that the event stream stays open, and that dutyd knows most blocks by the middle of their
+// slot. Only events can do that, because probes are at least a slot apart.
 func checkHeadEvents(ctx context.Context, daemonURL string, node beaconNode, firstSlot int) error {
 	currentCount := 0
 	for slot := firstSlot; slot < firstSlot+slotCount; slot++ {
@@ -35,7 +35,8 @@ func checkHeadEvents(ctx context.Context, daemonURL string, node beaconNode, fir
 		}
 	}
 	if minCount := slotCount * 3 / 4; currentCount < minCount {
-		return fmt.Errorf("dutyd knew the block of %d of %d slots by their middle, expected at least %d", currentCount, slotCount, minCount)
+		return fmt.Errorf("dutyd knew the block of %d of %d slots by their middle, expected at least %d",
+			currentCount, slotCount, minCount)
 	}
 	return nil
 }

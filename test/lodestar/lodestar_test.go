@@ -102,13 +102,15 @@ func startDaemon(t *testing.T, dataDirectory string, cancel context.CancelCauseF
 	directories := []string{"--data-dir", dataDirectory, "--runtime-dir", filepath.Join(t.TempDir(), "runtime")}
 	harness.RunCommand(t, "", *dutydPath, append([]string{"init"}, directories...)...)
 	address := harness.FindFreeAddress(t)
-	startMonitoredProcess(t, exec.Command(*dutydPath, slices.Concat([]string{"run", "--listen", address}, directories, arguments)...), cancel)
+	startMonitoredProcess(t,
+		exec.Command(*dutydPath, slices.Concat([]string{"run", "--listen", address}, directories, arguments)...), cancel)
 	return "http://" + address
 }
 
 // receiveDutyEvents also checks that each slot arrives once, in order.
 func receiveDutyEvents(ctx context.Context, daemonURL string, firstSlot int) ([]event, error) {
-	body, err := openResponse(ctx, fmt.Sprintf("%s/v1/events?from_slot=%d&to_slot=%d", daemonURL, firstSlot, firstSlot+slotCount-1), nil)
+	body, err := openResponse(ctx,
+		fmt.Sprintf("%s/v1/events?from_slot=%d&to_slot=%d", daemonURL, firstSlot, firstSlot+slotCount-1), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +157,9 @@ func readRecords(t *testing.T, dataDirectory string, firstSlot int) []event {
 }
 
 // listExpectedDuties requests each epoch's duties while it is in progress, since the node does not serve past epochs.
-func listExpectedDuties(ctx context.Context, t *testing.T, node beaconNode, indices []string, firstSlot int) dutyCounts {
+func listExpectedDuties(
+	ctx context.Context, t *testing.T, node beaconNode, indices []string, firstSlot int,
+) dutyCounts {
 	t.Helper()
 	expected, countsByEndpoint := dutyCounts{}, map[string]int{}
 	var duties map[string][]dutyObject
@@ -167,7 +171,8 @@ func listExpectedDuties(ctx context.Context, t *testing.T, node beaconNode, indi
 		}
 		for endpoint, objects := range duties {
 			for _, object := range objects {
-				if slices.Contains(indices, object["validator_index"].(string)) && (endpoint == "sync" || object["slot"] == strconv.Itoa(slot)) {
+				if slices.Contains(indices, object["validator_index"].(string)) &&
+					(endpoint == "sync" || object["slot"] == strconv.Itoa(slot)) {
 					countsByEndpoint[endpoint]++
 					for _, dutyType := range typesByEndpoint[endpoint] {
 						expected.addDuty(dutyType, slot, object)
@@ -188,7 +193,8 @@ func compareDuties(t *testing.T, source string, events []event, expected dutyCou
 	fired := dutyCounts{}
 	for _, event := range events {
 		if event.Status != "fired" {
-			t.Errorf("%s: %s in slot %d is %s (%s) for validators %v", source, event.Type, event.Slot, event.Status, event.Reason, event.Validators)
+			t.Errorf("%s: %s in slot %d is %s (%s) for validators %v",
+				source, event.Type, event.Slot, event.Status, event.Reason, event.Validators)
 			continue
 		}
 		for _, object := range event.Definitions {
@@ -203,6 +209,7 @@ func compareDuties(t *testing.T, source string, events []event, expected dutyCou
 	}
 	slices.Sort(differences)
 	if differences = slices.Compact(differences); len(differences) > 0 {
-		t.Errorf("%s: %d duties differ, among them:\n%s", source, len(differences), strings.Join(differences[:min(len(differences), 10)], "\n"))
+		t.Errorf("%s: %d duties differ, among them:\n%s",
+			source, len(differences), strings.Join(differences[:min(len(differences), 10)], "\n"))
 	}
 }

@@ -110,7 +110,9 @@ func (n beaconNode) waitForPublicKeys(ctx context.Context, t *testing.T) map[str
 			Validator struct{ Pubkey string }
 		}
 	}
-	waitUntil(ctx, t, func() error { return fetchJSON(ctx, n.url+"/eth/v1/beacon/states/head/validators", nil, &response) })
+	waitUntil(ctx, t, func() error {
+		return fetchJSON(ctx, n.url+"/eth/v1/beacon/states/head/validators", nil, &response)
+	})
 	publicKeys := map[string]string{}
 	for _, row := range response.Data {
 		publicKeys[row.Index] = row.Validator.Pubkey
@@ -119,7 +121,9 @@ func (n beaconNode) waitForPublicKeys(ctx context.Context, t *testing.T) map[str
 }
 
 // fetchDuties returns the duties of epoch by endpoint. The proposer endpoint lists all validators.
-func (n beaconNode) fetchDuties(ctx context.Context, t *testing.T, epoch int, indices []string) map[string][]dutyObject {
+func (n beaconNode) fetchDuties(
+	ctx context.Context, t *testing.T, epoch int, indices []string,
+) map[string][]dutyObject {
 	t.Helper()
 	duties := map[string][]dutyObject{}
 	bodies := map[string][]string{"proposer": nil, "attester": indices, "sync": indices}
@@ -128,7 +132,8 @@ func (n beaconNode) fetchDuties(ctx context.Context, t *testing.T, epoch int, in
 	}
 	for endpoint, body := range bodies {
 		var response struct{ Data []dutyObject }
-		require.NoError(t, fetchJSON(ctx, fmt.Sprintf("%s/eth/v1/validator/duties/%s/%d", n.url, endpoint, epoch), body, &response))
+		require.NoError(t,
+			fetchJSON(ctx, fmt.Sprintf("%s/eth/v1/validator/duties/%s/%d", n.url, endpoint, epoch), body, &response))
 		duties[endpoint] = response.Data
 	}
 	return duties

@@ -17,7 +17,9 @@ import (
 )
 
 // newRunContexts returns the contexts of a run of slotCount slots and of its start. A signal or cancel ends both.
-func newRunContexts(t *testing.T, slotCount time.Duration) (ctx, startCtx context.Context, cancel context.CancelCauseFunc) {
+func newRunContexts(
+	t *testing.T, slotCount time.Duration,
+) (ctx, startCtx context.Context, cancel context.CancelCauseFunc) {
 	ctx, stopSignals := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
 	t.Cleanup(stopSignals)
 	ctx, cancelTimeout := context.WithTimeout(ctx, startTimeout+2*slotCount*slotDuration)

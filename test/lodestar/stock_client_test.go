@@ -73,7 +73,9 @@ func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
 			first.process.Kill()
 		}
 	}
-	checkEveryDutyIsOnChain(ctx, t, second, endSlot, func(slot int) string { return runCommand("explain", strconv.Itoa(slot)) })
+	checkEveryDutyIsOnChain(ctx, t, second, endSlot, func(slot int) string {
+		return runCommand("explain", strconv.Itoa(slot))
+	})
 	if _, message, found := strings.Cut(client.ReadOutput(), "dutyd: "); found {
 		t.Errorf("the client has logged an error of dutyd: %.300s", message)
 	}
@@ -105,7 +107,9 @@ func connectPeers(ctx context.Context, t *testing.T, first, second beaconNode) {
 }
 
 // compareDutyResponses compares whole responses, for epoch and the next.
-func compareDutyResponses(ctx context.Context, t *testing.T, apiURL string, node beaconNode, epoch int, indices []string) {
+func compareDutyResponses(
+	ctx context.Context, t *testing.T, apiURL string, node beaconNode, epoch int, indices []string,
+) {
 	t.Helper()
 	for _, queriedEpoch := range []int{epoch, epoch + 1} {
 		bodies := map[string][]string{"v1 proposer": nil, "v2 proposer": nil, "v1 attester": indices, "v1 sync": indices}

@@ -13,7 +13,8 @@ func listOutcomeMutants() []mutant {
 			replacements: []replacement{{background, "len(q.records) < maxQueuedOutcomes", "true"}},
 		},
 		{
-			name: "recovered firing is also reported as unresolved", actorTest: "TestRestartBeforeTheDeadlineGivesAFiredDutyNoSecondOutcome",
+			name:         "recovered firing is also reported as unresolved",
+			actorTest:    "TestRestartBeforeTheDeadlineGivesAFiredDutyNoSecondOutcome",
 			replacements: []replacement{{"internal/core/firing/misses.go", "assigned, f.history.recovered)", "assigned, nil)"}},
 		},
 	}

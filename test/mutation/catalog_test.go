@@ -45,13 +45,21 @@ func listMutants() []mutant {
 
 func listPromiseMutants() []mutant {
 	ignoreStreamCancellation := replacement{
-		"scheduler/upstreams_requests.go", "context.WithCancel(d.ctx)\n\td.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
+		"scheduler/upstreams_requests.go", "context.WithCancel(d.ctx)\n\td.cancelStream",
+		"context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
 	}
 	keepOrphanedSet := []replacement{
-		{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k == duties.activeSet) &&"},
-		{"internal/core/schedule/schedule.go", "choice != nil && !choice.CanFire(", "false && !choice.CanFire("}, // The invariant would end the process.
+		{
+			"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&",
+			"(own.CanFire(k.DependentRoot) || k == duties.activeSet) &&",
+		},
+		{
+			"internal/core/schedule/schedule.go", "choice != nil && !choice.CanFire(", "false && !choice.CanFire(",
+		}, // The invariant would end the process.
 	}
-	ignoreEarliestBound := replacement{"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)"}
+	ignoreEarliestBound := replacement{
+		"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)",
+	}
 	return []mutant{
 		{
 			name: "no wait for the earliest bound", simulationTest: seeds,
@@ -59,29 +67,42 @@ func listPromiseMutants() []mutant {
 			scenario:     "timing", rule: "P1 slot_early",
 		},
 		{
-			name: "early wake-up counts as the due time", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/firing/slots.go", "f.getStartDelay(f.cursor.slot) <= 0", "f.getStartDelay(f.cursor.slot) <= 3*time.Millisecond"}},
-			test:         "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
+			name:           "early wake-up counts as the due time",
+			simulationTest: seeds,
+			replacements: []replacement{
+				{
+					"internal/core/firing/slots.go",
+					"f.getStartDelay(f.cursor.slot) <= 0",
+					"f.getStartDelay(f.cursor.slot) <= 3*time.Millisecond",
+				},
+			},
+			test: "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
 		},
 		{
 			name: "subscriber 100 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {", "if b.position.slot+100 < b.current.headSlot { return ErrClosed } else if b.position.slot > b.current.headSlot {",
+				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {",
+				"if b.position.slot+100 < b.current.headSlot { return ErrClosed } else if b.position.slot > b.current.headSlot {",
 			}},
 			test: "TestSubscriber150SlotsBehindReceivesEverySlotOnce",
 		},
 		{
 			name: "subscriber 3 slots behind is dropped", simulationTest: seeds,
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {", "if b.position.slot > b.current.headSlot || b.position.slot+2 < b.current.headSlot {",
+				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {",
+				"if b.position.slot > b.current.headSlot || b.position.slot+2 < b.current.headSlot {",
 			}},
 			scenario: "timing", rule: "P1 stream_ended",
 		},
 		{
 			name: "slots of a downtime are not reported", simulationTest: seeds,
-			replacements: []replacement{{
-				"internal/eventlog/read.go", "if b.position.lastID.IsZero() {", "if b.position.lastID.IsZero() && b.position.slot < b.current.firstSlot { b.position.slot++; continue } else if b.position.lastID.IsZero() {",
-			}},
+			replacements: []replacement{
+				{
+					"internal/eventlog/read.go",
+					"if b.position.lastID.IsZero() {",
+					"if b.position.lastID.IsZero() && b.position.slot < b.current.firstSlot { b.position.slot++; continue } else if b.position.lastID.IsZero() {",
+				},
+			},
 			scenario: "restart", rule: "P1 slot_skipped",
 		},
 		{
@@ -96,9 +117,13 @@ func listPromiseMutants() []mutant {
 		},
 
 		{
-			name: "attestations are keyed by slot", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/dutytable/dutytable.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"}},
-			scenario:     "reorg", rule: "P2 fired_twice",
+			name:           "attestations are keyed by slot",
+			simulationTest: seeds,
+			replacements: []replacement{
+				{"internal/core/dutytable/dutytable.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"},
+			},
+			scenario: "reorg",
+			rule:     "P2 fired_twice",
 		},
 		{
 			name: "restart ignores the stored records", simulationTest: seeds,
@@ -106,9 +131,13 @@ func listPromiseMutants() []mutant {
 			scenario:     "restart", rule: "P2 fired_twice",
 		},
 		{
-			name: "wiped store is not fenced", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/firing/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"}},
-			scenario:     "restart", rule: "P2 fired_twice",
+			name:           "wiped store is not fenced",
+			simulationTest: seeds,
+			replacements: []replacement{
+				{"internal/core/firing/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"},
+			},
+			scenario: "restart",
+			rule:     "P2 fired_twice",
 		},
 		{
 			name: "record is published before its sync", simulationTest: seeds,
@@ -116,20 +145,28 @@ func listPromiseMutants() []mutant {
 			scenario:     "restart", rule: "P2 delivered_not_stored",
 		},
 		{
-			name: "deadline ignores the clock error", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/firing/slots.go", "(slot + 1).Sub(f.now.Latest)", "(slot + 1).Sub(f.now.Estimate)"}},
-			scenario:     "timing", rule: "P2 fired_after_deadline",
+			name:           "deadline ignores the clock error",
+			simulationTest: seeds,
+			replacements: []replacement{
+				{"internal/core/firing/slots.go", "(slot + 1).Sub(f.now.Latest)", "(slot + 1).Sub(f.now.Estimate)"},
+			},
+			scenario: "timing",
+			rule:     "P2 fired_after_deadline",
 		},
 		{
 			name: "orphaned set keeps firing", simulationTest: seeds,
-			replacements: append(keepOrphanedSet, replacement{"internal/core/firing_schedule.go", "case entry.Choice.CanFire(root):", "case true:"}),
-			scenario:     "reorg", rule: "P2 orphaned_definition",
+			replacements: append(keepOrphanedSet,
+				replacement{"internal/core/firing_schedule.go", "case entry.Choice.CanFire(root):", "case true:"}),
+			scenario: "reorg", rule: "P2 orphaned_definition",
 		},
 
 		{
 			name: "query waits for the fetch",
 			replacements: []replacement{
-				{"scheduler/query.go", "index duty.ValidatorIndex) duty.Result {", "index duty.ValidatorIndex) duty.Result {" + waitForFetch},
+				{
+					"scheduler/query.go", "index duty.ValidatorIndex) duty.Result {",
+					"index duty.ValidatorIndex) duty.Result {" + waitForFetch,
+				},
 				{"scheduler/query.go", "clusterID string) duty.SetResult {", "clusterID string) duty.SetResult {" + waitForFetch},
 			},
 			scenario: "reorg", rule: "P3 query_slow", test: "TestQueriesDoNotWaitForASlowFetch",
@@ -142,22 +179,32 @@ func listPromiseMutants() []mutant {
 		{
 			name: "response for an orphaned root is installed", simulationTest: seeds,
 			replacements: []replacement{
-				{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k.isNew) &&"},
-				{"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: duties.usableSince != 0, "},
+				{
+					"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&",
+					"(own.CanFire(k.DependentRoot) || k.isNew) &&",
+				},
+				{
+					"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: duties.usableSince != 0, ",
+				},
 				{"internal/core/schedule/schedule.go", "type keyedSet struct {", "type keyedSet struct {\nisNew bool"},
 				{"internal/core/sets.go", "&& m.isRootKnown(set.DependentRoot) {", "&& false {"},
 			},
 			test: "TestReorgNeverYieldsAStaleAnswer",
 		},
 		{
-			name: "lease never expires", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/chainview/views.go", "s.spec.SlotDuration + AnswerTimeout", "time.Hour"}},
-			scenario:     "outage", rule: "P3 stale_answer",
+			name:           "lease never expires",
+			simulationTest: seeds,
+			replacements: []replacement{
+				{"internal/core/chainview/views.go", "s.spec.SlotDuration + AnswerTimeout", "time.Hour"},
+			},
+			scenario: "outage",
+			rule:     "P3 stale_answer",
 		},
 		{
 			name: "unresolved duty is answered not_assigned", simulationTest: seeds,
 			replacements: []replacement{{
-				"internal/core/query.go", "duty.Result{Status: duty.Unresolved, Reason: entry.reason}", "duty.Result{Status: duty.NotAssigned}",
+				"internal/core/query.go", "duty.Result{Status: duty.Unresolved, Reason: entry.reason}",
+				"duty.Result{Status: duty.NotAssigned}",
 			}},
 			scenario: "outage", rule: "P3 wrong_answer",
 		},
@@ -168,9 +215,11 @@ func listPromiseMutants() []mutant {
 			test:         "TestCancellationStopsEverythingWithin100Milliseconds",
 		},
 		{
-			name:         "shutdown waits for a goroutine that ignores cancellation",
-			replacements: []replacement{ignoreStreamCancellation, {"scheduler/driver.go", "time.After(joinTimeout)", "time.After(3 * joinTimeout)"}},
-			scenario:     "outage", rule: "P4 exit_slow",
+			name: "shutdown waits for a goroutine that ignores cancellation",
+			replacements: []replacement{
+				ignoreStreamCancellation, {"scheduler/driver.go", "time.After(joinTimeout)", "time.After(3 * joinTimeout)"},
+			},
+			scenario: "outage", rule: "P4 exit_slow",
 		},
 		{
 			name: "actor notices cancellation one second late",
@@ -186,20 +235,30 @@ func listPromiseMutants() []mutant {
 			scenario:     "timing", rule: "P5 fired_before_slot",
 		},
 		{
-			name: "orphaned set is not refetched", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/schedule/fetches.go", "case duties.epoch < s.epoch ||", "case duties.epoch < s.epoch || duties.usableSince != 0 ||"}},
-			scenario:     "reorg", rule: "P5 no_quorum",
+			name:           "orphaned set is not refetched",
+			simulationTest: seeds,
+			replacements: []replacement{
+				{
+					"internal/core/schedule/fetches.go",
+					"case duties.epoch < s.epoch ||",
+					"case duties.epoch < s.epoch || duties.usableSince != 0 ||",
+				},
+			},
+			scenario: "reorg",
+			rule:     "P5 no_quorum",
 		},
 		{
 			name: "unverified set does not fire", simulationTest: seeds,
 			replacements: []replacement{{
-				"internal/core/firing/publish.go", "!= RootInUse", "!= RootInUse || !f.schedule.GetDuties(header.Type, header.Slot).IsVerified",
+				"internal/core/firing/publish.go", "!= RootInUse",
+				"!= RootInUse || !f.schedule.GetDuties(header.Type, header.Slot).IsVerified",
 			}},
 			scenario: "outage", rule: "P5 no_quorum",
 		},
 		{
 			name: "intact store is fenced after a restart", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/firing/recovery.go", "f.history.isLoaded = true", `f.history.isLoaded = true
+			replacements: []replacement{{"internal/core/firing/recovery.go", "f.history.isLoaded = true",
+				`f.history.isLoaded = true
 				if len(result.History.Records) > 0 {
 					f.requestFence(record.Fence{}, f.startedAt, "mutant")
 				}`}},

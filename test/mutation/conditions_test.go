@@ -21,16 +21,20 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-var conditionStride = flag.Uint("condition-stride", 32, "run one in this many condition mutants; 1 runs all, which takes hours of processor time")
+var conditionStride = flag.Uint("condition-stride", 32,
+	"run one in this many condition mutants; 1 runs all, which takes hours of processor time")
 
 // minDetectedPercent is the share of the sampled condition mutants that the tests of internal/core must detect.
 // It is below the measured share, because a change of the code changes the sample.
 const minDetectedPercent = 68
 
 // conditionPackages omits firing and dispatch, whose rules have their tests in other packages.
-var conditionPackages = []string{"internal/core", "internal/core/chainview", "internal/core/identity", "internal/core/quorum", "internal/core/schedule"}
+var conditionPackages = []string{
+	"internal/core", "internal/core/chainview", "internal/core/identity", "internal/core/quorum", "internal/core/schedule",
+}
 
-// switchSource is added to each of those packages, so that one binary holds all mutants. A mutant can allocate in an endless loop.
+// switchSource is added to each of those packages, so that one binary holds all mutants. A mutant can allocate in an
+// endless loop.
 const switchSource = `package %s
 
 import ("os"; "runtime"; "strconv"; "time")
@@ -71,8 +75,9 @@ func listConditions(node ast.Node) (conditions []*ast.Expr) {
 	return conditions
 }
 
-// instrumentFile returns the source of path with a switch around each sampled condition, and appends those mutants to names.
-// The sample depends on a condition's text, so a change elsewhere keeps it. A mutant's number is its index plus one.
+// instrumentFile returns the source of path with a switch around each sampled condition, and appends those mutants to
+// names. The sample depends on a condition's text, so a change elsewhere keeps it. A mutant's number is its index plus
+// one.
 func instrumentFile(t *testing.T, path string, names *[]string) string {
 	t.Helper()
 	files := token.NewFileSet()
@@ -111,18 +116,22 @@ func buildConditionMutants(t *testing.T) (binaryPath string, names []string) {
 		}
 	}
 	binaryPath = filepath.Join(t.TempDir(), "mutant.test")
-	runGo(t, "test", "-c", "-vet=off", "-overlay", writeSources(t, filepath.Dir(binaryPath), sources), "-ldflags=-w", "-o", binaryPath, "./internal/core")
+	runGo(t, "test", "-c", "-vet=off", "-overlay", writeSources(t, filepath.Dir(binaryPath), sources), "-ldflags=-w", "-o",
+		binaryPath, "./internal/core")
 	return binaryPath, names
 }
 
-// TestSimulationScriptsDetectConstantConditions makes each sampled condition of the state machine constant. -v lists the survivors.
+// TestSimulationScriptsDetectConstantConditions makes each sampled condition of the state machine constant. -v lists
+// the survivors.
 func TestSimulationScriptsDetectConstantConditions(t *testing.T) {
 	skipWithoutMutantsFlag(t)
 	binaryPath, names := buildConditionMutants(t)
 	runMutant := func(number int, timeout time.Duration) ([]byte, error) {
 		// An expected failure that a mutant changes detects nothing.
-		command := exec.CommandContext(t.Context(), binaryPath, "-test.run=^TestScripts$", "-seeds=1", "-test.failfast", "-test.cpu=1", "-test.timeout="+timeout.String())
-		command.Dir, command.Env = filepath.Join(moduleDirectory, "internal/core"), append(os.Environ(), "CONDITION_MUTANT="+strconv.Itoa(number))
+		command := exec.CommandContext(t.Context(), binaryPath, "-test.run=^TestScripts$", "-seeds=1", "-test.failfast",
+			"-test.cpu=1", "-test.timeout="+timeout.String())
+		command.Dir, command.Env = filepath.Join(moduleDirectory, "internal/core"), append(os.Environ(),
+			"CONDITION_MUTANT="+strconv.Itoa(number))
 		return command.CombinedOutput()
 	}
 	startedAt := time.Now()

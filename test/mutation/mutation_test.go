@@ -88,7 +88,8 @@ func skipWithoutMutantsFlag(t *testing.T) {
 
 func buildDaemon(t *testing.T, replacements []replacement) (path string) {
 	path = filepath.Join(t.TempDir(), "dutyd")
-	runGo(t, "build", "-overlay", writeOverlay(t, filepath.Dir(path), replacements), "-ldflags=-w", "-o", path, "./cmd/dutyd")
+	runGo(t, "build", "-overlay", writeOverlay(t, filepath.Dir(path), replacements), "-ldflags=-w", "-o", path,
+		"./cmd/dutyd")
 	return path
 }
 
@@ -129,8 +130,10 @@ func requireViolation(t *testing.T, result report.Report, rule string, output []
 // requireTestOutput runs one test of a package with the replacements, and requires expected in its output.
 func requireTestOutput(t *testing.T, replacements []replacement, packagePath, test, expected string, flags ...string) {
 	path := filepath.Join(t.TempDir(), "mutant.test")
-	runGo(t, "test", "-c", "-vet=off", "-overlay", writeOverlay(t, filepath.Dir(path), replacements), "-ldflags=-w", "-o", path, packagePath)
-	command := exec.CommandContext(t.Context(), path, append(flags, "-test.v", "-test.timeout=15m", "-test.run=^"+test+"$")...)
+	runGo(t, "test", "-c", "-vet=off", "-overlay", writeOverlay(t, filepath.Dir(path), replacements), "-ldflags=-w", "-o",
+		path, packagePath)
+	command := exec.CommandContext(t.Context(), path,
+		append(flags, "-test.v", "-test.timeout=15m", "-test.run=^"+test+"$")...)
 	command.Dir = filepath.Join(moduleDirectory, packagePath)
 	if output, err := command.CombinedOutput(); !strings.Contains(string(output), expected) {
 		t.Errorf("the output of %s lacks %q (exit error: %v):\n%.4000s", test, expected, err, output)

@@ -25,7 +25,8 @@ func applyReplacements(replacements []replacement) (map[string]string, error) {
 			sources[change.path] = string(content)
 		}
 		if count := strings.Count(sources[change.path], change.original); count != 1 {
-			return nil, fmt.Errorf("%s contains %q %d times, expected once: update test/mutation/catalog_test.go", change.path, change.original, count)
+			return nil, fmt.Errorf("%s contains %q %d times, expected once: update test/mutation/catalog_test.go",
+				change.path, change.original, count)
 		}
 		sources[change.path] = strings.Replace(sources[change.path], change.original, change.modified, 1)
 	}

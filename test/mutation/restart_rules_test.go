@@ -30,10 +30,22 @@ func listRestartMutants() []restartMutant {
 		{"lock's epoch comes from the estimate", "TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch", []replacement{
 			{locks, "f.now.Accepted.Earliest", "f.now.Estimate"},
 		}},
-		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fenceTimes, "coverTime(f.config.Start.LastEarliest)", ""}}},
-		{"fence ignores the epochs of stored fences", "TestSecondFenceOfASlowClockCoversTheEpochOfTheFirst", []replacement{{fenceTimes, "stored.IsGlobal()", "stored == nil"}}},
-		{"fence ignores the Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fenceTimes, "lead = f.now.Accepted.DateLead", "lead = 0"}}},
-		{"fence ignores later Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fenceTimes, "case isLater || ", "case "}}},
+		{
+			"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit",
+			[]replacement{{fenceTimes, "coverTime(f.config.Start.LastEarliest)", ""}},
+		},
+		{
+			"fence ignores the epochs of stored fences", "TestSecondFenceOfASlowClockCoversTheEpochOfTheFirst",
+			[]replacement{{fenceTimes, "stored.IsGlobal()", "stored == nil"}},
+		},
+		{
+			"fence ignores the Date headers", "TestFenceOfASlowClockCoversTheDateHeaders",
+			[]replacement{{fenceTimes, "lead = f.now.Accepted.DateLead", "lead = 0"}},
+		},
+		{
+			"fence ignores later Date headers", "TestFenceOfASlowClockCoversTheDateHeaders",
+			[]replacement{{fenceTimes, "case isLater || ", "case "}},
+		},
 		{"ended fence keeps its date", "TestCorrectionOfASlowClockMovesAnEndedFence", []replacement{
 			{fenceTimes, "fence.Clock.ClockID != clockID", "fence.Clock.ClockID != clockID && fence.LastEpoch >= f.getEpoch()"},
 		}},
@@ -44,14 +56,23 @@ func listRestartMutants() []restartMutant {
 			ignoreEpochStart, {locks, "l.Epoch == epoch && f.isDurable(l.commit)", "f.isDurable(l.commit)"},
 		}},
 		{"lock does not bind a complete history", "TestLockBindsAProcessWithACompleteHistory", []replacement{
-			{fences, "f.markLocked(slot, set, exclusions)", `if f.config.Start.HistoryLoss != "" { f.markLocked(slot, set, exclusions) }`},
+			{
+				fences, "f.markLocked(slot, set, exclusions)",
+				`if f.config.Start.HistoryLoss != "" { f.markLocked(slot, set, exclusions) }`,
+			},
 		}},
 		{"lock permits a later slot after a fenced one", "TestLockPermitsNoLaterSlotAfterAFencedOne", []replacement{
 			{locks, "f.findFirstUnfencedSlot(slot)", "0"},
 		}},
-		{"lock permits an earlier slot", "TestLockBindsAProcessWithACompleteHistory", []replacement{{locks, "slot+1)", "slot+2)"}}},
+		{
+			"lock permits an earlier slot", "TestLockBindsAProcessWithACompleteHistory",
+			[]replacement{{locks, "slot+1)", "slot+2)"}},
+		},
 		{"fence ends at the due time", "TestFenceCoversAnEarlierOffset", []replacement{
-			{fences, "!f.spec.SlotStart(slot).Before(f.getFenceEnd(fence, dutyType))", "!f.getIdealTime(dutyType, slot).Before(fence.DueBefore)"},
+			{
+				fences, "!f.spec.SlotStart(slot).Before(f.getFenceEnd(fence, dutyType))",
+				"!f.getIdealTime(dutyType, slot).Before(fence.DueBefore)",
+			},
 		}},
 		{"unconfirmed lock lifts the fence", "TestUnconfirmedLockDoesNotLiftTheFence", []replacement{
 			{locks, "loaded.IsConfirmed && loaded.Epoch", "loaded.Epoch"},
@@ -60,15 +81,28 @@ func listRestartMutants() []restartMutant {
 			{locks, "l.commit = f.storage.getNextCommit()", "continue"},
 		}},
 		{"lock lifts the fence of earlier duties", dueTest, []replacement{
-			{fences, "	slot := f.spec.SlotAt(fence.DueBefore)", "if f.isExempt(fence) { return time.Time{} }\nslot := f.spec.SlotAt(fence.DueBefore)"},
+			{
+				fences, "	slot := f.spec.SlotAt(fence.DueBefore)",
+				"if f.isExempt(fence) { return time.Time{} }\nslot := f.spec.SlotAt(fence.DueBefore)",
+			},
 		}},
-		{"fence's instant has no margin", "TestFenceCoversASlotThatWasOpenedEarly", []replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin + time.Nanosecond"}}},
-		{"fence ends at the estimate", dueTest, []replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin - f.config.MaxDrift"}}},
+		{
+			"fence's instant has no margin", "TestFenceCoversASlotThatWasOpenedEarly",
+			[]replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin + time.Nanosecond"}},
+		},
+		{
+			"fence ends at the estimate", dueTest,
+			[]replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin - f.config.MaxDrift"}},
+		},
 		{"downtime never bars the epoch", "TestStandbyAcrossAnEpochStartIsNotRepeated", []replacement{
-			{fences, " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""}, {standby, "len(moved.Indices) > 0", "false"},
+			{fences, " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""},
+			{standby, "len(moved.Indices) > 0", "false"},
 		}},
-		{"interrupted takeover counts as a run", takeoverTest, []replacement{{standby, "f.getTakeoverRemainder(fence, refreshedAt) > 0", "false"}}},
-		{"lock does not wait for the takeover", takeoverTest, []replacement{{locks, " && f.getTakeoverDelay() <= 0", ""}}},
+		{
+			"interrupted takeover counts as a run", takeoverTest,
+			[]replacement{{standby, "f.getTakeoverRemainder(fence, refreshedAt) > 0", "false"}},
+		},
+		{"lock does not wait for the takeover", takeoverTest, []replacement{{locks, "f.getTakeoverDelay() <= 0", "true"}}},
 		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{
 			{fenceTimes, "fence.Clock.ClockID != clockID", "false"},
 		}},
@@ -82,27 +116,48 @@ func listRestartMutants() []restartMutant {
 			{"internal/store/commit.go", "if !s.state.NeedsFence {", "if !s.state.NeedsFence && len(commit.Records) == 0 {"},
 		}},
 		{"marker of an earlier boot counts", "TestMarkerOfAnEarlierBootDoesNotCount", []replacement{
-			{"internal/store/marker.go", "slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])", "!slices.Equal(d.ReadSlice(sha256.Size), nil)"},
+			{
+				"internal/store/marker.go", "slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])",
+				"!slices.Equal(d.ReadSlice(sha256.Size), nil)",
+			},
 		}},
-		{"moved attestation of a standby is not fenced", standbyTest, []replacement{{standby, "len(moved.Indices) > 0", "false"}}},
-		{"fence of a moved attestation is not stored", standbyTest, []replacement{{standby, "moved, commit: f.storage.requestCommit()}", "moved}"}}},
-		{"lock does not wait for a removal", "TestLockWaitsUntilARemovalIsStored", []replacement{{locks, " && f.list.isCurrent()", ""}}},
+		{
+			"moved attestation of a standby is not fenced", standbyTest,
+			[]replacement{{standby, "len(moved.Indices) > 0", "false"}},
+		},
+		{
+			"fence of a moved attestation is not stored", standbyTest,
+			[]replacement{{standby, "moved, commit: f.storage.requestCommit()}", "moved}"}},
+		},
+		{
+			"lock does not wait for a removal", "TestLockWaitsUntilARemovalIsStored",
+			[]replacement{{locks, " && f.list.isCurrent()", ""}},
+		},
 	}
 }
 
-// listEventMutants returns the mutants whose second attestation has the same ID or another index, so that only the list of
-// events shows it. The key is that list.
+// listEventMutants returns the mutants whose second attestation has the same ID or another index, so that only the list
+// of events shows it. The key is that list.
 func listEventMutants() map[string]restartMutant {
 	return map[string]restartMutant{
-		`["5 fired [1 2 3]"]`: {"fence of an addition can precede the lock", "TestAdditionOnASlowClockIsFencedForTheLockedEpoch",
+		`["5 fired [1 2 3]"]`: {"fence of an addition can precede the lock",
+			"TestAdditionOnASlowClockIsFencedForTheLockedEpoch",
 			[]replacement{{"internal/core/firing/fence_times.go", "latest = f.coverLockedEpochs(latest)", ""}}},
-		`["3 fired [1 2]" "3 fired [1 2]"]`: {"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
-			{"internal/core/firing/recovery.go", "r.Header.Slot > f.history.firstSlot", "false"},
-		}},
-		`["0 fired [11]" "3 fired [1]"]`: {"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved", []replacement{{"internal/core/firing/fences.go", "return append(fences, fence)", "return fences"}}},
-		`["0 fired [2]" "0 fired [3]" "0 missed unknown_validator voided [1]"]`: {"reassignment ignores a record that was saved ahead", "TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead", []replacement{
-			{"internal/core/firing/firing.go", "count := len(f.pending); count > 0", "count := len(f.pending); false"},
-		}},
+		`["3 fired [1 2]" "3 fired [1 2]"]`: {"record of a fast clock fires again after a power loss",
+			"TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
+				{"internal/core/firing/recovery.go", "r.Header.Slot > f.history.firstSlot", "false"},
+			}},
+		`["0 fired [11]" "3 fired [1]"]`: {
+			"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved",
+			[]replacement{{"internal/core/firing/fences.go", "return append(fences, fence)", "return fences"}},
+		},
+		`["0 fired [2]" "0 fired [3]" "0 missed unknown_validator voided [1]"]`: {
+			"reassignment ignores a record that was saved ahead",
+			"TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead",
+			[]replacement{
+				{"internal/core/firing/firing.go", "count := len(f.pending); count > 0", "count := len(f.pending); false"},
+			},
+		},
 	}
 }
 

@@ -42,7 +42,8 @@ http {
 
 func startNginx(t *testing.T, limitParameters, directives, upstreamURL string) (*harness.Process, string) {
 	directory, address := t.TempDir(), harness.FindFreeAddress(t)
-	configPath := harness.WriteFile(t, directory, "nginx.conf", fmt.Sprintf(configFormat, limitParameters, address, directives, upstreamURL))
+	configPath := harness.WriteFile(t, directory, "nginx.conf",
+		fmt.Sprintf(configFormat, limitParameters, address, directives, upstreamURL))
 	process := harness.StartProcess(t, exec.Command(*nginxPath, "-e", "stderr", "-p", directory, "-c", configPath))
 	harness.WaitForOK(t, "http://"+address+"/eth/v1/beacon/genesis")
 	return process, "http://" + address
@@ -50,10 +51,14 @@ func startNginx(t *testing.T, limitParameters, directives, upstreamURL string) (
 
 func startDutyd(t *testing.T, beaconURL string) (url string) {
 	directory := t.TempDir()
-	directories := []string{"--data-dir", filepath.Join(directory, "data"), "--runtime-dir", filepath.Join(directory, "runtime")}
+	directories := []string{
+		"--data-dir", filepath.Join(directory, "data"), "--runtime-dir", filepath.Join(directory, "runtime"),
+	}
 	harness.RunCommand(t, directory, *dutydPath, append([]string{"init"}, directories...)...)
 	validatorsPath := harness.WriteFile(t, directory, "validators.txt", harness.ValidatorList)
-	arguments := append([]string{"run", "--listen", "127.0.0.1:0", "--beacon-nodes", beaconURL, "--validators", validatorsPath}, directories...)
+	arguments := append([]string{
+		"run", "--listen", "127.0.0.1:0", "--beacon-nodes", beaconURL, "--validators", validatorsPath,
+	}, directories...)
 	return harness.StartProcess(t, exec.Command(*dutydPath, arguments...)).WaitForURL()
 }
 
@@ -69,7 +74,8 @@ func TestDutiesFireBehindARateLimit(t *testing.T) {
 			node := harness.NewBeaconNode(t)
 			// The 404 comes from behind the limit, so it uses up the request that a fallback would need.
 			nodeURL := harness.ServeHandler(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if strings.HasPrefix(r.URL.Path, "/eth/v2/") || (r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/validators")) {
+				if strings.HasPrefix(r.URL.Path, "/eth/v2/") ||
+					(r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/validators")) {
 					http.NotFound(w, r)
 					return
 				}
@@ -92,8 +98,10 @@ func assertEveryProposalFires(t *testing.T, url string) {
 	var status duty.NodeStatus
 	_, body := harness.FetchURL(url + "/v1/status")
 	require.NoError(t, json.Unmarshal([]byte(body), &status))
-	_, stream := harness.FetchURL(fmt.Sprintf("%s/v1/events?from_slot=%d&to_slot=%d", url, status.Slot+2, status.Slot+1+slotCount))
-	if firedCount := strings.Count(stream, `"type":"proposer","status":"fired"`); firedCount != slotCount || strings.Contains(stream, `"status":"missed"`) {
+	_, stream := harness.FetchURL(fmt.Sprintf("%s/v1/events?from_slot=%d&to_slot=%d",
+		url, status.Slot+2, status.Slot+1+slotCount))
+	firedCount := strings.Count(stream, `"type":"proposer","status":"fired"`)
+	if firedCount != slotCount || strings.Contains(stream, `"status":"missed"`) {
 		t.Errorf("%d proposals fired, expected %d and no missed duty in:\n%s", firedCount, slotCount, stream)
 	}
 }

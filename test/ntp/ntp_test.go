@@ -14,7 +14,9 @@ import (
 )
 
 func startScheduler(t *testing.T, config scheduler.Config) *scheduler.Scheduler {
-	config.BeaconNodes, config.DataDir, config.RuntimeDir = []string{harness.ServeHandler(t, http.NotFoundHandler())}, t.TempDir(), t.TempDir()
+	config.BeaconNodes, config.DataDir, config.RuntimeDir = []string{
+		harness.ServeHandler(t, http.NotFoundHandler()),
+	}, t.TempDir(), t.TempDir()
 	s, err := scheduler.New(config)
 	require.NoError(t, err)
 	result := make(chan error)

@@ -52,7 +52,9 @@ func TestPoolStaysInUseAfterOneOfItsServersDeniesAccess(t *testing.T) {
 	port := "0"
 	for index, kissCode := range []string{"DENY", "", ""} {
 		address := netip.AddrFrom4([4]byte{127, 0, 0, byte(2 + index)})
-		server, err := ntpserver.Start(ntpserver.Config{ListenAddress: address.String() + ":" + port, Behavior: ntpserver.Behavior{KissCode: kissCode}})
+		server, err := ntpserver.Start(ntpserver.Config{
+			ListenAddress: address.String() + ":" + port, Behavior: ntpserver.Behavior{KissCode: kissCode},
+		})
 		require.NoError(t, err)
 		t.Cleanup(server.Close)
 		servers, addresses, port = append(servers, server), append(addresses, address), strings.Split(server.GetURL(), ":")[2]

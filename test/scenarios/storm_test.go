@@ -21,9 +21,11 @@ func TestChaosKeepsThePromisesInAReconnectStorm(t *testing.T) {
 	if *simulatorPath == "" {
 		t.Skip("run `make test-chaos`")
 	}
-	knownbug.ExpectIntermittentFailure(t, "slow-queries-in-a-reconnect-storm", `the violations are map\[P3:map\[query_slow:\d+\]\], expected none`)
+	knownbug.ExpectIntermittentFailure(t, "slow-queries-in-a-reconnect-storm",
+		`the violations are map\[P3:map\[query_slow:\d+\]\], expected none`)
 	outputDirectory := t.TempDir()
-	output, runErr := exec.CommandContext(t.Context(), *simulatorPath, "run", "chaos", "--output-dir", outputDirectory).CombinedOutput()
+	output, runErr := exec.CommandContext(t.Context(), *simulatorPath, "run", "chaos", "--output-dir",
+		outputDirectory).CombinedOutput()
 	document, err := os.ReadFile(filepath.Join(outputDirectory, report.JSONFileName))
 	if err != nil {
 		t.Fatalf("dutysim wrote no report: %v\n%s", runErr, output)

@@ -34,7 +34,8 @@ func (l *slowLookups) newHandler(transferChunk func(http.ResponseWriter, *http.R
 	}
 }
 
-// checkOneRemains runs a scheduler. After 6 s the first lookup would have counted as lost, and would have been repeated.
+// checkOneRemains runs a scheduler. After 6 s the first lookup would have counted as lost, and would have been
+// repeated.
 func (l *slowLookups) checkOneRemains(t *testing.T, f *fixture, config scheduler.Config) {
 	defer f.runScheduler(t, newScheduler(t, config, 40_000))()
 	for ; f.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -99,10 +100,12 @@ func checkFirstUploadSurvives(t *testing.T, usesHTTP2 bool) {
 	})
 	if !usesHTTP2 {
 		// The server would notice a cancellation only after the kernel's buffers have drained. Proxy sees the request first.
-		config.HTTPClient = &http.Client{Transport: &http.Transport{Proxy: func(request *http.Request) (proxyURL *url.URL, err error) {
-			watchFirstLookup(request)
-			return proxyURL, err
-		}}}
+		config.HTTPClient = &http.Client{
+			Transport: &http.Transport{Proxy: func(request *http.Request) (proxyURL *url.URL, err error) {
+				watchFirstLookup(request)
+				return proxyURL, err
+			}},
+		}
 	}
 	defer f.runScheduler(t, newScheduler(t, config, 40_000))()
 	select {

@@ -50,7 +50,8 @@ type node struct {
 
 func newNode(t *testing.T) *node {
 	t.Parallel()
-	config := beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(firstSlot)*slotDuration).Truncate(time.Second), validatorCount)
+	config := beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(firstSlot)*slotDuration).Truncate(time.Second),
+		validatorCount)
 	config.SlotDuration = slotDuration
 	beacon, err := beacontest.New(beacontest.Config{Chain: config})
 	require.NoError(t, err)
@@ -80,12 +81,17 @@ func (n *node) runCommand(path, arguments string) string {
 }
 
 func (n *node) newRunCommand(path string, flags ...string) *exec.Cmd {
-	command := exec.Command(path, append([]string{"run", "--runtime-dir=runtime", "--validators=validators.txt", "--listen=127.0.0.1:0", "--beacon-nodes=" + n.beaconURL}, flags...)...)
+	command := exec.Command(path,
+		append([]string{
+			"run", "--runtime-dir=runtime", "--validators=validators.txt", "--listen=127.0.0.1:0",
+			"--beacon-nodes=" + n.beaconURL,
+		}, flags...)...)
 	command.Dir = n.directory
 	return command
 }
 
-// runDaemon resumes at the cursor, and stops the daemon after attester events of three slots. It returns its duty events.
+// runDaemon resumes at the cursor, and stops the daemon after attester events of three slots. It returns its duty
+// events.
 func (n *node) runDaemon(path string, flags ...string) (events []duty.Event) {
 	n.t.Helper()
 	process := harness.StartProcess(n.t, n.newRunCommand(path, flags...))
@@ -98,7 +104,8 @@ func (n *node) runDaemon(path string, flags ...string) (events []duty.Event) {
 	for attesterSlots := map[duty.Slot]bool{}; len(attesterSlots) < 3; {
 		event, err := subscription.Next(n.t.Context())
 		require.NoError(n.t, err)
-		if !n.cursor.IsZero() && (event.ID.Compare(n.cursor) <= 0 || event.Kind == duty.SlotEvent && event.Slot != n.cursor.Slot+1) {
+		if !n.cursor.IsZero() &&
+			(event.ID.Compare(n.cursor) <= 0 || event.Kind == duty.SlotEvent && event.Slot != n.cursor.Slot+1) {
 			n.t.Fatalf("event %s follows cursor %s", event.ID, n.cursor)
 		}
 		if n.cursor = event.ID; event.Kind == duty.DutyEvent {
@@ -130,8 +137,10 @@ func (n *node) countFirings(event *duty.Event) {
 // requireAttestations checks that the last slot of events has fired attestations, or only fenced ones.
 func requireAttestations(t *testing.T, events []duty.Event, expectedReason duty.Reason) {
 	t.Helper()
-	if last := events[len(events)-1]; last.Reason != expectedReason || (last.Status == duty.Missed) != (expectedReason != "") {
-		t.Errorf("attestations of slot %d are %s with reason %q, expected reason %q", last.Slot, last.Status, last.Reason, expectedReason)
+	last := events[len(events)-1]
+	if last.Reason != expectedReason || (last.Status == duty.Missed) != (expectedReason != "") {
+		t.Errorf("attestations of slot %d are %s with reason %q, expected reason %q",
+			last.Slot, last.Status, last.Reason, expectedReason)
 	}
 }
 
@@ -148,7 +157,8 @@ func TestUpgradeInsideAnEpochRepeatsNothingAndSetsNoFence(t *testing.T) {
 			}
 		}
 	}
-	if records := n.runCommand(*currentPath, "records"); !strings.HasPrefix(records, releaseRecords) || releaseRecords == "" {
+	records := n.runCommand(*currentPath, "records")
+	if !strings.HasPrefix(records, releaseRecords) || releaseRecords == "" {
 		t.Errorf("records after the upgrade do not start with those of the release:\n%.2000s", records)
 	}
 }
@@ -228,7 +238,8 @@ func TestUpgradeFromFormat2InsideAnEpochKeepsEachRecordAndSetsNoFence(t *testing
 	}
 }
 
-// requireKeptRecords checks that later has each line of earlier. A record that a kill has left without an outcome can gain a reason.
+// requireKeptRecords checks that later has each line of earlier. A record that a kill has left without an outcome can
+// gain a reason.
 func requireKeptRecords(t *testing.T, earlier, later string) {
 	t.Helper()
 	if !strings.Contains(earlier, `"status":"fired"`) {

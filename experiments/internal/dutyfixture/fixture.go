@@ -45,13 +45,17 @@ func NewRequests(t testing.TB, validatorCount, batchCount int) []exchange.Reques
 		for number := batch * validatorCount / batchCount; number < (batch+1)*validatorCount/batchCount; number++ {
 			index := duty.ValidatorIndex(number)
 			validators = append(validators, duty.Validator{Index: index})
-			rows = append(rows, dutyset.LookupRow{Index: index, PublicKey: beacontest.GetPublicKey(index), ExitEpoch: duty.FarFutureEpoch})
+			rows = append(rows,
+				dutyset.LookupRow{Index: index, PublicKey: beacontest.GetPublicKey(index), ExitEpoch: duty.FarFutureEpoch})
 		}
 		registry, err := dutyset.NewRegistry(validators)
 		if err != nil {
 			t.Fatal(err)
 		}
-		requests[batch] = exchange.Request{Kind: exchange.FetchDuties, Spec: &duty.ChainSpec{SlotsPerEpoch: 32}, Registry: dutysettest.ApplyLookup(registry, rows), Endpoint: dutyset.AttesterEndpoint}
+		requests[batch] = exchange.Request{
+			Kind: exchange.FetchDuties, Spec: &duty.ChainSpec{SlotsPerEpoch: 32},
+			Registry: dutysettest.ApplyLookup(registry, rows), Endpoint: dutyset.AttesterEndpoint,
+		}
 	}
 	return requests
 }

@@ -26,7 +26,10 @@ type Clock struct {
 // New returns a clock whose monotonic time counts from now. injector may be nil.
 func New(injector *fault.Injector) *Clock {
 	start := readHostClocks(time.Now())
-	return &Clock{injector: injector, start: start, initialSlew: injector.GetSlew(start), counter: counterReader{readLead: readCounterLead}}
+	return &Clock{
+		injector: injector, start: start, initialSlew: injector.GetSlew(start),
+		counter: counterReader{readLead: readCounterLead},
+	}
 }
 
 // Now returns a sample. An injected rate error affects all clocks, a slew all but the counter, and an offset only the

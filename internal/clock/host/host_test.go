@@ -42,11 +42,14 @@ func TestRateAffectsBothClocksAndOffsetOnlyTheWallClock(t *testing.T) {
 		first := hostClock.Now()
 		time.Sleep(100 * time.Second)
 		second := hostClock.Now()
-		if first.Monotonic <= 0 || second.Monotonic-first.Monotonic != 100010*time.Millisecond || time.Until(second.Wall) != -490*time.Millisecond {
+		if first.Monotonic <= 0 || second.Monotonic-first.Monotonic != 100010*time.Millisecond ||
+			time.Until(second.Wall) != -490*time.Millisecond {
 			t.Fatalf("samples %+v and %+v at %s", first, second, time.Now())
 		}
 		reload(`{"clock_offset_ms": 4500, "clock_rate_ppm": 100}`)
-		if third := hostClock.Now(); third.Monotonic != second.Monotonic || third.Counter != second.Counter || third.Wall.Sub(second.Wall) != 5*time.Second {
+		third := hostClock.Now()
+		if third.Monotonic != second.Monotonic || third.Counter != second.Counter ||
+			third.Wall.Sub(second.Wall) != 5*time.Second {
 			t.Fatalf("sample %+v after %+v, expected a step of 5s", third, second)
 		}
 	})
@@ -62,7 +65,8 @@ func TestSlewAccumulatesOnAllClocksButTheCounter(t *testing.T) {
 		second := hostClock.Now()
 		const expected = 20700 * time.Millisecond
 		counterError := second.Counter.Sub(first.Counter) - 20*time.Second
-		if second.Wall.Sub(first.Wall) != expected || second.Monotonic-first.Monotonic != expected || counterError.Abs() > 100*time.Millisecond {
+		if second.Wall.Sub(first.Wall) != expected || second.Monotonic-first.Monotonic != expected ||
+			counterError.Abs() > 100*time.Millisecond {
 			t.Fatalf("samples %+v and %+v, expected %s between them and 20s on the counter", first, second, expected)
 		}
 	})

@@ -18,9 +18,15 @@ const ntpsecInitialError = 16
 const unsetError = 16_000_000
 
 var (
-	errUnsynchronized = errors.New("the kernel reports an unsynchronized clock: no time daemon has updated it (chrony needs rtcsync)")
-	errNoUpdateYet    = errors.New("the time daemon has started, but has not yet updated the kernel (NTPsec without a drift file needs over 5 minutes)")
-	errNoErrorBound   = errors.New("the time daemon reports no error bound to the kernel (systemd-timesyncd does not; chrony and NTPsec do)")
+	errUnsynchronized = errors.New(
+		"the kernel reports an unsynchronized clock: no time daemon has updated it (chrony needs rtcsync)",
+	)
+	errNoUpdateYet = errors.New(
+		"the time daemon has started, but has not yet updated the kernel (NTPsec without a drift file needs over 5 minutes)",
+	)
+	errNoErrorBound = errors.New(
+		"the time daemon reports no error bound to the kernel (systemd-timesyncd does not; chrony and NTPsec do)",
+	)
 )
 
 // ReadKernelState calls adjtimex, without changing anything.
@@ -47,5 +53,8 @@ func convertTimex(timex *unix.Timex, state int) clock.KernelState {
 	if timex.Status&unix.STA_NANO != 0 {
 		offsetUnit = time.Nanosecond
 	}
-	return clock.KernelState{MaxError: time.Duration(timex.Maxerror) * time.Microsecond, PendingCorrection: time.Duration(timex.Offset) * offsetUnit}
+	return clock.KernelState{
+		MaxError:          time.Duration(timex.Maxerror) * time.Microsecond,
+		PendingCorrection: time.Duration(timex.Offset) * offsetUnit,
+	}
 }

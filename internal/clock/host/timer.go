@@ -35,7 +35,9 @@ func (c *Clock) NewTimer() (*Timer, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Timer{clock: c, resetAt: c.Now(), expiry: time.NewTimer(maxDelay), alarm: alarm, reloaded: c.injector.GetReloadChannel()}
+	t := &Timer{
+		clock: c, resetAt: c.Now(), expiry: time.NewTimer(maxDelay), alarm: alarm, reloaded: c.injector.GetReloadChannel(),
+	}
 	t.expiry.Stop()
 	return t, nil
 }
@@ -44,12 +46,14 @@ func (c *Clock) NewTimer() (*Timer, error) {
 func (t *Timer) Reset(delay time.Duration) {
 	// While a time daemon slows the monotonic clock, by up to 10%, an instant on the counter comes sooner.
 	settings, now := t.clock.injector.GetSettings(), t.clock.Now()
-	if elapsed := now.Counter.Sub(t.resetAt.Counter); elapsed-(now.Monotonic-t.resetAt.Monotonic) > max(elapsed/minSlewDivisor, 2*leadResolution) {
+	elapsed := now.Counter.Sub(t.resetAt.Counter)
+	if elapsed-(now.Monotonic-t.resetAt.Monotonic) > max(elapsed/minSlewDivisor, 2*leadResolution) {
 		delay -= delay / maxSlewDivisor
 	}
 	t.resetAt = now
 	if delay > 0 {
-		delay = time.Duration(min(math.Ceil(float64(delay)/(1+(settings.ClockRatePPM+settings.ClockSlewPPM)/1e6)), float64(maxDelay)))
+		delay = time.Duration(min(math.Ceil(float64(delay)/(1+(settings.ClockRatePPM+settings.ClockSlewPPM)/1e6)),
+			float64(maxDelay)))
 	}
 	// A delay within EarlyWakeup is left as it is: rearming after an early wake-up must not become a busy loop.
 	if delay > settings.EarlyWakeup && rand.Float64() < settings.EarlyWakeupProbability {

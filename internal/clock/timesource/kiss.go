@@ -16,8 +16,9 @@ const (
 	headerSize          = 48
 )
 
-// kissFilter is an ntp.Extension that returns the kiss codes which change the poll schedule as errors. The library rejects
-// a zero transmit timestamp before it reads the code, but a kiss-of-death packet need not have one (RFC 5905, section 7.4).
+// kissFilter is an ntp.Extension that returns the kiss codes which change the poll schedule as errors. The library
+// rejects a zero transmit timestamp before it reads the code, but a kiss-of-death packet need not have one (RFC 5905,
+// section 7.4).
 type kissFilter struct{ transmitTime []byte }
 
 // ProcessQuery keeps the request's transmit timestamp, which a genuine response repeats.
@@ -28,7 +29,8 @@ func (f *kissFilter) ProcessQuery(request *bytes.Buffer) error {
 
 // ProcessResponse leaves each other packet to the library's validation.
 func (f *kissFilter) ProcessResponse(response []byte) error {
-	if len(response) < headerSize || response[stratumOffset] != 0 || !bytes.Equal(response[originTimeOffset:receiveTimeOffset], f.transmitTime) {
+	if len(response) < headerSize || response[stratumOffset] != 0 ||
+		!bytes.Equal(response[originTimeOffset:receiveTimeOffset], f.transmitTime) {
 		return nil
 	}
 	switch code := string(response[referenceIDOffset:referenceTimeOffset]); code {

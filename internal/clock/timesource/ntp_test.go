@@ -41,8 +41,10 @@ func TestNTPBoundsContainTheServerTimeWithDelaysAndDispersion(t *testing.T) {
 		serverTime := measurement.Sample.Wall.Add(behavior.Error)
 		lowerMargin := serverTime.Sub(measurement.Earliest) - behavior.RootDispersion
 		upperMargin := measurement.Latest.Sub(serverTime) - behavior.RootDispersion
-		if lowerMargin < behavior.ResponseDelay || upperMargin < behavior.RequestDelay || lowerMargin+upperMargin > measurement.Duration+time.Millisecond {
-			t.Errorf("behavior %+v: margins %s and %s with duration %s", behavior, lowerMargin, upperMargin, measurement.Duration)
+		if lowerMargin < behavior.ResponseDelay || upperMargin < behavior.RequestDelay ||
+			lowerMargin+upperMargin > measurement.Duration+time.Millisecond {
+			t.Errorf("behavior %+v: margins %s and %s with duration %s",
+				behavior, lowerMargin, upperMargin, measurement.Duration)
 		}
 	}
 }

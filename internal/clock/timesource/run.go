@@ -69,7 +69,12 @@ func (s *pollSchedule) getNextInterval(pollError error, historyDuration time.Dur
 	return max(min(clock.ComputePollInterval(historyDuration), steadyPollInterval), minPollInterval, s.backoff)
 }
 
-func runPolls(ctx context.Context, hostClock *host.Clock, measure func(context.Context, *host.Clock) (clock.Measurement, error), deliver func(clock.Measurement)) {
+func runPolls(
+	ctx context.Context,
+	hostClock *host.Clock,
+	measure func(context.Context, *host.Clock) (clock.Measurement, error),
+	deliver func(clock.Measurement),
+) {
 	var schedule pollSchedule
 	for historyStart := hostClock.Now().Counter; ; {
 		pollStart := hostClock.Now()
@@ -82,7 +87,8 @@ func runPolls(ctx context.Context, hostClock *host.Clock, measure func(context.C
 		interval := schedule.getNextInterval(err, pollStart.Counter.Sub(historyStart))
 		minInterval := max(min(interval, minPollInterval), schedule.backoff)
 		// A step outdates the measurements, so it ends the wait as soon as minInterval allows.
-		for remaining, delay := interval+rand.N(interval/16), minInterval; remaining > 0; delay = min(remaining, minPollInterval) {
+		for remaining, delay := interval+rand.N(interval/16), minInterval; remaining > 0; delay = min(remaining,
+			minPollInterval) {
 			if remaining -= delay; !waitForDelay(ctx, delay) {
 				return
 			}

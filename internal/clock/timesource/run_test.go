@@ -18,7 +18,9 @@ import (
 )
 
 // recordPollIntervals runs a source whose first polls return pollErrors and whose later ones succeed.
-func recordPollIntervals(t *testing.T, injector *fault.Injector, duration time.Duration, pollErrors ...error) (intervals []time.Duration) {
+func recordPollIntervals(
+	t *testing.T, injector *fault.Injector, duration time.Duration, pollErrors ...error,
+) (intervals []time.Duration) {
 	var pollError error
 	measure := func(context.Context, *host.Clock) (clock.Measurement, error) {
 		if pollError = nil; len(intervals) < len(pollErrors) {
@@ -48,10 +50,16 @@ func TestPollIntervalFollowsTheBurstAndTheBackoffOfEachError(t *testing.T) {
 		expectedSeconds []time.Duration
 	}{
 		"a burst, then no interval under 16 s": {nil, []time.Duration{4, 4, 16, 16}},
-		"dropped requests back off":            {slices.Repeat([]error{timeout}, 8), []time.Duration{16, 32, 64, 128, 256, 512, 1024, 1024, 512}},
-		"a dropped request ends the burst":     {[]error{nil, timeout}, []time.Duration{4, 16, 16}},
-		"the backoff after RATE decays":        {slices.Repeat([]error{errRateExceeded}, 3), []time.Duration{128, 256, 512, 256, 128, 64, 64}},
-		"DENY does not delay the next server":  {[]error{errAccessDenied, errNoServer, errNoServer}, []time.Duration{4, 4, 16, 16}},
+		"dropped requests back off": {
+			slices.Repeat([]error{timeout}, 8), []time.Duration{16, 32, 64, 128, 256, 512, 1024, 1024, 512},
+		},
+		"a dropped request ends the burst": {[]error{nil, timeout}, []time.Duration{4, 16, 16}},
+		"the backoff after RATE decays": {
+			slices.Repeat([]error{errRateExceeded}, 3), []time.Duration{128, 256, 512, 256, 128, 64, 64},
+		},
+		"DENY does not delay the next server": {
+			[]error{errAccessDenied, errNoServer, errNoServer}, []time.Duration{4, 4, 16, 16},
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			intervals := recordPollIntervals(t, nil, 3*time.Hour, test.pollErrors...)
@@ -61,7 +69,8 @@ func TestPollIntervalFollowsTheBurstAndTheBackoffOfEachError(t *testing.T) {
 					actual, expected = intervals[len(intervals)-1], steadyPollInterval
 				}
 				if actual < expected || actual > expected+expected/16 {
-					t.Fatalf("%s: poll intervals %v, expected %d s and at last %s, plus jitter", name, intervals, test.expectedSeconds, steadyPollInterval)
+					t.Fatalf("%s: poll intervals %v, expected %d s and at last %s, plus jitter",
+						name, intervals, test.expectedSeconds, steadyPollInterval)
 				}
 			}
 		})
@@ -87,7 +96,8 @@ func TestStepsTriggerPollsAtTheMinimumInterval(t *testing.T) {
 			}
 		}()
 		intervals := recordPollIntervals(t, injector, time.Hour+100*time.Second)
-		if last := intervals[len(intervals)-4:]; slices.Min(intervals[burstLength-1:]) != minPollInterval || slices.Max(last) != minPollInterval {
+		last := intervals[len(intervals)-4:]
+		if slices.Min(intervals[burstLength-1:]) != minPollInterval || slices.Max(last) != minPollInterval {
 			t.Fatalf("last poll intervals %v, expected %s", last, minPollInterval)
 		}
 	})

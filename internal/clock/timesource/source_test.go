@@ -55,7 +55,8 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := Parse([]string{value, sources[0].GetName()}); err == nil || !strings.Contains(err.Error(), "listed twice") {
+		if _, err := Parse([]string{value, sources[0].GetName()}); err == nil ||
+			!strings.Contains(err.Error(), "listed twice") {
 			t.Fatalf("%q and its name %q are not duplicates: %v", value, sources[0].GetName(), err)
 		}
 	})

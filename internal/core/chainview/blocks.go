@@ -80,7 +80,8 @@ func (b *Blocks) resolveHead(upstream int, slot duty.Slot, block, parent duty.Ro
 		head = b.heads[index].Head
 	} else if index = b.findIndex(1<<upstream, parent); index >= 0 {
 		epoch, known := b.spec.EpochOf(slot), &b.heads[index]
-		head.PreviousRoot, head.CurrentRoot = known.getRoot(b.spec, dutytable.GetPreviousEpoch(epoch)), known.getRoot(b.spec, epoch)
+		head.PreviousRoot, head.CurrentRoot = known.getRoot(b.spec, dutytable.GetPreviousEpoch(epoch)), known.getRoot(b.spec,
+			epoch)
 	} else {
 		return head, false
 	}
@@ -117,7 +118,8 @@ func (b *Blocks) mayBeOldHead(boundary duty.Epoch, root duty.Root) bool {
 	})
 }
 
-// HasFirstBlock reports whether upstream has named a block in the first slot of epoch boundary whose R(boundary) is root.
+// HasFirstBlock reports whether upstream has named a block in the first slot of epoch boundary whose R(boundary) is
+// root.
 func (b *Blocks) HasFirstBlock(upstream int, boundary duty.Epoch, root duty.Root) bool {
 	return slices.ContainsFunc(b.heads, func(h namedHead) bool {
 		return h.upstreams&(1<<upstream) != 0 && h.Slot == b.spec.FirstSlot(boundary) && h.CurrentRoot == root

@@ -55,7 +55,8 @@ type DepartureRequests struct {
 	Since     clock.Instant
 }
 
-// getHeadBlock returns the block of a head before the boundary of e. The sync status names none, but a duty response does.
+// getHeadBlock returns the block of a head before the boundary of e. The sync status names none, but a duty response
+// does.
 func (v *view) getHeadBlock(e *evidence) duty.Root { return cmp.Or(v.head.Block, e.servedRoot) }
 
 // findDepartedBlock returns the view's highest head if its head is below that. After a start it returns finalRoot,

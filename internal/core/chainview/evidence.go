@@ -36,18 +36,22 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	if followsReorg {
 		observedAt = max(observedAt, v.reorg.at)
 	}
-	if max(latestEnd, observedAt) < v.probeMovedHeadAt && head.Block != v.head.Block && (head.Slot <= v.head.Slot || s.isOfOtherBranch(v, head.Block)) {
+	if max(latestEnd, observedAt) < v.probeMovedHeadAt && head.Block != v.head.Block &&
+		(head.Slot <= v.head.Slot || s.isOfOtherBranch(v, head.Block)) {
 		// The stream has returned to this branch, so a probe that shows it is no longer that of a lagging endpoint.
-		v.replacedHeads = slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool { return replaced.block == head.Block })
+		v.replacedHeads = slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
+			return replaced.block == head.Block
+		})
 		s.endWithdrawals(v, &head)
 		s.leaveContradictedRoots(v, &head)
 		s.applyHeadRoots(v, &head, observedAt, fromOldEvent)
 		return
 	}
 	// The event names no parent. Without a chain_reorg, a later head on the same roots descends from the last one.
-	isChild := !followsReorg && head.Slot > v.head.Slot && (v.isHeadAnnounced || !s.isOfOtherBranch(v, v.head.Block)) && !slices.ContainsFunc(v.evidence, func(e evidence) bool {
-		return e.isFinal && e.root != head.getRoot(s.spec, e.boundary)
-	})
+	isChild := !followsReorg && head.Slot > v.head.Slot && (v.isHeadAnnounced || !s.isOfOtherBranch(v, v.head.Block)) &&
+		!slices.ContainsFunc(v.evidence, func(e evidence) bool {
+			return e.isFinal && e.root != head.getRoot(s.spec, e.boundary)
+		})
 	v.formerCaughtUpAt = v.caughtUpAt
 	if !followsReorg && s.now >= v.resumedAt.Add(BurstDuration) {
 		s.noteCatchUp(v, &head, s.now)
@@ -61,8 +65,9 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
 
-// leaveContradictedRoots ends the other views' leases on each leased final root of v that head replaces by a final one. The event
-// of head is late, but the upstream can have imported it only now. Applying its first root ends all leases of v, so this comes first.
+// leaveContradictedRoots ends the other views' leases on each leased final root of v that head replaces by a final one.
+// The event of head is late, but the upstream can have imported it only now. Applying its first root ends all leases of
+// v, so this comes first.
 func (s *Views) leaveContradictedRoots(v *view, head *Head) {
 	for index := range v.evidence {
 		e := &v.evidence[index]
@@ -127,9 +132,12 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		if other := &s.views[index]; other.missedBlock.block == head.Block {
 			other.missedBlock = importedBlock{}
 		}
-		s.views[index].imports = slices.DeleteFunc(s.views[index].imports, func(i blockImport) bool { return i.child.block == head.Block })
+		s.views[index].imports = slices.DeleteFunc(s.views[index].imports, func(i blockImport) bool {
+			return i.child.block == head.Block
+		})
 	}
-	if index := s.findIndex(allUpstreams, event.OldHead); (index >= 0 || event.OldHead == v.head.Block || event.OldHead == v.formerHead.Block) && formerSlot >= v.interruptedSlot {
+	if index := s.findIndex(allUpstreams, event.OldHead); (index >= 0 || event.OldHead == v.head.Block ||
+		event.OldHead == v.formerHead.Block) && formerSlot >= v.interruptedSlot {
 		v.interruptedSlot = 0
 	}
 	if v.interruptedSlot == 0 {
@@ -163,8 +171,8 @@ func (s *Views) NoteUnknownBranch(upstream int) {
 	v.isBranchUnvalidated = v.optimism != Validated
 }
 
-// estimateOldSlot returns the slot of a chain_reorg's old head, which no event has named, from the view's last head before it.
-// If the stream has reconnected since observedAt, the node can have restarted behind that head.
+// estimateOldSlot returns the slot of a chain_reorg's old head, which no event has named, from the view's last head
+// before it. If the stream has reconnected since observedAt, the node can have restarted behind that head.
 func (v *view) estimateOldSlot(event *exchange.Event, last *Head, observedAt clock.Instant) duty.Slot {
 	if event.OldHead != last.Block && observedAt < v.streamChangedAt && event.Slot < last.Slot {
 		return event.Slot + min(duty.Slot(event.Depth), last.Slot-event.Slot)
@@ -172,8 +180,8 @@ func (v *view) estimateOldSlot(event *exchange.Event, last *Head, observedAt clo
 	return last.Slot
 }
 
-// noteEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime. It starts with
-// an event whose slot has ended, or is no later than that probe's head, which a reorg can have lowered.
+// noteEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime. It starts
+// with an event whose slot has ended, or is no later than that probe's head, which a reorg can have lowered.
 func (s *Views) noteEvent(v *view, slot duty.Slot) {
 	isOld := slot < s.slot || slot <= v.head.Slot
 	if s.now < v.flushEnd || (v.unannouncedSince != 0 && s.now >= v.unannouncedSince.Add(propagationTime) && isOld) {
@@ -212,7 +220,8 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		for index := range v.evidence {
 			if e := &v.evidence[index]; v.isRootWithdrawn(e.boundary, head.getRoot(s.spec, e.boundary), sentAt) {
 				s.setServedRival(v, e, head.getRoot(s.spec, e.boundary), sentAt)
-			} else if e.isFinal && !e.isWithdrawn && e.rival.Root.IsZero() && e.root == head.getRoot(s.spec, e.boundary) && v.streamChangedAt < v.announcedAt {
+			} else if e.isFinal && !e.isWithdrawn && e.rival.Root.IsZero() && e.root == head.getRoot(s.spec, e.boundary) &&
+				v.streamChangedAt < v.announcedAt {
 				s.applyRoot(v, e, e.root, true, sentAt, fromProbe) // Both branches have this root.
 			}
 		}
@@ -226,7 +235,8 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	if v.reorgShownAt == 0 && v.reorg.at != 0 && (head.Block == v.reorg.block || header.Parent == v.reorg.block) {
 		v.reorgShownAt = s.now
 	}
-	if isReorgHead := v.head.Block == v.reorg.block; isReorgHead && header.Block == v.head.Block && !header.Block.IsZero() {
+	isReorgHead := v.head.Block == v.reorg.block
+	if isReorgHead && header.Block == v.head.Block && !header.Block.IsZero() {
 		s.endWithdrawals(v, &head) // The stream has chosen this block, and its parent can have supplied the roots.
 	}
 	if v.probedSlot = max(v.probedSlot, header.Slot); header.Slot < v.head.Slot {
@@ -244,7 +254,8 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		if v.probeMovedHeadAt = sentAt; isUnannounced && v.headObservedAt != 0 {
 			v.unannouncedSince = cmp.Or(v.unannouncedSince, s.now)
 		}
-		for index := 0; index < len(v.evidence) && (s.isOfOtherBranch(v, head.Block) || v.head.Slot+LagLimit <= head.Slot); index++ {
+		for index := 0; index < len(v.evidence) &&
+			(s.isOfOtherBranch(v, head.Block) || v.head.Slot+LagLimit <= head.Slot); index++ {
 			v.evidence[index].agreeingCount = 0 // The earlier responses were not of this head.
 		}
 		if v.optimism != Validated && !header.IsOptimistic && !isKnown {
@@ -259,11 +270,13 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	s.openGap(v, &head, header.Parent)
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
 	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream flags.
-	isOfOtherBackend := !isKnown && !header.Block.IsZero() && header.Block != v.flaggedBlock && s.now < v.flaggedEventAt.Add(s.GetLeaseDuration())
+	isOfOtherBackend := !isKnown && !header.Block.IsZero() && header.Block != v.flaggedBlock &&
+		s.now < v.flaggedEventAt.Add(s.GetLeaseDuration())
 	switch v.unflaggedCount++; {
 	case header.IsOptimistic, v.flaggedEventAt == 0:
 		v.setOptimistic(header.IsOptimistic, s.now, true)
-	case header.Block.IsZero() && v.unflaggedCount < minAgreeingCount && s.isSplit(v): // The sync status can be of any backend.
+	case header.Block.IsZero() && v.unflaggedCount < minAgreeingCount &&
+		s.isSplit(v): // The sync status can be of any backend.
 		v.optimisticSince = 0
 	case !isOfOtherBackend:
 		v.setOptimistic(false, s.now, true)
@@ -295,8 +308,8 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 }
 
-// isBehindOtherBranch reports whether a view is LagLimit slots ahead of headSlot with another root than a final one of v.
-// A node that is stuck on an orphan still serves its header, so only a duty response confirms its roots then.
+// isBehindOtherBranch reports whether a view is LagLimit slots ahead of headSlot with another root than a final one of
+// v. A node that is stuck on an orphan still serves its header, so only a duty response confirms its roots then.
 func (s *Views) isBehindOtherBranch(v *view, headSlot duty.Slot) bool {
 	return slices.ContainsFunc(s.views, func(other view) bool {
 		return slices.ContainsFunc(other.evidence, func(e evidence) bool {
@@ -317,13 +330,18 @@ func (s *Views) isOfOtherBranch(v *view, block duty.Root) bool {
 // isHeadWithdrawn reports whether a probe that was sent at sentAt shows a branch that the view's stream has just left.
 func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool {
 	isReplaced := func(r observedBlock) bool { return r.block == head.Block && sentAt < r.at.Add(s.GetLeaseDuration()) }
-	hasWithdrawnRoot := func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) && sentAt < w.until }
+	hasWithdrawnRoot := func(w withdrawnRoot) bool {
+		return w.root == head.getRoot(s.spec, w.boundary) && sentAt < w.until
+	}
 	hasMoved := !head.Block.IsZero() && head.Block != v.head.Block
-	return hasMoved && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
+	return hasMoved &&
+		(slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
 }
 
 func (s *Views) endWithdrawals(v *view, head *Head) {
-	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) })
+	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool {
+		return w.root == head.getRoot(s.spec, w.boundary)
+	})
 }
 
 // getHeadRoot returns R(boundary) by the view's head, or zero.
@@ -340,12 +358,14 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	if head.Block != v.head.Block || head.Slot != v.head.Slot {
 		for index := range s.views {
 			other := &s.views[index]
-			if isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0; isChild && isKeepingUp && v.hasSameHead(other) && !s.isOfOtherBranch(other, head.Block) {
+			isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0
+			if isChild && isKeepingUp && v.hasSameHead(other) && !s.isOfOtherBranch(other, head.Block) {
 				other.missedBlock = importedBlock{block: head.Block, slot: head.Slot, at: s.now}
 			}
 		}
 		if isChild && !v.head.Block.IsZero() {
-			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{parent: v.head.Block, child: importedBlock{block: head.Block, slot: head.Slot, at: s.now}})
+			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):],
+				blockImport{parent: v.head.Block, child: importedBlock{block: head.Block, slot: head.Slot, at: s.now}})
 		}
 		v.noteHeadForDepartures(&head)
 		v.formerHead, v.formerObservedAt = v.head, v.headObservedAt
@@ -357,7 +377,8 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
 }
 
-// hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same slots.
+// hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same
+// slots.
 func (v *view) hasSameHead(other *view) bool {
 	if !v.head.Block.IsZero() && !other.head.Block.IsZero() {
 		return v.head.Block == other.head.Block
@@ -411,9 +432,12 @@ func (v *view) isRootWithdrawn(boundary duty.Epoch, root duty.Root, observedAt c
 }
 
 // applyRoot applies evidence that the upstream held root at observedAt. It is the only place that grants a lease.
-func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, observedAt clock.Instant, from evidenceSource) {
+func (s *Views) applyRoot(
+	v *view, e *evidence, root duty.Root, isFinal bool, observedAt clock.Instant, from evidenceSource,
+) {
 	switch isOutdated := from != fromEvent && observedAt < e.observedAt; { // A stream delivers its events in order.
-	case from != fromEvent && (from != fromOldEvent || root == e.root) && (v.isRootWithdrawn(e.boundary, root, observedAt) || (root == v.regressedHead && !isFinal)):
+	case from != fromEvent && (from != fromOldEvent || root == e.root) &&
+		(v.isRootWithdrawn(e.boundary, root, observedAt) || (root == v.regressedHead && !isFinal)):
 		return
 	case from == fromDuties && root == e.root && e.rival.Root == v.head.Block && e.isPassedBy(&v.head):
 		return
@@ -452,7 +476,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 			v.missedBlock = s.findMissedBlock(v, &v.head)
 		}
 	}
-	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.until <= s.now || (w.boundary == e.boundary && w.root == root) })
+	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool {
+		return w.until <= s.now || (w.boundary == e.boundary && w.root == root)
+	})
 	e.isFinal = e.isFinal || isFinal
 	if from >= fromProbe {
 		e.headSlot = v.head.Slot
@@ -488,7 +514,8 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	}
 	e.observedAt = max(e.observedAt, observedAt)
 	// An event that is too old for a lease must not turn an awaited view into a lapsed one, for which no duty waits.
-	if leaseEnd := leaseStart.Add(s.GetLeaseDuration()); leaseEnd > s.now || e.leaseEnd != 0 || from == fromProbe || from == fromDuties {
+	if leaseEnd := leaseStart.Add(s.GetLeaseDuration()); leaseEnd > s.now || e.leaseEnd != 0 || from == fromProbe ||
+		from == fromDuties {
 		e.leaseEnd = max(e.leaseEnd, leaseEnd)
 	}
 	if e.leaseEnd > s.now {
@@ -497,8 +524,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	}
 }
 
-// invalidateOtherRoots ends the leases of the view's other roots, which can be of the branch that e is leaving. Two duty
-// responses can straddle a reorg, so a root that was held together with the old one needs a probe sent from now on.
+// invalidateOtherRoots ends the leases of the view's other roots, which can be of the branch that e is leaving. Two
+// duty responses can straddle a reorg, so a root that was held together with the old one needs a probe sent from now
+// on.
 func (s *Views) invalidateOtherRoots(v *view, e *evidence, observedAt clock.Instant, from evidenceSource) {
 	isUnpaired := from != fromEvent && !v.isHeadAnnounced
 	for index := range v.evidence {
@@ -525,7 +553,8 @@ func (s *Views) leaveRoot(v *view, e *evidence, from evidenceSource) {
 	}
 }
 
-// limitPendingVotes gives each view that had no lease at answeredAt, when another answered, AnswerTimeout to answer too.
+// limitPendingVotes gives each view that had no lease at answeredAt, when another answered, AnswerTimeout to answer
+// too.
 func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant) {
 	for index := range s.views {
 		v := &s.views[index]
@@ -539,8 +568,8 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 	}
 }
 
-// extendPendingVotes gives the view AnswerTimeout for the request that follows step. Each step counts once, so an upstream
-// that answers without ever confirming a root still loses its vote.
+// extendPendingVotes gives the view AnswerTimeout for the request that follows step. Each step counts once, so an
+// upstream that answers without ever confirming a root still loses its vote.
 func (s *Views) extendPendingVotes(v *view, step probeStep) {
 	for index := range v.evidence {
 		if e := &v.evidence[index]; e.awaitedUntil != clock.Never && e.awaitedUntil > s.now && e.answeredSteps&step == 0 {

@@ -27,7 +27,8 @@ const (
 type Probe struct {
 	// IsNeeded is true if a lease has ended or is about to, or if the stream may have lost events.
 	IsNeeded bool
-	// InvalidatedAt changes when the header requests in flight have become too old to serve, and HeaderReceivedAt does for the others.
+	// InvalidatedAt changes when the header requests in flight have become too old to serve, and HeaderReceivedAt does for
+	// the others.
 	InvalidatedAt, HeaderReceivedAt clock.Instant
 	// DueAt is when the first lease ends.
 	DueAt clock.Instant
@@ -35,8 +36,8 @@ type Probe struct {
 	Boundaries []duty.Epoch
 	// DoubtedBoundaries holds those of them whose request is sent several times at once, to reach every backend.
 	DoubtedBoundaries []duty.Epoch
-	// ExtraRequestCount is the number of further requests at once for each of those. It is nonzero after a round has agreed and
-	// minAgreeingCount responses are needed, which would otherwise take a slow upstream four more rounds.
+	// ExtraRequestCount is the number of further requests at once for each of those. It is nonzero after a round has
+	// agreed and minAgreeingCount responses are needed, which would otherwise take a slow upstream four more rounds.
 	ExtraRequestCount int
 	// IsHeaderNeeded is true if the probe is at its first request.
 	IsHeaderNeeded bool
@@ -47,7 +48,9 @@ type Probe struct {
 func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	v := &s.views[upstream]
 	lead := v.probeLead
-	if isLate && !slices.ContainsFunc(s.views[0].evidence, func(e evidence) bool { return e.leaseEnd <= s.now.Add(failoverLead) }) {
+	if isLate && !slices.ContainsFunc(s.views[0].evidence, func(e evidence) bool {
+		return e.leaseEnd <= s.now.Add(failoverLead)
+	}) {
 		lead = 0
 	}
 	// Until a head has accepted the clock there is no boundary, and without a stream only a probe can show such a head.
@@ -70,12 +73,13 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		}
 	}
 	// An event of the same burst can make the probe unnecessary.
-	probe.IsHeaderNeeded = probe.IsNeeded && (probe.Boundaries == nil || v.mayHaveRestartedSinceHeader()) && s.now >= v.invalidatedAt.Add(BurstDuration)
+	probe.IsHeaderNeeded = probe.IsNeeded && (probe.Boundaries == nil || v.mayHaveRestartedSinceHeader()) &&
+		s.now >= v.invalidatedAt.Add(BurstDuration)
 	return probe
 }
 
-// mayHaveRestartedSinceHeader reports whether a round of responses since the last header has named one rival for both boundaries,
-// as the old head of a node that has restarted behind is. Only a new header can show that.
+// mayHaveRestartedSinceHeader reports whether a round of responses since the last header has named one rival for both
+// boundaries, as the old head of a node that has restarted behind is. Only a new header can show that.
 func (v *view) mayHaveRestartedSinceHeader() bool {
 	e := &v.evidence[0]
 	isOldHead := e.rival.Root == e.servedRoot && v.isNamedForBoth(e, e.servedRoot)
@@ -111,7 +115,8 @@ func (v *view) getProbeTimeout(e *evidence) clock.Instant {
 	return max(e.leaseEnd.Add(-v.probeLead), v.headerReceivedAt).Add(AnswerTimeout)
 }
 
-// getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old head, or clock.Never.
+// getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old
+// head, or clock.Never.
 func (s *Views) getFinalityTime(v *view, e *evidence) clock.Instant {
 	if e.isFinal || e.candidateRoot != e.root || e.root.IsZero() {
 		return clock.Never
@@ -124,7 +129,8 @@ func (s *Views) getFinalityTime(v *view, e *evidence) clock.Instant {
 
 // isRootAwaited reports whether a probe is at its one-index request. One that keeps failing starts again at the header.
 func (s *Views) isRootAwaited(v *view, e *evidence) bool {
-	isHeaderCurrent := v.headerReceivedAt >= max(v.invalidatedAt, 1) && s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
+	isHeaderCurrent := v.headerReceivedAt >= max(v.invalidatedAt, 1) &&
+		s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
 	return e.isRootAwaited && isHeaderCurrent && s.getHeadRoot(v, e.boundary).IsZero()
 }
 
@@ -151,11 +157,14 @@ func (s *Views) IsFlagProbed(upstream int) bool {
 	return v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration())
 }
 
-// CountFlagProbes returns how many headers to request at once from an upstream whose flag delays a vote. The end of the flag can need
-// minAgreeingCount answers. A load balancer can keep the flag for good, so the rounds end one lease duration after its last change of a root.
+// CountFlagProbes returns how many headers to request at once from an upstream whose flag delays a vote. The end of the
+// flag can need minAgreeingCount answers. A load balancer can keep the flag for good, so the rounds end one lease
+// duration after its last change of a root.
 func (s *Views) CountFlagProbes(upstream int) int {
 	v := &s.views[upstream]
-	hasNewRoot := slices.ContainsFunc(v.evidence, func(e evidence) bool { return s.now < e.adoptedAt.Add(s.GetLeaseDuration()) })
+	hasNewRoot := slices.ContainsFunc(v.evidence, func(e evidence) bool {
+		return s.now < e.adoptedAt.Add(s.GetLeaseDuration())
+	})
 	if !hasNewRoot || v.unflaggedCount == 0 || v.unflaggedCount >= minAgreeingCount {
 		return 1
 	}
@@ -171,10 +180,12 @@ func (s *Views) isSplit(v *view) bool {
 	})
 }
 
-// NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be silent.
+// NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be
+// silent.
 func (s *Views) NeedsStallProbe(upstream int) bool {
 	v := &s.views[upstream]
-	isSuspected := s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headObservedAt < v.missedBlock.at.Add(propagationTime)
+	isSuspected := s.now >= v.missedBlock.at.Add(propagationTime/2) &&
+		v.headObservedAt < v.missedBlock.at.Add(propagationTime)
 	deadline := s.getImportDeadline(v)
 	return v.missedBlock.at != 0 && (isSuspected || (s.now >= deadline && v.headObservedAt < deadline))
 }
@@ -221,8 +232,8 @@ func (v *view) restartProbe() {
 	}
 }
 
-// MarkProbeFailed ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
-// from an outage of all would otherwise decide alone.
+// MarkProbeFailed ends the upstream's pending votes, unless no other upstream has answered either. The first one to
+// return from an outage of all would otherwise decide alone.
 func (s *Views) MarkProbeFailed(upstream int) {
 	v := &s.views[upstream]
 	v.isFailing, v.probeFailedAt = true, s.now

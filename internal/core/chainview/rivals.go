@@ -31,8 +31,8 @@ type Rival struct {
 
 func (r *Rival) isFinal() bool { return !r.Root.IsZero() && !r.IsProvisional && !r.MayBeOldHead }
 
-// noteOldHead precedes a change of the rival to a provisional one, for oldHead, which can be zero. If final rivals have been named
-// before and after a new block, no restart explains them, and the root is withdrawn.
+// noteOldHead precedes a change of the rival to a provisional one, for oldHead, which can be zero. If final rivals have
+// been named before and after a new block, no restart explains them, and the root is withdrawn.
 func (e *evidence) noteOldHead(oldHead duty.Root) {
 	if e.hasLastingRival(oldHead) || e.rival.followsLastingRival {
 		e.isWithdrawn = true
@@ -51,14 +51,18 @@ func (v *view) extendRivals(header *exchange.HeadHeader) {
 
 func (e *evidence) hasLastingRival(oldHead duty.Root) bool {
 	r := &e.rival
-	return r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root && (r.Root != oldHead || r.firstFinalSlot < r.Slot)
+	return r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root &&
+		(r.Root != oldHead || r.firstFinalSlot < r.Slot)
 }
 
 // setRival records that the upstream named root at namedAt, from a head in headSlot. namedAt is zero for an event,
 // whose roots are those of its own block. The other views are probed, unless they are a majority: the rival can be of
 // another chain.
 func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
-	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), namedAt != 0 && s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root), false}
+	rival := Rival{
+		root, headSlot < s.spec.FirstSlot(e.boundary), namedAt != 0 && s.isOldHeadSuspected(v, e, root), s.slot, headSlot,
+		s.slot, v.isNamedForBoth(e, root), false,
+	}
 	isLasting := e.rival.followsLastingRival || (rival.wasNamedForBoth && e.hasLastingRival(root))
 	rival.followsLastingRival = !rival.IsProvisional && (isLasting || s.isSiblingOrLater(root, e))
 	if rival.IsProvisional {
@@ -71,7 +75,8 @@ func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slo
 	}
 	if root == e.rival.Root {
 		rival.Slot = e.rival.Slot
-	} else if !rival.IsProvisional && !rival.MayBeOldHead && root != e.root && 2*s.countLeases(v, e.boundary, e.root) <= len(s.views) {
+	} else if !rival.IsProvisional && !rival.MayBeOldHead && root != e.root &&
+		2*s.countLeases(v, e.boundary, e.root) <= len(s.views) {
 		s.leaveRoot(v, e, fromDuties)
 	}
 	e.rival, e.rivalAt, e.leaseEnd = rival, namedAt, 0
@@ -134,11 +139,13 @@ func (e *evidence) isPassedBy(head *Head) bool {
 }
 
 // isRivalNewer reports whether the response that has named the rival can be newer than evidence dated observedAt. An
-// event is dated by its arrival, and a response can overtake it. A server can handle overlapping requests in either order.
+// event is dated by its arrival, and a response can overtake it. A server can handle overlapping requests in either
+// order.
 func (e *evidence) isRivalNewer(observedAt clock.Instant, from evidenceSource) bool {
 	isMerelyBehind := e.rival.IsProvisional && e.isFinal
 	isOverlapping := e.rivalAt != 0 && !e.rival.IsProvisional && !e.rival.MayBeOldHead && observedAt < e.rivalReceivedAt
-	return observedAt < e.rivalAt || isOverlapping || (from == fromEvent && e.rivalAt != 0 && !isMerelyBehind && observedAt < e.rivalReceivedAt.Add(BurstDuration))
+	return observedAt < e.rivalAt || isOverlapping ||
+		(from == fromEvent && e.rivalAt != 0 && !isMerelyBehind && observedAt < e.rivalReceivedAt.Add(BurstDuration))
 }
 
 // ApplyHeldRoot applies a response that was sent at sentAt and whose root cannot be applied yet. If the lease of
@@ -180,8 +187,9 @@ func (s *Views) ApplyHeldEvent(event *exchange.Event) {
 	}
 }
 
-// ApplyEarlyEvent applies an event of this chain that arrived at receivedAt, and whose slot has not started. It moves no head and
-// grants no lease. Another root than the view's becomes its rival, and the other views may be about to follow.
+// ApplyEarlyEvent applies an event of this chain that arrived at receivedAt, and whose slot has not started. It moves
+// no head and grants no lease. Another root than the view's becomes its rival, and the other views may be about to
+// follow.
 func (s *Views) ApplyEarlyEvent(event *exchange.Event, receivedAt clock.Instant) {
 	v := &s.views[event.Upstream]
 	s.EndLeases(event.Upstream, receivedAt)
@@ -200,8 +208,8 @@ func (s *Views) ApplyEarlyEvent(event *exchange.Event, receivedAt clock.Instant)
 	}
 }
 
-// getEventRoot returns the R(boundary) that event names, or zero, and the slot of its head. The block of a chain_reorg stands for
-// its unknown roots.
+// getEventRoot returns the R(boundary) that event names, or zero, and the slot of its head. The block of a chain_reorg
+// stands for its unknown roots.
 func (s *Views) getEventRoot(event *exchange.Event, boundary duty.Epoch) (root duty.Root, headSlot duty.Slot) {
 	if event.Kind != exchange.ChainReorg {
 		head := Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}

@@ -46,12 +46,13 @@ type UpstreamRoot struct {
 	IsReplacement bool
 	// OrphanedHead is the old head of the view's last chain_reorg, or zero.
 	OrphanedHead duty.Root
-	// IsWithdrawn is true if a chain_reorg has put Root within its reach, or the upstream has restarted behind a lasting rival,
-	// and no evidence has confirmed a root since.
+	// IsWithdrawn is true if a chain_reorg has put Root within its reach, or the upstream has restarted behind a lasting
+	// rival, and no evidence has confirmed a root since.
 	IsWithdrawn bool
 	// IsUnconfirmed is true if Root has never had a lease, because all evidence for it was too old.
 	IsUnconfirmed bool
-	// RootAfterReorg is the root that the upstream has served since a header showed the head of its last chain_reorg, or zero.
+	// RootAfterReorg is the root that the upstream has served since a header showed the head of its last chain_reorg, or
+	// zero.
 	RootAfterReorg duty.Root
 	// AdoptedSlot is the slot in which the view moved to Root, or withdrew it.
 	AdoptedSlot duty.Slot
@@ -62,14 +63,16 @@ type UpstreamRoot struct {
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
 	IsOfHead bool
 
-	// IsFirstRootAwaited is true if Root is zero, and the upstream had reported no head when the views began to hold the boundary.
+	// IsFirstRootAwaited is true if Root is zero, and the upstream had reported no head when the views began to hold the
+	// boundary.
 	IsFirstRootAwaited bool
 	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
-	// EarlyEventSlot is the slot in which an event of a future slot last named Root. It is zero once such events have stopped.
+	// EarlyEventSlot is the slot in which an event of a future slot last named Root. It is zero once such events have
+	// stopped.
 	EarlyEventSlot duty.Slot
-	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg has left that head.
-	// It is also true if another view had already left Root when this one, which lagged, reached it.
+	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg has
+	// left that head. It is also true if another view had already left Root when this one, which lagged, reached it.
 	MayBeReplayed bool
 	// HasNeverPassed is true if the view has been followed since before the boundary, and none of its heads has passed it.
 	HasNeverPassed bool
@@ -87,13 +90,15 @@ type UpstreamRoot struct {
 	IsStalled bool
 	// IsOnStalledBranch is true if the vote has replaced Root, or another root has opposed it during that stall.
 	IsOnStalledBranch bool
-	// IsStallPresumed is true if that block is only known to have the same root, because the blocks before it were not seen.
+	// IsStallPresumed is true if that block is only known to have the same root, because the blocks before it were not
+	// seen.
 	IsStallPresumed bool
 	// IsStallAmbiguous is true if a healthy upstream in empty slots beside a fork would show the same stall.
 	IsStallAmbiguous bool
 	// IsCatchingUp is true if Root is provisional, and the upstream may be about to import further old blocks.
 	IsCatchingUp bool
-	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed out.
+	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed
+	// out.
 	IsStallConfirmed bool
 	Optimism         Optimism
 	// WasValidated is true if a head without the optimistic flag has had Root.
@@ -121,7 +126,8 @@ type evidence struct {
 	isWithdrawn bool
 	// isReplacement is true if root has replaced a final one.
 	isReplacement bool
-	// formerRoot is the final root that root has replaced, or zero. returnCount is how often in a row the view has returned to its formerRoot.
+	// formerRoot is the final root that root has replaced, or zero. returnCount is how often in a row the view has
+	// returned to its formerRoot.
 	formerRoot  duty.Root
 	returnCount int
 	// replayEndSlot is the slot from which a head shows that the view has not reached root by replaying a reorg, or zero.
@@ -141,7 +147,8 @@ type evidence struct {
 	namedRoots    rootSequence
 	// inconsistentUntil is the date from which evidence ends the upstream's last contradiction of itself, or zero.
 	inconsistentUntil clock.Instant
-	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
+	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its
+	// date.
 	servedRoot duty.Root
 	servedAt   clock.Instant
 	// servedSince is the date of the first response in a row that has named servedRoot.
@@ -167,7 +174,8 @@ type evidence struct {
 	createdAt clock.Instant
 	// adoptedAt is the date of the first evidence for root.
 	adoptedAt clock.Instant
-	// streamChangedAt is when the stream first closed or opened again since adoptedAt. It precedes adoptedAt if it has not.
+	// streamChangedAt is when the stream first closed or opened again since adoptedAt. It precedes adoptedAt if it has
+	// not.
 	streamChangedAt clock.Instant
 	// observedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
 	observedAt clock.Instant

@@ -8,20 +8,23 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-// minAgreeingCount is the number of responses in a row that must name a doubtful root. All of them come from the same one
-// of two evenly used backends once in a million times.
+// minAgreeingCount is the number of responses in a row that must name a doubtful root. All of them come from the same
+// one of two evenly used backends once in a million times.
 const minAgreeingCount = 20
 
-// minRepeatedCount is that number for any other root that replaces a final one: the first probe, and one round of requests.
+// minRepeatedCount is that number for any other root that replaces a final one: the first probe, and one round of
+// requests.
 const minRepeatedCount = 5
 
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
-// for a one-index request. Any other only confirms the view's root or becomes its rival, unless a probe awaits this root.
-// finalRoot is the root in use if that is final, or else zero.
+// for a one-index request. Any other only confirms the view's root or becomes its rival, unless a probe awaits this
+// root. finalRoot is the root in use if that is final, or else zero.
 //
 // The header and the duties can come from different backends of a load balancer. Where the two may not fit, the probe
 // repeats only this request, which another backend may answer.
-func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRoot duty.Root, sentAt clock.Instant, isProbe bool) {
+func (s *Views) ApplyServedRoot(
+	upstream int, boundary duty.Epoch, root, finalRoot duty.Root, sentAt clock.Instant, isProbe bool,
+) {
 	v := &s.views[upstream]
 	e := v.findEvidence(boundary)
 	if e == nil {
@@ -53,16 +56,19 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isOldHead := isFinal && !isHeldAsFinal && root != namedRoot && isSuspected
 	isUnpaired := isRival && namedRoot == finalRoot
 	// A provisional root is the head.
-	isOfOtherHead := !isFinal && (root != e.root || e.isPassedBy(&v.head)) && !v.head.Block.IsZero() && root != v.head.Block
+	isOfOtherHead := !isFinal && (root != e.root || e.isPassedBy(&v.head)) && !v.head.Block.IsZero() &&
+		root != v.head.Block
 	// A root that is leased as provisional needs the extra probes only after a contradiction.
-	isSampled := e.agreeingCount >= minAgreeingCount || (!isRival && root == e.root && s.getRepeatedCount(v) < minAgreeingCount)
+	isSampled := e.agreeingCount >= minAgreeingCount ||
+		(!isRival && root == e.root && s.getRepeatedCount(v) < minAgreeingCount)
 	e.isDoubted = true
 	needsSamples := false
 	switch {
 	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
 		fallthrough
 	case !isFinal && root == v.regressedHead:
-		e.isRootAwaited = e.isRootAwaited && s.now < v.headerReceivedAt.Add(AnswerTimeout) // Only a later header can make the root final.
+		e.isRootAwaited = e.isRootAwaited &&
+			s.now < v.headerReceivedAt.Add(AnswerTimeout) // Only a later header can make the root final.
 		return
 	case isOfOtherHead, !isFinal && root != e.root && v.head.Slot < v.probedSlot:
 		s.setServedRival(v, e, root, sentAt)
@@ -85,12 +91,14 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	needsRepetition := isRival && root != e.root && !s.isLeasedAsFinal(boundary, root)
 	// An event can be wrong, so one that gives the header's block another root only causes a round of requests.
 	// So does a header that would end the lag of a losing root.
-	isContradicted := (isFinal && !namedRoot.IsZero() && root != namedRoot) || (isRival && root == e.root && root != namedRoot && e.headSlot+LagLimit <= v.head.Slot)
+	isContradicted := (isFinal && !namedRoot.IsZero() && root != namedRoot) ||
+		(isRival && root == e.root && root != namedRoot && e.headSlot+LagLimit <= v.head.Slot)
 	e.isDoubted = (isContradicted || needsRepetition) && e.agreeingCount < s.getRepeatedCount(v)
 	if e.isDoubted && (!needsRepetition || root == e.candidateRoot) {
 		return
 	}
-	if needsRepetition && root == e.candidateRoot && v.awaitsLaterRoot(e) && (!s.hasPersisted(e, root, sentAt) || !isSampled) {
+	if needsRepetition && root == e.candidateRoot && v.awaitsLaterRoot(e) &&
+		(!s.hasPersisted(e, root, sentAt) || !isSampled) {
 		return
 	}
 	e.isRootAwaited, v.isFailing = e.isRootAwaited && sentAt < v.headerReceivedAt, false
@@ -131,19 +139,22 @@ func (s *Views) isLeasedAsFinal(boundary duty.Epoch, root duty.Root) bool {
 
 // isOldHeadSuspected reports whether root can be the head of a backend that has not reached the boundary of e.
 func (s *Views) isOldHeadSuspected(v *view, e *evidence, root duty.Root) bool {
-	return v.isNamedForBoth(e, root) || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) || slices.ContainsFunc(s.views, func(other view) bool {
-		return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
-	})
+	return v.isNamedForBoth(e, root) || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) ||
+		slices.ContainsFunc(s.views, func(other view) bool {
+			return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
+		})
 }
 
-// isNamedForBoth reports whether the upstream has served root for both boundaries. That holds for as long as root is the rival of e,
-// because a node that catches up names another old head in some responses.
+// isNamedForBoth reports whether the upstream has served root for both boundaries. That holds for as long as root is
+// the rival of e, because a node that catches up names another old head in some responses.
 func (v *view) isNamedForBoth(e *evidence, root duty.Root) bool {
-	return (len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root) || (root == e.rival.Root && e.rival.wasNamedForBoth)
+	return (len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root) ||
+		(root == e.rival.Root && e.rival.wasNamedForBoth)
 }
 
-// getRepeatedCount returns the number of responses in a row that must name a root before it replaces a final one. An upstream
-// that has contradicted itself in the last epoch does so at many probes, and one of them would pass the lower number by chance.
+// getRepeatedCount returns the number of responses in a row that must name a root before it replaces a final one. An
+// upstream that has contradicted itself in the last epoch does so at many probes, and one of them would pass the lower
+// number by chance.
 func (s *Views) getRepeatedCount(v *view) int {
 	contradictedAt := max(v.refutedAt, v.regression.at)
 	if contradictedAt != 0 && s.now < contradictedAt.Add(time.Duration(s.spec.SlotsPerEpoch)*s.spec.SlotDuration) {
@@ -160,9 +171,11 @@ func (s *Views) hasSeenLaterBlock(v *view, boundary duty.Epoch, root duty.Root) 
 	return s.spec.EpochOf(highestSlot)+1 == boundary && isEarlier
 }
 
-// hasBeenBehind reports whether a header of the last lease duration has moved the view's head back before the boundary of e.
+// hasBeenBehind reports whether a header of the last lease duration has moved the view's head back before the boundary
+// of e.
 func (s *Views) hasBeenBehind(v *view, e *evidence) bool {
-	return v.regression.at != 0 && (e.root.IsZero() || e.root != v.regressedHead) && s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
+	return v.regression.at != 0 && (e.root.IsZero() || e.root != v.regressedHead) &&
+		s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
 }
 
 // noteServedRoot records the root that a response names. Another root than the last one ends a row of probes.
@@ -177,8 +190,8 @@ func (e *evidence) noteServedRoot(root duty.Root, sentAt clock.Instant) {
 	}
 }
 
-// requestOtherRoot adds the other boundary to the probe if isMisnamed needs its response to judge the last root served for e.
-// That boundary's lease can outlast the repetitions for e.
+// requestOtherRoot adds the other boundary to the probe if isMisnamed needs its response to judge the last root served
+// for e. That boundary's lease can outlast the repetitions for e.
 func (s *Views) requestOtherRoot(v *view, e *evidence) {
 	earlier, other := &v.evidence[0], &v.evidence[0]
 	if e == earlier {
@@ -199,12 +212,14 @@ func (s *Views) isMisnamed(v *view, e *evidence) bool {
 		return false
 	}
 	hasOtherEarlierRoot := !earlier.servedRoot.IsZero() && earlier.servedRoot != earlier.root
-	isHeadBetween := v.head.Slot > 0 && s.spec.EpochOf(v.head.Slot) == earlier.boundary // The genesis block is R(0) itself.
+	isHeadBetween := v.head.Slot > 0 &&
+		s.spec.EpochOf(v.head.Slot) == earlier.boundary // The genesis block is R(0) itself.
 	return hasOtherEarlierRoot || (e == later && isHeadBetween)
 }
 
-// isMisnamedByOtherView reports whether other views serve the later root of v as final for the earlier boundary, and are no fewer
-// than those that agree with v. A block before both boundaries is the root of both or of only the earlier one, so v then fits no chain unless its roots are equal.
+// isMisnamedByOtherView reports whether other views serve the later root of v as final for the earlier boundary, and
+// are no fewer than those that agree with v. A block before both boundaries is the root of both or of only the earlier
+// one, so v then fits no chain unless its roots are equal.
 func (s *Views) isMisnamedByOtherView(v *view) bool {
 	earlier, later := &v.evidence[0], &v.evidence[len(v.evidence)-1]
 	if v.isHeadAnnounced || earlier.leaseEnd == 0 || earlier.root == later.servedRoot {
@@ -212,7 +227,8 @@ func (s *Views) isMisnamedByOtherView(v *view) bool {
 	}
 	balance := 0
 	for index := range s.views {
-		if other := &s.views[index].evidence[0]; other.isFinal && other.root == later.servedRoot && other.servedRoot == other.root {
+		other := &s.views[index].evidence[0]
+		if other.isFinal && other.root == later.servedRoot && other.servedRoot == other.root {
 			balance++
 		} else if other.root == earlier.root {
 			balance--

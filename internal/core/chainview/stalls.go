@@ -20,8 +20,8 @@ type importedBlock struct {
 	isRestored bool
 }
 
-// headGap is a move of a view's head over blocks that it has not shown, as at a start or without a stream. As with a head
-// event, the new head counts as a descendant of the heads between that have the same root.
+// headGap is a move of a view's head over blocks that it has not shown, as at a start or without a stream. As with a
+// head event, the new head counts as a descendant of the heads between that have the same root.
 type headGap struct {
 	from Head
 	to   importedBlock
@@ -43,7 +43,8 @@ func (s *Views) isStalled(v *view) bool {
 	return v.missedBlock.isRestored || (v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime))
 }
 
-// getImportDeadline returns by when a healthy upstream has imported the block that v has missed. Attestations are due a third into a slot.
+// getImportDeadline returns by when a healthy upstream has imported the block that v has missed. Attestations are due a
+// third into a slot.
 func (s *Views) getImportDeadline(v *view) clock.Instant {
 	return max(v.missedBlock.at, v.headMovedAt).Add(max(propagationTime, min(AnswerTimeout, s.spec.SlotDuration/3)))
 }
@@ -56,22 +57,25 @@ func getStallProbeTimeout(start clock.Instant) clock.Instant {
 	return start.Add(propagationTime/2 + AnswerTimeout)
 }
 
-// noteHeaderLatency records a header's arrival. A request that a hedge has overtaken or that a pause has delayed was not slow.
+// noteHeaderLatency records a header's arrival. A request that a hedge has overtaken or that a pause has delayed was
+// not slow.
 func (v *view) noteHeaderLatency(sentAt, now clock.Instant) {
 	v.isHeaderSlow = now > sentAt.Add(AnswerTimeout) && (v.isHeaderSlow || sentAt >= max(v.headerAnsweredAt, v.resumedAt))
 	v.headerAnsweredAt = now
 }
 
-// isStallConfirmed requires a header from after the end of the lease, because a stall can end without an event, also on an open
-// stream. Only an upstream that does not answer within AnswerTimeout is judged by its stream.
+// isStallConfirmed requires a header from after the end of the lease, because a stall can end without an event, also on
+// an open stream. Only an upstream that does not answer within AnswerTimeout is judged by its stream.
 func (s *Views) isStallConfirmed(v *view) bool {
 	isConfirmedSince := func(start clock.Instant) bool {
 		hasFailed := v.probeFailedAt >= start && s.isStalled(v)
-		return v.headObservedAt >= max(s.getImportDeadline(v), start) || ((s.now >= getStallProbeTimeout(start) || hasFailed) && v.headerAnsweredAt < start)
+		return v.headObservedAt >= max(s.getImportDeadline(v), start) ||
+			((s.now >= getStallProbeTimeout(start) || hasFailed) && v.headerAnsweredAt < start)
 	}
 	isStreamOpen := v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt
 	isUnresponsive := v.isHeaderSlow || v.headerAnsweredAt < v.getStallStart()
-	return v.missedBlock.at != 0 && (isConfirmedSince(max(v.missedBlock.at, v.invalidatedAt)) || (isStreamOpen && isUnresponsive && isConfirmedSince(v.getStallStart())))
+	return v.missedBlock.at != 0 && (isConfirmedSince(max(v.missedBlock.at, v.invalidatedAt)) ||
+		(isStreamOpen && isUnresponsive && isConfirmedSince(v.getStallStart())))
 }
 
 // findMissedBlock returns the block that v has missed once it has moved to head, or zero.
@@ -86,7 +90,8 @@ func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
 	}
 	isLate := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot && head.Slot < s.slot &&
 		earliestImport >= max(s.getImportDeadline(v), v.missedBlock.at.Add(s.spec.SlotDuration-propagationTime/2))
-	if isLate && head.Block == v.missedBlock.block && !head.Block.IsZero() && slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
+	if isLate && head.Block == v.missedBlock.block && !head.Block.IsZero() &&
+		slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
 		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isPresumed, false}
 	}
 	return s.findGapEnd(v, head)
@@ -96,7 +101,9 @@ func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
 func (s *Views) findChild(v *view, block duty.Root, includesOrphans bool) importedBlock {
 	for index := range s.views {
 		other := &s.views[index]
-		position := slices.IndexFunc(other.imports, func(i blockImport) bool { return i.parent == block && (includesOrphans || !i.precedesReorg) })
+		position := slices.IndexFunc(other.imports, func(i blockImport) bool {
+			return i.parent == block && (includesOrphans || !i.precedesReorg)
+		})
 		if other != v && position >= 0 {
 			return other.imports[position].child
 		}
@@ -109,10 +116,12 @@ func (s *Views) findGapEnd(v *view, head *Head) importedBlock {
 	e := v.findEvidence(s.spec.EpochOf(head.Slot))
 	for index := 0; index < len(s.views) && e != nil; index++ {
 		for _, gap := range s.views[index].gaps {
-			followsStart := gap.from.Slot < head.Slot || (gap.from.Slot == head.Slot && canBeSameBlock(gap.from.Block, head.Block))
+			followsStart := gap.from.Slot < head.Slot ||
+				(gap.from.Slot == head.Slot && canBeSameBlock(gap.from.Block, head.Block))
 			precedesEnd := head.Slot+1 < gap.to.slot || (head.Slot < gap.to.slot && canBeSameBlock(gap.parent, head.Block))
 			isBypassed := !canBeSameBlock(gap.parent, head.Block) && s.isKnownBefore(gap.parent, head.Slot+1)
-			if &s.views[index] != v && gap.boundary == e.boundary && gap.root == e.root && followsStart && precedesEnd && !isBypassed && v.reorg.at < gap.to.at {
+			if &s.views[index] != v && gap.boundary == e.boundary && gap.root == e.root && followsStart && precedesEnd &&
+				!isBypassed && v.reorg.at < gap.to.at {
 				verdict, _ := s.checkAncestor(head.Block, gap.to.block)
 				if verdict == blocktree.Refuted {
 					continue
@@ -130,7 +139,8 @@ func canBeSameBlock(a, b duty.Root) bool { return a == b || a.IsZero() || b.IsZe
 
 // openGap precedes the move of v to head, whose parent can be zero.
 func (s *Views) openGap(v *view, head *Head, parent duty.Root) {
-	if head.Slot > v.head.Slot && (parent != v.head.Block || parent.IsZero()) && (v.reorg.at == 0 || v.reorg.block != head.Block) {
+	if head.Slot > v.head.Slot && (parent != v.head.Block || parent.IsZero()) &&
+		(v.reorg.at == 0 || v.reorg.block != head.Block) {
 		v.openGap = headGap{from: v.head, to: importedBlock{head.Block, head.Slot, s.now, true, false}, parent: parent}
 	}
 }
@@ -140,7 +150,8 @@ func (s *Views) completeGap(v *view, e *evidence) {
 	gap := v.openGap
 	gap.boundary, gap.root = e.boundary, e.root
 	isPaired := !s.isOfOtherBranch(v, v.head.Block) && !e.wasContradicted // Or the root can be another backend's.
-	if gap.to.at != 0 && gap.to.slot == v.head.Slot && gap.to.block == v.head.Block && !slices.Contains(v.gaps, gap) && isPaired {
+	if gap.to.at != 0 && gap.to.slot == v.head.Slot && gap.to.block == v.head.Block && !slices.Contains(v.gaps, gap) &&
+		isPaired {
 		v.gaps = append(v.gaps[max(len(v.gaps)-maxImportCount+1, 0):], gap)
 	}
 	for index := range s.views {
@@ -155,10 +166,13 @@ func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {
 }
 
 func findBranch(branches []stored.StalledBranch, boundary duty.Epoch, root duty.Root) int {
-	return slices.IndexFunc(branches, func(b stored.StalledBranch) bool { return b.Boundary == boundary && b.Root == root })
+	return slices.IndexFunc(branches, func(b stored.StalledBranch) bool {
+		return b.Boundary == boundary && b.Root == root
+	})
 }
 
-// isOnStalledBranch reports whether the view is behind or catches up on a stalled branch, and no chain_reorg has chosen its head.
+// isOnStalledBranch reports whether the view is behind or catches up on a stalled branch, and no chain_reorg has chosen
+// its head.
 func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
 	index := s.findStalledBranch(e.boundary, e.root)
 	if index < 0 {
@@ -188,8 +202,8 @@ func (s *Views) isMajorityAtLastBlock(v *view, e *evidence) bool {
 	return e.isFinal && isMajority && !hasLaterBlock
 }
 
-// isStallAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known one
-// late, or its provisional root lies in a gap, where a fork can have begun.
+// isStallAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known
+// one late, or its provisional root lies in a gap, where a fork can have begun.
 func (s *Views) isStallAmbiguous(v *view, e *evidence) bool {
 	if v.missedBlock.at != 0 {
 		return (v.missedBlock.isPresumed && !e.isFinal) || (v.missedBlock.block == v.head.Block && !v.head.Block.IsZero())
@@ -197,8 +211,9 @@ func (s *Views) isStallAmbiguous(v *view, e *evidence) bool {
 	return s.isOnStalledBranch(v, e) && v.head.Slot >= s.stalledBranches[s.findStalledBranch(e.boundary, e.root)].Slot
 }
 
-// findReplayEndSlot follows the adoption of the root of e. If another view has left that root already, and has a later block than
-// both heads of v, v can be replaying a reorg. Only a block from after that departure shows that its branch goes on.
+// findReplayEndSlot follows the adoption of the root of e. If another view has left that root already, and has a later
+// block than both heads of v, v can be replaying a reorg. Only a block from after that departure shows that its branch
+// goes on.
 func (s *Views) findReplayEndSlot(v *view, e *evidence) (slot duty.Slot) {
 	for index := 0; index < len(s.views) && e.isReplacement; index++ {
 		other := s.views[index].findEvidence(e.boundary)
@@ -211,21 +226,22 @@ func (s *Views) findReplayEndSlot(v *view, e *evidence) (slot duty.Slot) {
 	return slot
 }
 
-// getReplayEndSlot returns the slot from which a head shows that v does not replay the branch of e, after a restart or a lag.
+// getReplayEndSlot returns the slot from which a head shows that v does not replay the branch of e, after a restart or
+// a lag.
 func (v *view) getReplayEndSlot(e *evidence) duty.Slot {
 	return max(v.interruptedSlot, e.replayEndSlot)
 }
 
-// mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with that root.
-// A move to block ends the stall, so the root must be confirmed again before it wins a tie.
+// mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with
+// that root. A move to block ends the stall, so the root must be confirmed again before it wins a tie.
 func (s *Views) mayLeaveStalledBranch(v *view, block duty.Root) bool {
 	return slices.ContainsFunc(v.evidence, func(e evidence) bool {
 		return s.isOnStalledBranch(v, &e) && e.isFinal && s.getNamedRoot(block, e.boundary) != e.root
 	})
 }
 
-// UpdateStalledBranches records the branch of each stalled or lagging view that holds another root of boundary than rootInUse, which
-// is zero while it is suspended. The branch of rootInUse is forgotten if isVerified.
+// UpdateStalledBranches records the branch of each stalled or lagging view that holds another root of boundary than
+// rootInUse, which is zero while it is suspended. The branch of rootInUse is forgotten if isVerified.
 func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, isVerified bool) {
 	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
 		return isVerified && b.Boundary == boundary && b.Root == rootInUse
@@ -254,14 +270,15 @@ func (s *Views) getStalledBranch(v *view, e *evidence) stored.StalledBranch {
 	return stored.StalledBranch{Boundary: e.boundary, Root: e.root, Slot: slot}
 }
 
-// ResumeStalls precedes UpdateStalledBranches, which forgets the branch of root, the one that the vote has chosen. A view whose
-// first head is behind on that branch has missed its last block.
+// ResumeStalls precedes UpdateStalledBranches, which forgets the branch of root, the one that the vote has chosen. A
+// view whose first head is behind on that branch has missed its last block.
 func (s *Views) ResumeStalls(boundary duty.Epoch, root duty.Root) {
 	branchIndex := s.findStalledBranch(boundary, root)
 	for index := 0; index < len(s.views) && branchIndex >= 0; index++ {
 		v, slot := &s.views[index], s.stalledBranches[branchIndex].Slot
 		isFirstHead := v.headMovedAt == v.firstHeadAt && v.reorg.at == 0
-		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root == root && isFirstHead && v.head.Slot < slot && v.missedBlock.at == 0 {
+		e := v.findEvidence(boundary)
+		if e != nil && e.isFinal && e.root == root && isFirstHead && v.head.Slot < slot && v.missedBlock.at == 0 {
 			v.missedBlock = importedBlock{slot: slot, at: s.now, isRestored: true}
 		}
 	}
@@ -278,7 +295,8 @@ func (s *Views) NoteSuspendedRoot(boundary duty.Epoch, root duty.Root) {
 	}
 }
 
-// NoteReplacedRoot records that the vote has replaced root. A view is stalled if it holds it before the last known block of its branch.
+// NoteReplacedRoot records that the vote has replaced root. A view is stalled if it holds it before the last known
+// block of its branch.
 func (s *Views) NoteReplacedRoot(boundary duty.Epoch, root duty.Root) {
 	for index := range s.heads {
 		if head := &s.heads[index]; head.Slot >= s.spec.FirstSlot(boundary) && head.getRoot(s.spec, boundary) == root {
@@ -295,15 +313,17 @@ func (s *Views) addStalledBranch(branch stored.StalledBranch) {
 	}
 }
 
-// GetStalledBranches returns what RestoreStalledBranches needs after a restart. The next call of a method can change it.
-// It includes the confirmed stalls that no other root opposes yet, because a reorg can follow during the downtime.
+// GetStalledBranches returns what RestoreStalledBranches needs after a restart. The next call of a method can change
+// it. It includes the confirmed stalls that no other root opposes yet, because a reorg can follow during the downtime.
 // Those end at the stalled head, or another upstream that restarts a block behind would inherit them.
 func (s *Views) GetStalledBranches() []stored.StalledBranch {
 	branches := slices.Clip(s.stalledBranches)
 	for index := range s.views {
 		v := &s.views[index]
-		isConfirmed := v.missedBlock.isRestored || (s.isStalled(v) && !v.missedBlock.isPresumed && v.headObservedAt >= s.getImportDeadline(v))
-		for evidenceIndex := 0; evidenceIndex < len(v.evidence) && isConfirmed && s.slot < v.head.Slot+LagLimit; evidenceIndex++ {
+		isConfirmed := v.missedBlock.isRestored ||
+			(s.isStalled(v) && !v.missedBlock.isPresumed && v.headObservedAt >= s.getImportDeadline(v))
+		for evidenceIndex := 0; evidenceIndex < len(v.evidence) && isConfirmed &&
+			s.slot < v.head.Slot+LagLimit; evidenceIndex++ {
 			e := &v.evidence[evidenceIndex]
 			if e.isFinal && findBranch(branches, e.boundary, e.root) < 0 {
 				branches = append(branches, stored.StalledBranch{Boundary: e.boundary, Root: e.root, Slot: v.head.Slot + 1})

@@ -1,4 +1,5 @@
-// Package chainview holds each upstream's view of the chain: its head, and its root of each epoch boundary under a lease.
+// Package chainview holds each upstream's view of the chain: its head, and its root of each epoch boundary under a
+// lease.
 //
 // R(e), the root of the last block before epoch e, is the root of boundary e. Events and probes are evidence for it.
 // A probe reads the head's header, and then one validator's attester duties if no event has named that block's roots.
@@ -71,7 +72,8 @@ type view struct {
 	highestHead duty.Block
 	// highestSlots holds the highest slot of a head in an even and in an odd epoch.
 	highestSlots [2]duty.Slot
-	// probedSlot is the highest slot of a header since the last reorg. A lower head is behind, so it is no provisional root.
+	// probedSlot is the highest slot of a header since the last reorg. A lower head is behind, so it is no provisional
+	// root.
 	probedSlot duty.Slot
 	// announcedSlot is the slot of the last head event, and announcedAt is when that was applied.
 	announcedSlot duty.Slot
@@ -115,7 +117,8 @@ type view struct {
 	optimisticSince clock.Instant
 	// flagCheckedAt is when the flag appeared, or when the last header arrived if that is later.
 	flagCheckedAt clock.Instant
-	// flaggedBlock is the last head that had the flag. flaggedEventAt is when an event last had it, or zero once it has ended.
+	// flaggedBlock is the last head that had the flag. flaggedEventAt is when an event last had it, or zero once it has
+	// ended.
 	flaggedBlock   duty.Root
 	flaggedEventAt clock.Instant
 	// isBranchUnvalidated is true if the flag has begun with a reorg, as it does on a branch with an invalid payload, or
@@ -142,8 +145,9 @@ type view struct {
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
 	isStreamOpen    bool
-	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a head from that slot on.
-	// A lower head can be that of a node that has restarted behind, and replays old blocks and reorgs.
+	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a
+	// head from that slot on. A lower head can be that of a node that has restarted behind, and replays old blocks and
+	// reorgs.
 	interruptedSlot duty.Slot
 	// isFailing is true if the last probe has failed.
 	isFailing bool
@@ -224,11 +228,15 @@ func (s *Views) SetTime(now clock.Instant, slot duty.Slot) {
 
 // SetEpoch moves the boundaries forward to those of epoch and the one before. A view's head supplies its new roots.
 func (s *Views) SetEpoch(epoch duty.Epoch) {
-	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool { return b.Boundary+1 < epoch })
+	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
+		return b.Boundary+1 < epoch
+	})
 	for index := range s.views {
 		v := &s.views[index]
 		// An upstream that is absent stays absent, and evidence from before a pause stays outdated.
-		inherited := evidence{createdAt: s.now, awaitedUntil: clock.Never, isRootAwaited: s.now < v.headerReceivedAt.Add(propagationTime)}
+		inherited := evidence{
+			createdAt: s.now, awaitedUntil: clock.Never, isRootAwaited: s.now < v.headerReceivedAt.Add(propagationTime),
+		}
 		if len(v.evidence) > 0 {
 			last := &v.evidence[len(v.evidence)-1]
 			inherited.awaitedUntil = last.awaitedUntil
@@ -278,18 +286,22 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		rival = Rival{}
 	}
 	return UpstreamRoot{
-		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
-		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
-		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
-		IsAnswering:        !v.isFailing && s.now < v.headerAnsweredAt.Add(AnswerTimeout) && v.head.Slot <= e.headSlot,
-		IsUnreachable:      v.isFailing && (e.leaseEnd <= s.now || e.observedAt < v.probeFailedAt),
-		MayBeInvalid:       v.optimism == Optimistic && v.isBranchUnvalidated && !e.wasValidated,
-		IsFlagUnchecked:    v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
-		IsRivalRecent:      e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
-		IsStalled:          s.isStalled(v) || s.isOnStalledBranch(v, e),
-		IsOnStalledBranch:  s.isOnStalledBranch(v, e),
-		MayBeReplayed:      e.headSlot < v.getReplayEndSlot(e),
-		HasNeverPassed:     v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
+		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
+		IsWithdrawn: e.isWithdrawn,
+		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot,
+		Optimism:      v.optimism,
+		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt,
+		IsOfHead:          e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
+		IsAnswering:       !v.isFailing && s.now < v.headerAnsweredAt.Add(AnswerTimeout) && v.head.Slot <= e.headSlot,
+		IsUnreachable:     v.isFailing && (e.leaseEnd <= s.now || e.observedAt < v.probeFailedAt),
+		MayBeInvalid:      v.optimism == Optimistic && v.isBranchUnvalidated && !e.wasValidated,
+		IsFlagUnchecked:   v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
+		IsRivalRecent:     e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
+		IsStalled:         s.isStalled(v) || s.isOnStalledBranch(v, e),
+		IsOnStalledBranch: s.isOnStalledBranch(v, e),
+		MayBeReplayed:     e.headSlot < v.getReplayEndSlot(e),
+		HasNeverPassed: v.firstHeadAt < min(v.headMovedAt, e.createdAt) &&
+			max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsLastBlock:        !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
 		EarlyEventSlot:     s.getRecentEarlyEventSlot(v, e),
 		IsReplacement:      e.isReplacement,
@@ -312,7 +324,8 @@ func (v *view) getOrphanedHead() duty.Root {
 	return v.replacedHeads[len(v.replacedHeads)-1].block
 }
 
-// getRecentEarlyEventSlot returns zero unless the stream is open, and has announced an early head since the previous slot.
+// getRecentEarlyEventSlot returns zero unless the stream is open, and has announced an early head since the previous
+// slot.
 func (s *Views) getRecentEarlyEventSlot(v *view, e *evidence) duty.Slot {
 	if !v.isStreamOpen || e.earlyEventSlot+1 < s.slot {
 		return 0
@@ -325,7 +338,8 @@ func (v *view) getFlagTimeout(e *evidence) clock.Instant {
 	return max(v.flagCheckedAt, e.adoptedAt).Add(AnswerTimeout)
 }
 
-// IsRootKnown reports whether an event has named root or a view holds it or has it as a candidate, so that it is a block of this chain.
+// IsRootKnown reports whether an event has named root or a view holds it or has it as a candidate, so that it is a
+// block of this chain.
 func (s *Views) IsRootKnown(root duty.Root) bool {
 	return s.hasRoot(root) || (!root.IsZero() && slices.ContainsFunc(s.views, func(v view) bool {
 		return slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.root == root || e.candidateRoot == root })
@@ -336,7 +350,8 @@ func (s *Views) IsRootKnown(root duty.Root) bool {
 func (s *Views) HasHead(upstream int) bool { return s.views[upstream].headObservedAt != 0 }
 
 // IsFirstHeadPending reports whether the upstream's first head is under a lease duration old, and another upstream has
-// shown none yet. That one can serve headers by root, and any open stream has an event in that time unless a slot is empty.
+// shown none yet. That one can serve headers by root, and any open stream has an event in that time unless a slot is
+// empty.
 func (s *Views) IsFirstHeadPending(upstream int) bool {
 	return s.now < s.views[upstream].firstHeadAt.Add(s.GetLeaseDuration()) &&
 		slices.ContainsFunc(s.views, func(v view) bool { return v.firstHeadAt == 0 })
@@ -350,20 +365,23 @@ func (s *Views) NextDeadline() clock.Instant {
 	next := clock.Never
 	for index := range s.views {
 		v := &s.views[index]
-		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
+		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime),
+			v.invalidatedAt.Add(BurstDuration))
 		next = next.GetNext(s.now, v.getStableTime())
 		if s.IsFirstHeadPending(index) {
 			next = next.GetNext(s.now, v.firstHeadAt.Add(s.GetLeaseDuration()))
 		}
 		if v.missedBlock.at != 0 {
-			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()), getStallProbeTimeout(v.invalidatedAt))
+			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()),
+				getStallProbeTimeout(v.invalidatedAt))
 		}
 		if v.optimism != Validated {
 			next = next.GetNext(s.now, v.flagCheckedAt.Add(s.GetLeaseDuration()))
 		}
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
-			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil, s.getFinalityTime(v, e), s.getCatchUpProbeTime(v, e))
+			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil,
+				s.getFinalityTime(v, e), s.getCatchUpProbeTime(v, e))
 			next = next.GetNext(s.now, e.inconsistentUntil, v.getProbeTimeout(e))
 			if v.optimism == Flagged {
 				next = next.GetNext(s.now, v.getFlagTimeout(e))
@@ -380,7 +398,8 @@ func (s *Views) NextDeadline() clock.Instant {
 func (s *Views) CheckInvariants() error {
 	for index := range s.views {
 		for _, e := range s.views[index].evidence {
-			if e.leaseEnd != 0 && (e.root.IsZero() || e.observedAt > s.now || e.leaseEnd > e.observedAt.Add(s.GetLeaseDuration())) {
+			if e.leaseEnd != 0 &&
+				(e.root.IsZero() || e.observedAt > s.now || e.leaseEnd > e.observedAt.Add(s.GetLeaseDuration())) {
 				return fmt.Errorf("chainview: upstream %d holds root %s of boundary %d until %d, by evidence dated %d, at %d",
 					index, e.root, e.boundary, e.leaseEnd, e.observedAt, s.now)
 			}

@@ -16,7 +16,8 @@ const (
 	recentSampleCount = 4
 	// minHedgeDelay applies to a fast upstream, and twice that to one that has not answered yet.
 	minHedgeDelay = 100 * time.Millisecond
-	// minTimeout is the least age at which an attempt counts as lost. It stays in flight, since the upstream may only be slow.
+	// minTimeout is the least age at which an attempt counts as lost. It stays in flight, since the upstream may only be
+	// slow.
 	minTimeout = 3 * time.Second
 	// costPerValidator is how much longer a server takes for each validator that a request names.
 	costPerValidator = 2 * time.Microsecond
@@ -46,7 +47,8 @@ type controller struct {
 	pollInterval time.Duration
 	// isUnresponsive is true from a request without a response until the next response.
 	isUnresponsive bool
-	// retryAfter holds the ends of Retry-After delays. Each applies to one route, so that it cannot hold up other duty types.
+	// retryAfter holds the ends of Retry-After delays. Each applies to one route, so that it cannot hold up other duty
+	// types.
 	retryAfter [exchange.RequestKindCount][dutyset.EndpointCount]clock.Instant
 }
 
@@ -74,7 +76,8 @@ func (c *controller) addRejection() {
 }
 
 // getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream
-// with a constant latency gets no hedge. After an overload the median still holds the time in the queue, so the last responses cap it.
+// with a constant latency gets no hedge. After an overload the median still holds the time in the queue, so the last
+// responses cap it.
 func (c *controller) getHedgeDelay(cost time.Duration) time.Duration {
 	latency := c.medianLatency
 	if c.successCount >= recentSampleCount {

@@ -23,7 +23,8 @@ const (
 	maxAttemptsPerNeed = 4
 	// yieldingConcurrency is the number of attempts in flight at an upstream from which a yielding need waits.
 	yieldingConcurrency = 3
-	// hedgeHorizon is how long before its due time a need is hedged. A request with more time left can wait for its answer.
+	// hedgeHorizon is how long before its due time a need is hedged. A request with more time left can wait for its
+	// answer.
 	hedgeHorizon = minTimeout / 2
 )
 
@@ -104,14 +105,16 @@ type Attempt struct {
 	// isSuperseded is true if another attempt at the need is ahead in sending a large request or in
 	// delivering a large response, or has answered while isUnmeasured.
 	isSuperseded bool
-	// isUnmeasured is true if the upstream had never answered at SentAt, so that only a default latency has timed the attempt.
+	// isUnmeasured is true if the upstream had never answered at SentAt, so that only a default latency has timed the
+	// attempt.
 	isUnmeasured bool
 }
 
 // Satisfies reports whether the attempt was sent for need.
 func (a *Attempt) Satisfies(need *Need) bool { return a.job.key == need.getKey() }
 
-// GetStartTime returns when the first batch of the attempt's response was requested. It precedes SentAt if the attempt resumes another.
+// GetStartTime returns when the first batch of the attempt's response was requested. It precedes SentAt if the attempt
+// resumes another.
 func (a *Attempt) GetStartTime() clock.Instant { return clock.Instant(0).Add(a.StartedAt) }
 
 // GetDueTime returns the DueAt of the attempt's need.
@@ -136,7 +139,9 @@ type Changes struct {
 
 // New returns a dispatcher that has observed nothing.
 func New(upstreamCount int, random *rand.Rand) *Dispatcher {
-	return &Dispatcher{random: random, controllers: slices.Repeat([]controller{newController()}, upstreamCount), deadline: clock.Never}
+	return &Dispatcher{
+		random: random, controllers: slices.Repeat([]controller{newController()}, upstreamCount), deadline: clock.Never,
+	}
 }
 
 // Dispatch adds the attempts that are due to changes, and cancels those that are no longer needed. It reorders needs.
@@ -203,7 +208,8 @@ func getSizeLatency(request *exchange.Request) time.Duration {
 	switch {
 	case request.Indices != nil:
 		return time.Duration(len(request.Indices)) * costPerValidator
-	case request.Kind == exchange.LookUpValidators, request.Kind == exchange.FetchDuties && request.Endpoint != dutyset.ProposerEndpoint:
+	case request.Kind == exchange.LookUpValidators, request.Kind == exchange.FetchDuties &&
+		request.Endpoint != dutyset.ProposerEndpoint:
 		return time.Duration(request.Registry.GetValidatorCount()) * costPerValidator
 	default:
 		return 0
@@ -218,7 +224,8 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 		if d.controllers[upstream].isUnresponsive {
 			load += maxAttemptsPerNeed
 		}
-		if dueAt, isHedge := d.getAttemptTime(now, need, j, upstream); dueAt <= now && (best == anyUpstream || load < bestLoad) {
+		dueAt, isHedge := d.getAttemptTime(now, need, j, upstream)
+		if dueAt <= now && (best == anyUpstream || load < bestLoad) {
 			best, bestLoad, isBestHedge = upstream, load, isHedge
 		}
 	}
@@ -236,7 +243,10 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 		d.cancelAttempts(changes, func(a *Attempt) bool { return a == evicted })
 	}
 	d.lastID++
-	attempt := &Attempt{Request: need.Request, Root: need.Root, SentAt: now, job: j, timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request)))}
+	attempt := &Attempt{
+		Request: need.Request, Root: need.Root, SentAt: now, job: j,
+		timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request))),
+	}
 	attempt.yieldsAt, attempt.isUnmeasured = attempt.timeoutAt, c.successCount == 0
 	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(need, j, best) > now
 	attempt.MayReadCommittees = attempt.MayReadCommittees && !j.hasSent
@@ -280,7 +290,8 @@ func (d *Dispatcher) CheckInvariants() error {
 	}
 	for _, j := range d.jobs {
 		if count := d.countAttempts(j, anyUpstream); count > maxAttemptsPerNeed {
-			return fmt.Errorf("dispatch: a %s request has %d attempts in flight, the limit is %d", j.key.kind, count, maxAttemptsPerNeed)
+			return fmt.Errorf("dispatch: a %s request has %d attempts in flight, the limit is %d",
+				j.key.kind, count, maxAttemptsPerNeed)
 		}
 	}
 	return nil

@@ -31,7 +31,9 @@ func newFixture(upstreamCount int) *fixture {
 
 // newNeed returns an overdue need for one validator's attester duties of epoch.
 func newNeed(epoch duty.Epoch, sources ...int) dispatch.Need {
-	request := exchange.Request{Kind: exchange.FetchDuties, Endpoint: dutyset.AttesterEndpoint, Epoch: epoch, Indices: []duty.ValidatorIndex{1}}
+	request := exchange.Request{
+		Kind: exchange.FetchDuties, Endpoint: dutyset.AttesterEndpoint, Epoch: epoch, Indices: []duty.ValidatorIndex{1},
+	}
 	return dispatch.Need{Request: request, Sources: sources}
 }
 
@@ -40,7 +42,9 @@ func (f *fixture) dispatchNeeds() {
 	f.now++
 	f.dispatcher.Dispatch(f.now, slices.Clone(f.needs), &changes)
 	f.sent, f.inFlight = append(f.sent, changes.Requests...), append(f.inFlight, changes.Requests...)
-	f.inFlight = slices.DeleteFunc(f.inFlight, func(r exchange.Request) bool { return slices.Contains(changes.CancelRequests, r.ID) })
+	f.inFlight = slices.DeleteFunc(f.inFlight, func(r exchange.Request) bool {
+		return slices.Contains(changes.CancelRequests, r.ID)
+	})
 }
 
 func (f *fixture) setNeeds(needs ...dispatch.Need) {
@@ -94,7 +98,8 @@ func TestHedgeFollowsTheObservedLatency(t *testing.T) {
 
 func TestHedgeFollowsTheEndOfAnOverload(t *testing.T) {
 	f := newFixture(1)
-	latencies := slices.Concat(slices.Repeat([]time.Duration{2 * time.Second}, 8), slices.Repeat([]time.Duration{200 * time.Millisecond}, 4))
+	latencies := slices.Concat(slices.Repeat([]time.Duration{2 * time.Second}, 8),
+		slices.Repeat([]time.Duration{200 * time.Millisecond}, 4))
 	for index, latency := range latencies {
 		f.setNeeds(newNeed(duty.Epoch(index), 0))
 		f.advanceBy(latency)
@@ -216,7 +221,9 @@ func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture, *dispatch.Need){
 		"due much later":       func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },
 		"PTC on the same node": func(_ *fixture, need *dispatch.Need) { need.Request.Endpoint = dutyset.PTCEndpoint },
-		"many validators":      func(_ *fixture, need *dispatch.Need) { need.Request.Indices = make([]duty.ValidatorIndex, 2_000_000) },
+		"many validators": func(_ *fixture, need *dispatch.Need) {
+			need.Request.Indices = make([]duty.ValidatorIndex, 2_000_000)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(1)
@@ -237,7 +244,8 @@ func TestLostRequestIsRepeatedWithoutBudgetAndTheOldestStays(t *testing.T) {
 	firstID := f.sent[0].ID
 	f.sent = nil
 	if f.advanceBy(30 * time.Second); len(f.sent) != 10 || len(f.inFlight) > 4 || f.inFlight[0].ID != firstID {
-		t.Errorf("%d requests in 30 s with %+v in flight, expected 10, and at most 4 with the first among them", len(f.sent), f.inFlight)
+		t.Errorf("%d requests in 30 s with %+v in flight, expected 10, and at most 4 with the first among them",
+			len(f.sent), f.inFlight)
 	}
 }
 
@@ -275,14 +283,17 @@ func TestRejectionsLimitConcurrencyAndTheEarliestDueTimeGoesFirst(t *testing.T) 
 func TestBackoffHasFullJitterBelowADoublingLimit(t *testing.T) {
 	const sampleCount, retryAfter, maxDelay = 200, time.Minute, 3 * time.Second
 	random, backoffs := rand.New(rand.NewPCG(1, 2)), make([]dispatch.Backoff, sampleCount)
-	for failureCount, limit := 1, dispatch.MinBackoff; failureCount < 80; failureCount, limit = failureCount+1, min(2*limit, maxDelay) {
+	for failureCount, limit := 1, dispatch.MinBackoff; failureCount < 80; failureCount, limit = failureCount+
+		1, min(2*limit, maxDelay) {
 		var delays []time.Duration
 		for index := range backoffs {
 			backoffs[index].AddFailure(0, random, retryAfter, maxDelay)
 			delays = append(delays, backoffs[index].GetRetryTime().Sub(0)-retryAfter)
 		}
-		if lowest, highest := slices.Min(delays), slices.Max(delays); lowest <= 0 || lowest > limit/10 || highest < limit*9/10 || highest > limit {
-			t.Fatalf("failure %d: the delays after Retry-After span %s to %s, expected 0 to %s", failureCount, lowest, highest, limit)
+		lowest, highest := slices.Min(delays), slices.Max(delays)
+		if lowest <= 0 || lowest > limit/10 || highest < limit*9/10 || highest > limit {
+			t.Fatalf("failure %d: the delays after Retry-After span %s to %s, expected 0 to %s",
+				failureCount, lowest, highest, limit)
 		}
 	}
 }
@@ -295,10 +306,12 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *test
 		t.Repeat(map[string]func(*rapid.T){
 			"add a need": func(t *rapid.T) {
 				nextEpoch++
-				f.setNeeds(append(f.needs, newNeed(nextEpoch, rapid.SampledFrom([][]int{{0}, {1}, {0, 1}}).Draw(t, "sources")...))...)
+				f.setNeeds(append(f.needs,
+					newNeed(nextEpoch, rapid.SampledFrom([][]int{{0}, {1}, {0, 1}}).Draw(t, "sources")...))...)
 			},
 			"wait": func(t *rapid.T) {
-				f.now = max(f.now, min(f.dispatcher.NextDeadline(), f.now.Add(time.Duration(rapid.IntRange(1, 2000).Draw(t, "ms"))*time.Millisecond)))
+				f.now = max(f.now,
+					min(f.dispatcher.NextDeadline(), f.now.Add(time.Duration(rapid.IntRange(1, 2000).Draw(t, "ms"))*time.Millisecond)))
 				f.dispatchNeeds()
 			},
 			"complete": func(t *rapid.T) {
@@ -312,7 +325,9 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *test
 			},
 			"": func(t *rapid.T) {
 				for _, r := range f.sent {
-					if slices.ContainsFunc(f.inFlight, func(o exchange.Request) bool { return o.Epoch == r.Epoch && f.now.Sub(sentAt[o.ID]) < 3*time.Second }) {
+					if slices.ContainsFunc(f.inFlight, func(o exchange.Request) bool {
+						return o.Epoch == r.Epoch && f.now.Sub(sentAt[o.ID]) < 3*time.Second
+					}) {
 						hedgeCount++
 					}
 					sentAt[r.ID] = f.now
@@ -320,8 +335,10 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *test
 				if f.sent = nil; hedgeCount > 6+successCount/2 {
 					t.Fatalf("%d extra attempts follow %d successes", hedgeCount, successCount)
 				}
-				if err := f.dispatcher.CheckInvariants(); err != nil || (len(f.needs) > 0 && f.dispatcher.NextDeadline() > f.now.Add(2*time.Minute)) {
-					t.Fatalf("%d needs have the deadline %d at %d, with error %v", len(f.needs), f.dispatcher.NextDeadline(), f.now, err)
+				err := f.dispatcher.CheckInvariants()
+				if err != nil || (len(f.needs) > 0 && f.dispatcher.NextDeadline() > f.now.Add(2*time.Minute)) {
+					t.Fatalf("%d needs have the deadline %d at %d, with error %v",
+						len(f.needs), f.dispatcher.NextDeadline(), f.now, err)
 				}
 			},
 		})
@@ -330,7 +347,9 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *test
 
 func TestHeaderEndsTheBackoffOfTheIdentityButNotOfDuties(t *testing.T) {
 	f := newFixture(1)
-	genesis, duties := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchGenesis}, Sources: []int{0}}, newNeed(1, 0)
+	genesis, duties := dispatch.Need{
+		Request: exchange.Request{Kind: exchange.FetchGenesis}, Sources: []int{0},
+	}, newNeed(1, 0)
 	f.setNeeds(genesis, duties)
 	for range 200 {
 		f.advanceBy(50 * time.Millisecond)
@@ -338,7 +357,8 @@ func TestHeaderEndsTheBackoffOfTheIdentityButNotOfDuties(t *testing.T) {
 			f.completeRequest(0, 500)
 		}
 	}
-	f.setNeeds(genesis, duties, dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead, Epoch: 2}, Sources: []int{0}})
+	f.setNeeds(genesis, duties,
+		dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead, Epoch: 2}, Sources: []int{0}})
 	f.assertSentCount(t, 1)
 	f.completeRequest(0, 200)
 	if f.assertSentCount(t, 2); f.sent[1].Kind != exchange.FetchGenesis {

@@ -48,9 +48,9 @@ func (d *Dispatcher) MarkUploading(now clock.Instant, requestID uint64) {
 }
 
 // MarkStarted records that the first or further rows of a response are arriving. Further rows show a large response,
-// which the need's other attempts at that upstream would only slow down, so the next Dispatch cancels those that are behind it.
-// One that is ahead can be waiting for a single slow batch. Those at other upstreams go on until their own rows
-// show that they are no faster, as on a shared link.
+// which the need's other attempts at that upstream would only slow down, so the next Dispatch cancels those that are
+// behind it. One that is ahead can be waiting for a single slow batch. Those at other upstreams go on until their own
+// rows show that they are no faster, as on a shared link.
 func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	a := d.FindAttempt(requestID)
 	if a == nil {
@@ -81,21 +81,22 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	}
 }
 
-// hasKeptLead reports whether a has received as many parts as retry since the first part of retry. It takes two parts of a,
-// because only those span a whole interval.
+// hasKeptLead reports whether a has received as many parts as retry since the first part of retry. It takes two parts
+// of a, because only those span a whole interval.
 func (a *Attempt) hasKeptLead(retry *Attempt) bool {
 	return retry.partCount > 0 && a.partCount-retry.leaderPartCount >= max(retry.partCount-1, 2)
 }
 
-// CompleteAttempt ends an attempt with its response, and says how to follow up a failure. If the need is listed again, even
-// after a success, its next attempt at that upstream backs off.
+// CompleteAttempt ends an attempt with its response, and says how to follow up a failure. If the need is listed again,
+// even after a success, its next attempt at that upstream backs off.
 func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, response *exchange.Response) exchange.Advice {
 	d.removeAttempt(attempt)
 	c := &d.controllers[attempt.Upstream]
 	for _, j := range d.jobs {
 		// Failures while isUnresponsive do not predict the next attempt. Nor do those of the identity once a header has
 		// arrived, and no evidence of the upstream counts until the identity does.
-		isIdentity := (j.key.kind == exchange.FetchGenesis || j.key.kind == exchange.FetchSpec) && !j.backoffs[attempt.Upstream].followsSuccess
+		isIdentity := (j.key.kind == exchange.FetchGenesis || j.key.kind == exchange.FetchSpec) &&
+			!j.backoffs[attempt.Upstream].followsSuccess
 		if response.Err == nil && (c.isUnresponsive || (isIdentity && attempt.Kind == exchange.FetchHead)) {
 			j.backoffs[attempt.Upstream] = Backoff{}
 		}
@@ -104,9 +105,11 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	switch {
 	case response.Err == nil:
 		c.addSuccess(max(now.Sub(attempt.SentAt)-getSizeLatency(&attempt.Request), 0))
-		// The need for a header outlasts its answer. When many processes start, its duplicates would lengthen the upstream's queue.
+		// The need for a header outlasts its answer. When many processes start, its duplicates would lengthen the upstream's
+		// queue.
 		for _, other := range d.attempts {
-			other.isSuperseded = other.isSuperseded || (other.isUnmeasured && other.job == attempt.job && other.Kind == exchange.FetchHead)
+			other.isSuperseded = other.isSuperseded ||
+				(other.isUnmeasured && other.job == attempt.job && other.Kind == exchange.FetchHead)
 		}
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
 		c.addRejection()
@@ -114,7 +117,8 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	if response.RetryAfter > 0 {
 		c.retryAfter[attempt.Kind][attempt.Endpoint] = now.Add(min(response.RetryAfter, maxRetryAfter))
 	}
-	backoff, advice := &attempt.job.backoffs[attempt.Upstream], c.negotiation.ObserveResponse(&attempt.Request, response, now.Sub(0))
+	backoff, advice := &attempt.job.backoffs[attempt.Upstream], c.negotiation.ObserveResponse(&attempt.Request, response,
+		now.Sub(0))
 	switch {
 	case advice == exchange.Continue && (response.Progress != nil || backoff.failureCount == 0):
 		*backoff = Backoff{} // Another variant follows at once, unless that has failed before too.
@@ -139,8 +143,8 @@ func (d *Dispatcher) ResetPacing(upstream int) {
 	}
 }
 
-// PostponeAttempt ends an attempt that was too early for the upstream's clock. That says nothing about the upstream, so the
-// backoff does not grow. An answer is possible from readyAt.
+// PostponeAttempt ends an attempt that was too early for the upstream's clock. That says nothing about the upstream, so
+// the backoff does not grow. An answer is possible from readyAt.
 func (d *Dispatcher) PostponeAttempt(now clock.Instant, attempt *Attempt, readyAt clock.Instant) {
 	d.removeAttempt(attempt)
 	backoff := &attempt.job.backoffs[attempt.Upstream]

@@ -125,7 +125,10 @@ func TestTrailingResponseOfAnotherUpstreamIsCancelledUnlessItIsFaster(t *testing
 		hedgePartCount  int
 		hasLeaderFailed bool
 		expected        []int
-	}{"shared link": {1, false, []int{0}}, "faster link": {3, false, []int{0, 1}}, "leader has failed": {1, true, []int{0, 1}}} {
+	}{
+		"shared link": {1, false, []int{0}}, "faster link": {3, false, []int{0, 1}},
+		"leader has failed": {1, true, []int{0, 1}},
+	} {
 		f := newFixture(2)
 		if test.hasLeaderFailed {
 			f.setNeeds(newNeed(1, 0))

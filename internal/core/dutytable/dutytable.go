@@ -63,7 +63,8 @@ func GetDependency(spec *duty.ChainSpec, endpoint dutyset.Endpoint, epoch duty.E
 // CanFire reports whether the chain can assign a duty of dutyType in slot, and that duty has a window. Slot 0 holds the
 // genesis block, although beacon nodes list a proposer for it.
 func CanFire(spec *duty.ChainSpec, dutyType duty.Type, slot duty.Slot, maxDrift time.Duration) bool {
-	exists := GetDependency(spec, GetEndpoint(dutyType), spec.EpochOf(slot)).Exists && (slot > 0 || dutyType != duty.Proposer)
+	exists := GetDependency(spec, GetEndpoint(dutyType), spec.EpochOf(slot)).Exists &&
+		(slot > 0 || dutyType != duty.Proposer)
 	return exists && HasWindow(spec, dutyType, spec.EpochOf(slot), maxDrift)
 }
 

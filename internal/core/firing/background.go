@@ -90,8 +90,8 @@ func (f *Firer) submitBackgroundWork() {
 	}
 }
 
-// needsIdleCommit reports whether neither the cursor's slot nor the next has a commit. Only a commit shows that the disk
-// works, and readiness depends on that.
+// needsIdleCommit reports whether neither the cursor's slot nor the next has a commit. Only a commit shows that the
+// disk works, and readiness depends on that.
 func (f *Firer) needsIdleCommit() bool {
 	return f.storage.lastSlot < f.cursor.slot && !f.hasAnyDuties(f.cursor.slot+1)
 }
@@ -116,8 +116,8 @@ func (f *Firer) getLastDueDelay() (delay time.Duration) {
 	return delay
 }
 
-// canMaintainEarly is true once the slot's last firing has ended, which saves the wake-up at maintenanceAt. A maintenance
-// that causes a commit waits, because other processes on this disk may still be firing.
+// canMaintainEarly is true once the slot's last firing has ended, which saves the wake-up at maintenanceAt. A
+// maintenance that causes a commit waits, because other processes on this disk may still be firing.
 func (f *Firer) canMaintainEarly() bool {
 	return len(f.pending) == 0 && f.getLastDueDelay() == 0 && !f.needsIdleCommit()
 }

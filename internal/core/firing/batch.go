@@ -26,7 +26,8 @@ const (
 
 var exclusionReasons = [excludedAsReported]duty.Reason{
 	excludedByLock: duty.ReasonEpochLocked, excludedByFence: duty.ReasonHistoryUnknown,
-	excludedAsReserved: duty.ReasonAlreadyFired, excludedAsVoided: duty.ReasonReorg, excludedAsRemoved: duty.ReasonUnknownValidator,
+	excludedAsReserved: duty.ReasonAlreadyFired, excludedAsVoided: duty.ReasonReorg,
+	excludedAsRemoved: duty.ReasonUnknownValidator,
 }
 
 // partition holds rows by their exclusion. An element without rows is nil.
@@ -127,7 +128,8 @@ func (f *Firer) ensureBatch(dutyType duty.Type, slot duty.Slot) *batch {
 // reserveRows moves the rows of a batch that can fire into the identity index, and returns them.
 func (f *Firer) reserveRows(dutyType duty.Type, b *batch) *record.Rows {
 	rows := b.parts[notExcluded]
-	f.identities.addEntry(dutyType, identityEntry{slot: b.key.slot, validators: rows.Validators, isReserved: true, set: b.key.set})
+	f.identities.addEntry(dutyType,
+		identityEntry{slot: b.key.slot, validators: rows.Validators, isReserved: true, set: b.key.set})
 	b.parts[notExcluded] = nil
 	b.key.identityVersion = f.identities.versions[dutyType]
 	return rows

@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// Events are published in the order of their IDs, and only under the ID that they were last saved with. A record that is
-// saved ahead therefore takes a sequence number that follows everything that can be published before its due time.
+// Events are published in the order of their IDs, and only under the ID that they were last saved with. A record that
+// is saved ahead therefore takes a sequence number that follows everything that can be published before its due time.
 const (
 	// sequencesPerType is the size of each type's range. The ranges are in the order of the due times.
 	sequencesPerType = 1 << 24
@@ -18,8 +18,8 @@ const (
 	ticksPerSlot = 1 << 10
 )
 
-// allocateEventID returns the ID of an event that follows those of the cursor's slot that have been published. The number
-// follows from the time and the type. A count would show the subscriber of one cluster that others had duties.
+// allocateEventID returns the ID of an event that follows those of the cursor's slot that have been published. The
+// number follows from the time and the type. A count would show the subscriber of one cluster that others had duties.
 func (f *Firer) allocateEventID(header *duty.Event) duty.EventID {
 	slotDuration := header.SlotEnd.Sub(header.SlotStart)
 	tick := uint32(min(max(f.now.Wall.Sub(header.SlotStart), 0), slotDuration) * ticksPerSlot / slotDuration)
@@ -30,7 +30,8 @@ func (f *Firer) allocateEventID(header *duty.Event) duty.EventID {
 // getTypeRank returns the number of types that are published before dutyType in slot.
 func (f *Firer) getTypeRank(dutyType duty.Type, slot duty.Slot) (rank uint32) {
 	for other := range duty.TypeCount {
-		if order := f.getIdealTime(other, slot).Compare(f.getIdealTime(dutyType, slot)); order < 0 || order == 0 && other < dutyType {
+		order := f.getIdealTime(other, slot).Compare(f.getIdealTime(dutyType, slot))
+		if order < 0 || order == 0 && other < dutyType {
 			rank++
 		}
 	}

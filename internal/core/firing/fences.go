@@ -15,7 +15,8 @@ import (
 const fenceRetentionEpochs = 2
 
 // fence bars duties whose history is unknown. It has no times until a clock is in use. Except after a downtime, it
-// bars whole slots: whatever its offsets and its max-drift, another process fires only in a slot that has certainly begun.
+// bars whole slots: whatever its offsets and its max-drift, another process fires only in a slot that has certainly
+// begun.
 type fence struct {
 	record.Fence
 	commit commitNumber
@@ -62,8 +63,8 @@ func (f *Firer) requestFence(requested record.Fence, requestedAt clock.Counter, 
 	f.fences = append(f.fences, fence{Fence: requested, commit: f.storage.requestCommit(), cause: cause})
 }
 
-// appendUnsavedKeyFence appends a fence of the keys that attest in r under an index that the saved list does not give them.
-// The next process knows attestations only by index, and its lookup can return another one.
+// appendUnsavedKeyFence appends a fence of the keys that attest in r under an index that the saved list does not give
+// them. The next process knows attestations only by index, and its lookup can return another one.
 func (f *Firer) appendUnsavedKeyFence(fences []record.Fence, r *record.Record) []record.Fence {
 	saved := f.list.savedRegistry
 	if !dutytable.IsUniquePerEpoch(r.Header.Type) || saved == nil || saved.HasSameMembers(f.schedule.GetRegistry()) {
@@ -91,7 +92,8 @@ func (f *Firer) hasFenceWithoutTimes() bool {
 
 // isExempt reports whether the store had a confirmed lock of the fence's last epoch when the fence was requested.
 func (f *Firer) isExempt(fence *fence) bool {
-	return fence.Exemption.Epoch == fence.LastEpoch && slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
+	return fence.Exemption.Epoch == fence.LastEpoch &&
+		slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
 }
 
 // barsEpoch reports whether the fence bars all attestations of its last epoch under the root in use.
@@ -99,9 +101,9 @@ func (f *Firer) barsEpoch(fence *fence) bool {
 	return f.coversEpoch(fence) && fence.permission != permissionGranted
 }
 
-// coversEpoch reports whether another process can have attested in the fence's last epoch under an unknown root. A standby that takes over inside an epoch
-// is fenced for that epoch or bound by this store's lock, but one that took over earlier can have attested under any root.
-// A fence from before genesis has no epoch.
+// coversEpoch reports whether another process can have attested in the fence's last epoch under an unknown root. A
+// standby that takes over inside an epoch is fenced for that epoch or bound by this store's lock, but one that took
+// over earlier can have attested under any root. A fence from before genesis has no epoch.
 func (f *Firer) coversEpoch(fence *fence) bool {
 	ranAtEpochStart := fence.IsDueOnly && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)
 	return !ranAtEpochStart && !f.isExempt(fence) && fence.DueBefore.After(f.spec.GenesisTime)

@@ -160,7 +160,10 @@ type chainState struct {
 
 // New returns a Firer whose cursor has not started.
 func New(config Config, schedule Schedule) *Firer {
-	f := &Firer{config: config, schedule: schedule, list: listState{id: config.Start.ListID, savedRegistry: config.Start.List.Registry}}
+	f := &Firer{
+		config: config, schedule: schedule,
+		list: listState{id: config.Start.ListID, savedRegistry: config.Start.List.Registry},
+	}
 	f.marker.storedRoots = listAttesterRoots(config.Start.Sets)
 	f.applySavedSets(config.Start.Sets)
 	f.config.Start.State = stored.State{}
@@ -179,7 +182,8 @@ func (f *Firer) BeginStep(now clock.Reading) {
 }
 
 // ReplaceChain continues on the corrected chain that Schedule.GetSpec now returns, which has the same genesis time. The
-// cursor, the identities and the records stay. Earlier fences counted other epochs, so a new one bars the current epoch.
+// cursor, the identities and the records stay. Earlier fences counted other epochs, so a new one bars the current
+// epoch.
 func (f *Firer) ReplaceChain() {
 	const cause = "the beacon nodes' majority has corrected the chain"
 	f.storage.needsRebind = true
@@ -275,12 +279,14 @@ func (f *Firer) NextDeadline() clock.Instant {
 func (f *Firer) CheckInvariants() error {
 	for _, p := range f.pending {
 		if p.canFire() && !f.identities.isReserved(p.Record) {
-			return fmt.Errorf("firing: %s record %s is being written, but its identities are not reserved", p.Header.Type, p.Header.ID)
+			return fmt.Errorf("firing: %s record %s is being written, but its identities are not reserved",
+				p.Header.Type, p.Header.ID)
 		}
 	}
 	for _, r := range f.effects.Publish {
 		if header := &r.Header; header.Status == duty.Fired && !r.IsExpired && !f.now.Latest.Before(header.SlotEnd) {
-			return fmt.Errorf("firing: %s record %s fired when latest was %s, but its slot ended at %s", header.Type, header.ID, f.now.Latest, header.SlotEnd)
+			return fmt.Errorf("firing: %s record %s fired when latest was %s, but its slot ended at %s",
+				header.Type, header.ID, f.now.Latest, header.SlotEnd)
 		}
 	}
 	return nil

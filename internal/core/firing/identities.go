@@ -10,8 +10,8 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// identityIndex remembers which duties of the current epoch already have an event. Adding a batch takes constant time, so
-// the cost of deduplication falls on preparing a batch and not on firing it.
+// identityIndex remembers which duties of the current epoch already have an event. Adding a batch takes constant time,
+// so the cost of deduplication falls on preparing a batch and not on firing it.
 type identityIndex struct {
 	entries [duty.TypeCount][]identityEntry
 	// versions counts the entries ever added for each type.
@@ -33,7 +33,9 @@ type identityEntry struct {
 
 // newRecordEntry returns the entry of a record with rows that is decided, or that an earlier process has stored.
 func newRecordEntry(r *record.Record) identityEntry {
-	entry := identityEntry{slot: r.Header.Slot, validators: r.Rows.Validators, isReserved: r.Header.Status != duty.Missed || r.Header.Voided}
+	entry := identityEntry{
+		slot: r.Header.Slot, validators: r.Rows.Validators, isReserved: r.Header.Status != duty.Missed || r.Header.Voided,
+	}
 	if r.Header.Voided {
 		entry.movedExclusion = excludedAsVoided
 	} else if r.Header.Status == duty.Unconfirmed {
@@ -61,7 +63,9 @@ func (i *identityIndex) isReserved(r record.Record) bool {
 func (i *identityIndex) pruneEntries(spec *duty.ChainSpec, slot duty.Slot) {
 	for dutyType := range duty.TypeCount {
 		firstSlot := getIdentitySlot(spec, dutyType, slot)
-		i.entries[dutyType] = slices.DeleteFunc(i.entries[dutyType], func(entry identityEntry) bool { return entry.slot < firstSlot })
+		i.entries[dutyType] = slices.DeleteFunc(i.entries[dutyType], func(entry identityEntry) bool {
+			return entry.slot < firstSlot
+		})
 	}
 }
 
@@ -79,7 +83,8 @@ func (i *identityIndex) markRecorded(spec *duty.ChainSpec, dutyType duty.Type, k
 		exclusion := excludedAsReported
 		if entry.slot != key.slot {
 			// A validated set has each identity once, so its own slots cannot collide.
-			if !entry.isReserved || entry.set == key.set || getIdentitySlot(spec, dutyType, entry.slot) != getIdentitySlot(spec, dutyType, key.slot) {
+			if !entry.isReserved || entry.set == key.set ||
+				getIdentitySlot(spec, dutyType, entry.slot) != getIdentitySlot(spec, dutyType, key.slot) {
 				continue
 			}
 			exclusion = cmp.Or(entry.movedExclusion, excludedAsReserved)

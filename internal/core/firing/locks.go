@@ -65,10 +65,12 @@ func (f *Firer) NeedsJustification(epoch duty.Epoch) bool {
 	return isCurrentEpoch && f.findLock(epoch) == nil && len(f.schedule.GetRegistry().GetIndices()) > 0
 }
 
-// applySavedSets notes the attester sets that a lock can name. The store has deleted each other set that no commit names,
-// so a lock on such a set is dropped, and created again.
+// applySavedSets notes the attester sets that a lock can name. The store has deleted each other set that no commit
+// names, so a lock on such a set is dropped, and created again.
 func (f *Firer) applySavedSets(sets []stored.Set) {
-	f.savedSets = slices.DeleteFunc(slices.Clone(sets), func(set stored.Set) bool { return set.Endpoint != dutyset.AttesterEndpoint })
+	f.savedSets = slices.DeleteFunc(slices.Clone(sets), func(set stored.Set) bool {
+		return set.Endpoint != dutyset.AttesterEndpoint
+	})
 	namesDeletedSet := func(l lock) bool {
 		return !l.mayBeStored && !slices.ContainsFunc(f.savedSets, func(set stored.Set) bool { return set.Digest == l.Set })
 	}
@@ -90,14 +92,16 @@ func (f *Firer) applySavedSets(sets []stored.Set) {
 // previous one, a wiped successor is not fenced for it. The stored list must be current: a validator that has left
 // for another node before the epoch may attest there.
 func (f *Firer) canWriteLock(epoch duty.Epoch) bool {
-	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch)) && f.list.isCurrent() && f.getTakeoverDelay() <= 0
+	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch)) && f.list.isCurrent() &&
+		f.getTakeoverDelay() <= 0
 }
 
 // updateLocks creates the lock of the cursor's epoch, and confirms a lock whose first entry is durable.
 func (f *Firer) updateLocks() {
 	epoch := f.getEpoch()
 	f.locks = slices.DeleteFunc(f.locks, func(l lock) bool { return l.Epoch < epoch })
-	// No later boot can postpone a fence that awaits the Date headers, and the lock would exempt the epoch from that boot's fence.
+	// No later boot can postpone a fence that awaits the Date headers, and the lock would exempt the epoch from that
+	// boot's fence.
 	if !f.canWriteLock(epoch) || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.awaitsClock() }) {
 		return
 	}
@@ -106,12 +110,15 @@ func (f *Firer) updateLocks() {
 			l.IsConfirmed, l.commit = true, f.storage.getNextCommit()
 		}
 	}
-	// An assignment that moves to an earlier slot after the lock is lost on all operators, so a lock requires justification.
+	// An assignment that moves to an earlier slot after the lock is lost on all operators, so a lock requires
+	// justification.
 	if f.findLock(epoch) != nil || !f.schedule.IsPreviousEpochJustified(epoch) {
 		return
 	}
 	// The lock would name a root that the fence of a downtime does not permit, and bind the store to it.
-	if slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.IsDueOnly && fence.LastEpoch >= epoch && f.barsEpoch(&fence) }) {
+	if slices.ContainsFunc(f.fences, func(fence fence) bool {
+		return fence.IsDueOnly && fence.LastEpoch >= epoch && f.barsEpoch(&fence)
+	}) {
 		return
 	}
 	duties := f.schedule.GetDuties(duty.Attester, f.cursor.slot)
@@ -124,9 +131,9 @@ func (f *Firer) updateLocks() {
 	}
 }
 
-// markLocked excludes each attestation that a lock of its epoch does not permit, also of a validator that the set lacks.
-// A lock permits the slot that it names, and a later one unless a fence bars the named slot. Every process that starts
-// after such an attestation has its record, or a fence that bars the named slot.
+// markLocked excludes each attestation that a lock of its epoch does not permit, also of a validator that the set
+// lacks. A lock permits the slot that it names, and a later one unless a fence bars the named slot. Every process that
+// starts after such an attestation has its record, or a fence that bars the named slot.
 func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	for index := range f.locks {
 		l := &f.locks[index]
@@ -138,7 +145,8 @@ func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusi
 			permitted = l.set.ListValidators(f.findFirstUnfencedSlot(slot), slot+1)
 		}
 		for rowIndex, validator := range exclusions.rows.Validators {
-			if _, isPermitted := slices.BinarySearch(permitted, validator); !isPermitted && !f.isHandedOverUnder(l, set, validator) {
+			_, isPermitted := slices.BinarySearch(permitted, validator)
+			if !isPermitted && !f.isHandedOverUnder(l, set, validator) {
 				exclusions.markRow(rowIndex, excludedByLock)
 			}
 		}

@@ -11,9 +11,10 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// rootPermission is the state of the exception from the fence of a downtime that contains an epoch's start. A standby can
-// have attested in that downtime. If the root from before the downtime is still the chain's, the standby had the same
-// assignment, so only the attestations of the downtime's slots are spent. experiments/restartmodel checks this rule.
+// rootPermission is the state of the exception from the fence of a downtime that contains an epoch's start. A standby
+// can have attested in that downtime. If the root from before the downtime is still the chain's, the standby had the
+// same assignment, so only the attestations of the downtime's slots are spent. experiments/restartmodel checks this
+// rule.
 type rootPermission uint8
 
 const (
@@ -35,8 +36,8 @@ func listAttesterRoots(sets []stored.Set) map[duty.Epoch]duty.Root {
 	return roots
 }
 
-// MarkSetsOfDowntime sets IsOfDowntime in the attester sets that have come into use since this start, until its fence is
-// durable and its takeover delay has ended. After a crash before then, the next process counts this run as downtime.
+// MarkSetsOfDowntime sets IsOfDowntime in the attester sets that have come into use since this start, until its fence
+// is durable and its takeover delay has ended. After a crash before then, the next process counts this run as downtime.
 func (f *Firer) MarkSetsOfDowntime(sets []stored.Set) {
 	isDowntime := !f.canRefreshMarker() || f.getTakeoverDelay() > 0
 	for index := range sets {
@@ -46,14 +47,15 @@ func (f *Firer) MarkSetsOfDowntime(sets []stored.Set) {
 	}
 }
 
-// isRecentInit reports whether this is the first start of the store, and downtime, the time since its init, is under an epoch.
+// isRecentInit reports whether this is the first start of the store, and downtime, the time since its init, is under an
+// epoch.
 func (f *Firer) isRecentInit(downtime time.Duration) bool {
 	epochDuration := f.spec.SlotDuration * time.Duration(f.spec.SlotsPerEpoch)
 	return f.config.Start.ListOrigin == stored.ListNeverUsed && downtime < epochDuration
 }
 
-// assignPermittedRoot follows each change of the fence's LastEpoch. The stored sets precede only the last downtime, so the
-// fence of an earlier process keeps its root.
+// assignPermittedRoot follows each change of the fence's LastEpoch. The stored sets precede only the last downtime, so
+// the fence of an earlier process keeps its root.
 func (f *Firer) assignPermittedRoot(fence *fence) {
 	if fence.IsDueOnly && fence.Clock.Counter == time.Duration(f.startedAt) {
 		fence.PermittedRoot = f.marker.storedRoots[fence.LastEpoch]
@@ -96,8 +98,8 @@ func (f *Firer) isPermittedRootContested(fence *fence) bool {
 	return !root.IsZero() && f.schedule.HasConflictingRoot(fence.LastEpoch, root)
 }
 
-// revokePermittedRoot makes the fence block its whole epoch, also after a restart. A standby can have attested under any
-// root that an upstream serves, even one that loses this process's vote.
+// revokePermittedRoot makes the fence block its whole epoch, also after a restart. A standby can have attested under
+// any root that an upstream serves, even one that loses this process's vote.
 func (f *Firer) revokePermittedRoot(fence *fence) {
 	delete(f.marker.storedRoots, fence.LastEpoch)
 	fence.PermittedRoot = duty.Root{}
@@ -122,13 +124,14 @@ func (f *Firer) getRootPermission(fence *fence) rootPermission {
 	return permissionPending
 }
 
-// isPermissionPending reports whether only a missing confirmation makes the fence bar the attestations of its last epoch.
+// isPermissionPending reports whether only a missing confirmation makes the fence bar the attestations of its last
+// epoch.
 func (f *Firer) isPermissionPending(fence *fence) bool {
 	return fence.permission == permissionPending && fence.hasPermittedRoot() && f.coversEpoch(fence)
 }
 
-// awaitsRootConfirmation reports whether the duties of a type and slot can still fire once an upstream answers. They are
-// reported as missed only at their deadline.
+// awaitsRootConfirmation reports whether the duties of a type and slot can still fire once an upstream answers. They
+// are reported as missed only at their deadline.
 func (f *Firer) awaitsRootConfirmation(dutyType duty.Type, slot duty.Slot) bool {
 	return dutytable.IsUniquePerEpoch(dutyType) && slices.ContainsFunc(f.fences, func(fence fence) bool {
 		isAfterDowntime := fence.LastEpoch == f.spec.EpochOf(slot) && !f.spec.SlotStart(slot).Before(fence.DueBefore)

@@ -34,10 +34,11 @@ func (p *pendingRecord) isAhead() bool { return p.IsAhead && !p.isRecovered }
 // canFire is false for a record that is aborted, and for a recovered one that is not stored as fired.
 func (p *pendingRecord) canFire() bool { return p.Header.Status == duty.Fired || p.IsUndecided() }
 
-// canPublishNewEvent is false while a pending record has a lower ID than a new event would get. One that was saved ahead
-// has a higher ID.
+// canPublishNewEvent is false while a pending record has a lower ID than a new event would get. One that was saved
+// ahead has a higher ID.
 func (f *Firer) canPublishNewEvent() bool {
-	return f.cursor.state == cursorInSlot && !slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !p.isAhead() })
+	return f.cursor.state == cursorInSlot &&
+		!slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !p.isAhead() })
 }
 
 // getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
@@ -58,10 +59,11 @@ func (f *Firer) getLastCommitDelay(slot duty.Slot) time.Duration {
 	return f.getDeadlineDelay(slot) - voteWaitMargin - f.limitCommitEstimate(f.storage.lastDuration)
 }
 
-// hasSuspensionTimedOut reports whether p must be voided, because its root is still suspended, and the duties that follow
-// its ID would miss their deadline. A record that was saved ahead is renumbered instead.
+// hasSuspensionTimedOut reports whether p must be voided, because its root is still suspended, and the duties that
+// follow its ID would miss their deadline. A record that was saved ahead is renumbered instead.
 func (f *Firer) hasSuspensionTimedOut(p *pendingRecord) bool {
-	return !p.isAhead() && f.getLastCommitDelay(p.Header.Slot) <= 0 && f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsSuspended
+	return !p.isAhead() && f.getLastCommitDelay(p.Header.Slot) <= 0 &&
+		f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsSuspended
 }
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
@@ -74,7 +76,8 @@ func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration
 	if f.awaitsRootConfirmation(dutyType, slot) {
 		return f.getDeadlineDelay(slot)
 	}
-	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot), f.getDateDelay(dutyType, slot), f.getTakeoverDelay())
+	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot),
+		f.getDateDelay(dutyType, slot), f.getTakeoverDelay())
 }
 
 // reserveRecords reserves the identities of the duties whose commit is due, for submitCommit to write in this step.
@@ -113,7 +116,8 @@ func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
 		r.Header.ID = f.allocateEventID(&r.Header)
 		f.markFired(&r.Header)
 	}
-	f.pending = slices.Insert(f.pending, index, pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed})
+	f.pending = slices.Insert(f.pending, index,
+		pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed})
 	f.storage.retryAt = 0
 }
 
@@ -152,7 +156,8 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 // arrived during the commit.
 func (f *Firer) hasVoteReopened(p *pendingRecord) bool {
 	pendingSince := f.schedule.GetPendingSince(p.Header.Type, p.Header.Slot)
-	return pendingSince == clock.Never || (pendingSince > p.reservedAt && !f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsDisputed)
+	return pendingSince == clock.Never ||
+		(pendingSince > p.reservedAt && !f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsDisputed)
 }
 
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
@@ -334,7 +339,9 @@ func (f *Firer) setDecisionTimes(p *pendingRecord) {
 	header := &p.Header
 	f.updateSyncDuration(p)
 	header.SyncDuration = p.SyncDuration
-	header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(header.SlotEnd)
+	header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(
+		header.SlotEnd,
+	)
 	if p.isAhead() && f.isSlotOpen(header.Slot) {
 		p.IsAhead, header.DueAt = false, f.now.Wall.Add(f.getDueDelay(header.Type, header.Slot))
 	}

@@ -57,8 +57,9 @@ func (f *Firer) applyHistory(result record.Result) error {
 }
 
 // getIncarnationDelay returns the time until the process can have an incarnation. That is Earliest in Unix
-// nanoseconds at its first event, and so below true time. After a lost history it must be above the true time of the start,
-// to exceed those that the store has lost. That takes at most 2 × MaxDrift, during which the fence bars every duty.
+// nanoseconds at its first event, and so below true time. After a lost history it must be above the true time of the
+// start, to exceed those that the store has lost. That takes at most 2 × MaxDrift, during which the fence bars every
+// duty.
 func (f *Firer) getIncarnationDelay() (delay time.Duration) {
 	for index := range f.fences {
 		if fence := &f.fences[index]; fence.IsGlobal() && !fence.IsDueOnly && f.cursor.incarnation == 0 {
@@ -71,13 +72,14 @@ func (f *Firer) getIncarnationDelay() (delay time.Duration) {
 func (f *Firer) assignIncarnation() {
 	if f.cursor.incarnation == 0 {
 		// The random part keeps incarnations distinct if a restored disk and a wrong clock repeat the same maximum.
-		f.cursor.incarnation = max(uint64(max(f.now.Earliest.UnixNano(), 0)), f.history.lastIncarnation) + 1 + f.config.Random.Uint64N(1<<20)
+		f.cursor.incarnation = max(uint64(max(f.now.Earliest.UnixNano(), 0)),
+			f.history.lastIncarnation) + 1 + f.config.Random.Uint64N(1<<20)
 	}
 }
 
 // resumeRecoveredRecords makes the stored records of the opening slot pending, to be published again as they are. A
-// fired one waits for a commit, which syncs it again if necessary and advances the marker past it. An undecided one never
-// fires: the earlier process may have delivered it with a content that the store lacks.
+// fired one waits for a commit, which syncs it again if necessary and advances the marker past it. An undecided one
+// never fires: the earlier process may have delivered it with a content that the store lacks.
 func (f *Firer) resumeRecoveredRecords() {
 	var resumed []pendingRecord
 	for _, r := range f.history.recovered {
@@ -118,10 +120,10 @@ func (f *Firer) hasRedeliveryTimedOut(p *pendingRecord) bool {
 	return false
 }
 
-// canDeliverAgain reports whether a recovered record whose root is in use can be delivered as fired. The earlier process
-// may have aborted it for a removal. After a history loss, a lost record can have fired its duties under another ID.
-// A standby cannot have, because its own fence blocks them, so the fence of a downtime does not count. A record after
-// firstSlot was written on a fast clock, so the fence of a history loss since then can end before it.
+// canDeliverAgain reports whether a recovered record whose root is in use can be delivered as fired. The earlier
+// process may have aborted it for a removal. After a history loss, a lost record can have fired its duties under
+// another ID. A standby cannot have, because its own fence blocks them, so the fence of a downtime does not count. A
+// record after firstSlot was written on a fast clock, so the fence of a history loss since then can end before it.
 func (f *Firer) canDeliverAgain(r *record.Record) bool {
 	followsHistoryLoss := slices.ContainsFunc(f.fences, func(loss fence) bool {
 		return loss.IsGlobal() && !loss.IsDueOnly && loss.DueBefore.After(r.Header.SlotStart)

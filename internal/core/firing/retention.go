@@ -28,7 +28,8 @@ func (c *retentionClock) getTime(counter clock.Counter) time.Time {
 // getFirstRetainedSlot counts the retention from a slot that has certainly begun. A clock that no head has accepted can
 // be two epochs fast, and after its correction the cursor stays that far ahead.
 func (f *Firer) getFirstRetainedSlot() duty.Slot {
-	slot := min(f.cursor.slot, f.spec.SlotAt(f.now.Accepted.Latest), f.spec.SlotAt(f.background.retention.getTime(f.now.Counter)))
+	slot := min(f.cursor.slot, f.spec.SlotAt(f.now.Accepted.Latest),
+		f.spec.SlotAt(f.background.retention.getTime(f.now.Counter)))
 	if f.now.Record.State != clock.Accepted {
 		slot -= min(slot, f.spec.FirstSlot(2))
 	}

@@ -116,7 +116,8 @@ func (f *Firer) getCursorDeadline() clock.Instant {
 		return cmp.Or(f.cursor.closedAt, clock.Never)
 	}
 	now := f.now.Elapsed
-	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getIncarnationDelay()), now.Add(f.getTakeoverDelay()), now.Add(f.getDeadlineDelay(f.cursor.slot)))
+	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getIncarnationDelay()), now.Add(f.getTakeoverDelay()),
+		now.Add(f.getDeadlineDelay(f.cursor.slot)))
 	if len(f.pending) > 0 {
 		next = next.GetNext(now, now.Add(f.getLastCommitDelay(f.cursor.slot)), f.pending[0].reservedAt.Add(voteWaitTimeout))
 	}
@@ -158,8 +159,12 @@ func (f *Firer) closeSlot() {
 	miss.SortByID(f.effects.Publish[publishedCount:])
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
-	f.cursor.sequence, f.cursor.aheadIDs = 0, slices.DeleteFunc(f.cursor.aheadIDs, func(id duty.EventID) bool { return id.Slot <= slot })
-	f.history.recovered = slices.DeleteFunc(f.history.recovered, func(r record.Record) bool { return r.Header.Slot <= slot })
+	f.cursor.sequence, f.cursor.aheadIDs = 0, slices.DeleteFunc(f.cursor.aheadIDs, func(id duty.EventID) bool {
+		return id.Slot <= slot
+	})
+	f.history.recovered = slices.DeleteFunc(f.history.recovered, func(r record.Record) bool {
+		return r.Header.Slot <= slot
+	})
 	clear(f.cursor.beforeAddition[:])
 	f.skipUnknownEpochs()
 	f.identities.pruneEntries(f.spec, f.cursor.slot)
@@ -180,7 +185,8 @@ func (f *Firer) skipUnknownEpochs() {
 	f.cursor.slot, f.storage.outcomes.droppedUntil = endSlot, f.spec.SlotStart(endSlot)
 }
 
-// keepDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time bars.
+// keepDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time
+// bars.
 func (f *Firer) keepDutiesBeforeAddition() {
 	if !f.spec.SlotStart(f.cursor.slot).Before(f.addFenceMargin(f.now.Accepted.Latest)) {
 		return

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// takeoverDelay is how long a process neither fires nor locks after the request of a global fence. A process that takes
-	// over from another one has such a fence, so it cannot have acted in a shorter downtime of that other one.
+	// takeoverDelay is how long a process neither fires nor locks after the request of a global fence. A process that
+	// takes over from another one has such a fence, so it cannot have acted in a shorter downtime of that other one.
 	takeoverDelay = time.Second
 	// markerRefreshInterval bounds the part of a downtime that a killed process still ran in.
 	markerRefreshInterval = takeoverDelay / 4
@@ -40,7 +40,8 @@ type markerState struct {
 func (f *Firer) measureDowntime() {
 	start, m := &f.config.Start, &f.marker
 	refreshedAt := f.now.Counter.Add(-start.Marker.GetAge(time.Duration(f.now.Counter), f.now.Wall))
-	m.stoppedAt, m.isContinuous = refreshedAt, start.HistoryLoss == "" && clock.Counter(start.OpenedUptime).Sub(refreshedAt) < takeoverDelay
+	m.stoppedAt, m.isContinuous = refreshedAt, start.HistoryLoss == "" &&
+		clock.Counter(start.OpenedUptime).Sub(refreshedAt) < takeoverDelay
 	// If the previous process took over and stopped within takeoverDelay, its predecessor can have resumed without a
 	// fence. That run then counts as downtime.
 	for index := range start.Fences {
@@ -50,8 +51,8 @@ func (f *Firer) measureDowntime() {
 	}
 }
 
-// getTakeoverRemainder returns the part of the fence's takeoverDelay that follows at. It is not positive unless fence is
-// global and of this boot.
+// getTakeoverRemainder returns the part of the fence's takeoverDelay that follows at. It is not positive unless fence
+// is global and of this boot.
 func (f *Firer) getTakeoverRemainder(fence *record.Fence, at clock.Counter) time.Duration {
 	if !fence.IsGlobal() || fence.Clock.BootID != f.config.Start.BootID {
 		return 0
@@ -109,9 +110,9 @@ func (f *Firer) requestStandbyFence() {
 }
 
 // fenceMovedAttestations bars the validators that only a set which is not in use assigns to a slot of a downtime inside
-// an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B moves the
-// attestation to slot 7. That takes a standby without an epoch fence, such as one of an earlier release.
-// The new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
+// an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B moves
+// the attestation to slot 7. That takes a standby without an epoch fence, such as one of an earlier release. The new
+// fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
 func (f *Firer) fenceMovedAttestations() {
 	for index := range f.fences {
 		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.barsEveryRoot(standby) {
@@ -119,13 +120,16 @@ func (f *Firer) fenceMovedAttestations() {
 		}
 		for _, set := range f.schedule.ListKnownSets() {
 			standby := &f.fences[index]
-			if set.Endpoint != dutyset.AttesterEndpoint || set.Epoch != standby.LastEpoch || set.Epoch < f.getEpoch() || !f.isReplaced(set) || slices.Contains(standby.checkedSets, set.Duties) {
+			if set.Endpoint != dutyset.AttesterEndpoint || set.Epoch != standby.LastEpoch || set.Epoch < f.getEpoch() ||
+				!f.isReplaced(set) || slices.Contains(standby.checkedSets, set.Duties) {
 				continue
 			}
 			standby.checkedSets = append(standby.checkedSets, set.Duties)
 			// This fence bars whole slots, so it ends before the slot in which other duties can follow the downtime.
 			dueBefore := f.spec.SlotStart(f.spec.SlotAt(standby.DueBefore))
-			moved := record.Fence{DueBefore: dueBefore, LastEpoch: set.Epoch, Indices: f.listMovedValidators(standby, set.Duties)}
+			moved := record.Fence{
+				DueBefore: dueBefore, LastEpoch: set.Epoch, Indices: f.listMovedValidators(standby, set.Duties),
+			}
 			isEqual := func(other fence) bool {
 				return other.LastEpoch == moved.LastEpoch && slices.Equal(other.Indices, moved.Indices)
 			}
@@ -146,7 +150,8 @@ func (f *Firer) isReplaced(set stored.Set) bool {
 	return f.schedule.GetRootState(duty.Attester, slot, set.Root) == RootReplaced
 }
 
-// listMovedValidators returns the validators that replaced assigns to the standby's downtime, and the set in use does not.
+// listMovedValidators returns the validators that replaced assigns to the standby's downtime, and the set in use does
+// not.
 func (f *Firer) listMovedValidators(standby *fence, replaced *dutyset.Set) []duty.ValidatorIndex {
 	endSlot := f.spec.SlotAt(standby.DueBefore) + 1
 	moved := replaced.ListValidators(standby.FirstSlot, endSlot)
@@ -164,7 +169,9 @@ func (f *Firer) listMovedValidators(standby *fence, replaced *dutyset.Set) []dut
 // inUse. Such a fence has no clock, and accompanies the fence of a downtime.
 func (f *Firer) barsMovedAttestations(inUse *dutyset.Set) bool {
 	epoch := f.getEpoch()
-	if !slices.ContainsFunc(f.fences, func(standby fence) bool { return standby.IsDueOnly && standby.LastEpoch == epoch }) {
+	if !slices.ContainsFunc(f.fences, func(standby fence) bool {
+		return standby.IsDueOnly && standby.LastEpoch == epoch
+	}) {
 		return false
 	}
 	return slices.ContainsFunc(f.fences, func(moved fence) bool {

@@ -36,7 +36,8 @@ type Status struct {
 	HasRecordInFlight bool
 	// IsCatchingUp is true while the cursor is over an epoch behind the clock.
 	IsCatchingUp bool
-	// IsClosingPausedSlots is true after a pause, until the slots that have ended in it are reported. Nothing fires meanwhile.
+	// IsClosingPausedSlots is true after a pause, until the slots that have ended in it are reported. Nothing fires
+	// meanwhile.
 	IsClosingPausedSlots bool
 	// Uptime is the time since the first step.
 	Uptime time.Duration
@@ -54,7 +55,9 @@ type FenceStatus struct {
 
 // GetStatus returns the status as of the last step.
 func (f *Firer) GetStatus() Status {
-	status := Status{StoreError: f.storage.lastError, HasCommitted: f.storage.hasCommitted, HasStarted: f.cursor.state != cursorUnset}
+	status := Status{
+		StoreError: f.storage.lastError, HasCommitted: f.storage.hasCommitted, HasStarted: f.cursor.state != cursorUnset,
+	}
 	status.Uptime, status.HasMissedDeadline = f.now.Counter.Sub(f.startedAt), f.storage.hasMissedDeadline
 	if f.storage.inFlight != nil {
 		status.OperationAge = f.now.Elapsed.Sub(f.storage.submittedAt)
@@ -76,8 +79,12 @@ func (f *Firer) GetStatus() Status {
 		if fence.IsHandover && !f.barsEpoch(fence) { // It blocks only duties of the old node.
 			continue
 		}
-		if end := f.getFenceEnd(fence, duty.Attester); !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
-			status.Fences = append(status.Fences, FenceStatus{end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), f.describeFence(fence), new(fence.Fence).CoversValidator})
+		end := f.getFenceEnd(fence, duty.Attester)
+		if !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
+			status.Fences = append(status.Fences, FenceStatus{
+				end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), f.describeFence(fence),
+				new(fence.Fence).CoversValidator,
+			})
 		}
 		if fence.IsGlobal() && f.barsEveryType(fence, f.cursor.slot) {
 			status.IsSlotFenced = true

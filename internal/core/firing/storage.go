@@ -20,8 +20,8 @@ const (
 )
 
 // commitNumber numbers the commits of a process from 1. Each record, fence, lock and list holds the number of the first
-// commit that carries it, or 0 if it came from the store. A commit carries everything that is not durable, so a value is
-// durable once that commit or a later one has succeeded.
+// commit that carries it, or 0 if it came from the store. A commit carries everything that is not durable, so a value
+// is durable once that commit or a later one has succeeded.
 type commitNumber uint64
 
 // listState follows the validator list into the store. The state writer makes a list durable, and a commit names it.
@@ -72,7 +72,8 @@ func (s *storageState) requestCommit() commitNumber {
 
 func (f *Firer) isDurable(commit commitNumber) bool { return commit <= f.storage.durable }
 
-// awaitsSlowSync reports whether duties of the cursor's slot wait for a sync that is slow, or that has followed a slow one.
+// awaitsSlowSync reports whether duties of the cursor's slot wait for a sync that is slow, or that has followed a slow
+// one.
 func (f *Firer) awaitsSlowSync() bool {
 	s := &f.storage
 	if s.inFlight == nil || s.submittedAt < s.pauseEndedAt {
@@ -101,7 +102,9 @@ func (f *Firer) getNarrowestWindow() time.Duration {
 // hasUnreservedDuties reports whether the cursor's slot has duties that can fire and have no record.
 func (f *Firer) hasUnreservedDuties() bool {
 	for dutyType := range duty.TypeCount {
-		if slot := f.cursor.slot; f.hasDuties(dutyType, slot) && !f.schedule.GetDuties(dutyType, slot).IsSuspended && f.ensureBatch(dutyType, slot).parts[notExcluded] != nil {
+		slot := f.cursor.slot
+		if f.hasDuties(dutyType, slot) && !f.schedule.GetDuties(dutyType, slot).IsSuspended &&
+			f.ensureBatch(dutyType, slot).parts[notExcluded] != nil {
 			return true
 		}
 	}
@@ -130,16 +133,20 @@ func (f *Firer) needsCommit() bool {
 	}
 	hasUnsavedRecord := slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !f.isDurable(p.commit) })
 	// Until its abort is durable, a saved record reads as fired after a crash.
-	hasUnsavedAbort := slices.ContainsFunc(f.storage.outcomes.records, func(r record.Record) bool { return r.Header.Voided })
+	hasUnsavedAbort := slices.ContainsFunc(f.storage.outcomes.records, func(r record.Record) bool {
+		return r.Header.Voided
+	})
 	return hasUnsavedRecord || hasUnsavedAbort || (f.hasUnsavedState() && !f.isCommitImminent())
 }
 
 // hasUnsavedState reports whether anything but a record waits for a commit.
 func (f *Firer) hasUnsavedState() bool {
-	return !f.isDurable(f.storage.requested) || slices.ContainsFunc(f.locks, func(l lock) bool { return !f.isDurable(l.commit) && f.canWriteLock(l.Epoch) })
+	return !f.isDurable(f.storage.requested) ||
+		slices.ContainsFunc(f.locks, func(l lock) bool { return !f.isDurable(l.commit) && f.canWriteLock(l.Epoch) })
 }
 
-// limitCommitEstimate bounds the time that is set aside for a commit. Due times are a third of a slot apart, so half of each gap stays free.
+// limitCommitEstimate bounds the time that is set aside for a commit. Due times are a third of a slot apart, so half of
+// each gap stays free.
 func (f *Firer) limitCommitEstimate(estimate time.Duration) time.Duration {
 	return min(estimate, f.spec.SlotDuration/6)
 }
@@ -163,7 +170,9 @@ func (f *Firer) newCommit() *record.Operation {
 	s := &f.storage
 	s.started++
 	s.lastSlot = f.cursor.slot
-	commit := record.Commit{MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit(), CompleteSince: s.outcomes.droppedUntil}
+	commit := record.Commit{
+		MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit(), CompleteSince: s.outcomes.droppedUntil,
+	}
 	if f.cursor.state != cursorUnset {
 		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.needsRebind, time.Duration(f.now.Counter)
 		if f.now.Confirmed {

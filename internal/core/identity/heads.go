@@ -65,8 +65,8 @@ func (t *Tracker) IsCurrentInScheduleConflict(upstream int, now *clock.Reading) 
 	return slices.ContainsFunc(t.nodes, hasOtherSchedule) && isCurrent(own.head, own.spec, now)
 }
 
-// refutesSlotDuration reports whether the head fits the slot duration of spec and not that in use. A late head also fits
-// a longer duration by chance, so it counts only an epoch after the last head that was current.
+// refutesSlotDuration reports whether the head fits the slot duration of spec and not that in use. A late head also
+// fits a longer duration by chance, so it counts only an epoch after the last head that was current.
 func (t *Tracker) refutesSlotDuration(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	isLate := !isCurrent(h, t.spec, now) && h.slot > t.newestCurrentSlot+duty.Slot(spec.SlotsPerEpoch)
 	return h.isKnown && isCurrent(h, spec, now) && (isLate || !isPast(h, t.spec, now))
@@ -137,5 +137,6 @@ func excludesLongerSlots(h head, spec *duty.ChainSpec, now *clock.Reading) bool 
 // isCurrent reports whether, under spec, the head is of the last slots. An unknown head counts as the genesis block,
 // because upstreams can refuse the request before genesis.
 func isCurrent(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
-	return (!h.isKnown || isPast(h, spec, now)) && spec.SlotAt(now.Estimate.Add(-selectionTimeout)) <= h.slot+maxHeadAgeSlots
+	return (!h.isKnown || isPast(h, spec, now)) &&
+		spec.SlotAt(now.Estimate.Add(-selectionTimeout)) <= h.slot+maxHeadAgeSlots
 }

@@ -100,7 +100,10 @@ type node struct {
 
 // New returns a tracker that uses the stored spec, if there is one. startedAt begins the wait for a majority.
 func New(config Config, startedAt clock.Instant) *Tracker {
-	t := &Tracker{config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout), possibleGloasEpoch: duty.FarFutureEpoch}
+	t := &Tracker{
+		config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout),
+		possibleGloasEpoch: duty.FarFutureEpoch,
+	}
 	if config.StoredSpec != nil {
 		if t.err = t.adoptSpec(config.StoredSpec); t.err == nil {
 			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot
@@ -178,7 +181,8 @@ func (t *Tracker) ApplyGenesis(upstream int, genesis exchange.Genesis, sentAt cl
 	if sentAt < n.genesisSentAt {
 		return
 	}
-	if n.genesisSentAt != 0 && (genesis.ValidatorsRoot != n.genesis.ValidatorsRoot || !genesis.Time.Equal(n.genesis.Time)) {
+	if n.genesisSentAt != 0 &&
+		(genesis.ValidatorsRoot != n.genesis.ValidatorsRoot || !genesis.Time.Equal(n.genesis.Time)) {
 		*n = node{specNeededSince: sentAt, specSentAt: sentAt, head: n.head} // The address leads to another node.
 	}
 	n.genesis, n.genesisSentAt = genesis, sentAt
@@ -193,7 +197,8 @@ func (t *Tracker) ApplyParameters(upstream int, parameters *exchange.Parameters,
 	}
 }
 
-// ChangesMatchingSpec reports whether the upstream counts as serving this chain, and parameters differ from its last spec.
+// ChangesMatchingSpec reports whether the upstream counts as serving this chain, and parameters differ from its last
+// spec.
 func (t *Tracker) ChangesMatchingSpec(upstream int, parameters *exchange.Parameters) bool {
 	n := &t.nodes[upstream]
 	return t.GetState(upstream) == Matching && *exchange.CombineSpec(n.genesis, parameters) != *n.spec
@@ -221,7 +226,8 @@ func (t *Tracker) IsSpecCurrent(upstream int) bool {
 	return n.parameters != nil && n.specSentAt >= n.specNeededSince
 }
 
-// GetNeeds reports which parts of the upstream's identity must be requested. Those that exclude the upstream are polled.
+// GetNeeds reports which parts of the upstream's identity must be requested. Those that exclude the upstream are
+// polled.
 func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needsSpec bool) {
 	n := &t.nodes[upstream]
 	needsGenesis, needsSpec = n.genesis.ValidatorsRoot.IsZero(), !t.IsSpecCurrent(upstream)
@@ -247,7 +253,8 @@ func (t *Tracker) CheckInvariants() error {
 	}
 	for upstream := range t.nodes {
 		if t.HasShownChain(upstream, 0) && NewChain(t.nodes[upstream].spec) != NewChain(t.spec) {
-			return fmt.Errorf("identity: upstream %d counts as matching, but serves %s", upstream, NewChain(t.nodes[upstream].spec))
+			return fmt.Errorf("identity: upstream %d counts as matching, but serves %s",
+				upstream, NewChain(t.nodes[upstream].spec))
 		}
 	}
 	return nil

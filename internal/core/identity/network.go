@@ -27,10 +27,13 @@ func ParseNetwork(text string) (chain Chain, err error) {
 	}
 	root := strings.ToLower(text)
 	if named, isNamed := namedNetworks[root]; isNamed {
-		root, chain = named.genesisValidatorsRoot, Chain{GenesisUnixSeconds: named.genesisUnixSeconds, SlotDuration: named.slotDuration, SlotsPerEpoch: named.slotsPerEpoch}
+		root, chain = named.genesisValidatorsRoot, Chain{
+			GenesisUnixSeconds: named.genesisUnixSeconds, SlotDuration: named.slotDuration, SlotsPerEpoch: named.slotsPerEpoch,
+		}
 	}
 	if chain.GenesisValidatorsRoot.UnmarshalText([]byte(root)) != nil || chain.GenesisValidatorsRoot.IsZero() {
-		return chain, fmt.Errorf("network is %.80q, expected %s or a genesis validators root", text, strings.Join(slices.Sorted(maps.Keys(namedNetworks)), ", "))
+		return chain, fmt.Errorf("network is %.80q, expected %s or a genesis validators root",
+			text, strings.Join(slices.Sorted(maps.Keys(namedNetworks)), ", "))
 	}
 	return chain, nil
 }

@@ -8,8 +8,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// UpdateParameters takes each parameter that can differ within one chain from a vote. An upstream that has not given its
-// spec yet votes for the spec in use.
+// UpdateParameters takes each parameter that can differ within one chain from a vote. An upstream that has not given
+// its spec yet votes for the spec in use.
 //
 // The upstreams that have a vote decide the forks, because the only one that answers may announce the next. All
 // configured upstreams decide the parameters that are in effect, each with the last spec that it gave.
@@ -68,8 +68,8 @@ func (t *Tracker) UpdateSlotDuration(instant time.Time) {
 	}
 }
 
-// GetPossibleGloasEpoch returns the Gloas epoch that would win if the upstreams without a vote still had their last spec. If
-// it precedes that of the spec in use, either the fork has been postponed or the voters have missed it.
+// GetPossibleGloasEpoch returns the Gloas epoch that would win if the upstreams without a vote still had their last
+// spec. If it precedes that of the spec in use, either the fork has been postponed or the voters have missed it.
 func (t *Tracker) GetPossibleGloasEpoch() duty.Epoch { return t.possibleGloasEpoch }
 
 // takesBackForkByMinority reports whether voted lacks a fork that has had a block, while no majority of the configured
@@ -88,8 +88,9 @@ func (t *Tracker) takesBackForkByMinority(voted *duty.ChainSpec, getVote func(up
 	return lacksFork(voted) && !t.isMajority(lackingCount)
 }
 
-// voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earliest upstream that
-// has not lagged lately. One that has missed a fork falls behind, and an occasional block of its own must not restore it.
+// voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earliest upstream
+// that has not lagged lately. One that has missed a fork falls behind, and an occasional block of its own must not
+// restore it.
 func (t *Tracker) voteOnParameters(base *duty.ChainSpec, getVote func(upstream int) *duty.ChainSpec) *duty.ChainSpec {
 	var votes, laggingVotes []*duty.ChainSpec
 	for upstream := range t.nodes {
@@ -106,7 +107,9 @@ func (t *Tracker) voteOnParameters(base *duty.ChainSpec, getVote func(upstream i
 	}
 	type offsets = [duty.TypeCount]time.Duration
 	voted := *base
-	voted.EpochsPerSyncCommitteePeriod = selectValue(votes, func(s *duty.ChainSpec) uint64 { return s.EpochsPerSyncCommitteePeriod })
+	voted.EpochsPerSyncCommitteePeriod = selectValue(votes, func(s *duty.ChainSpec) uint64 {
+		return s.EpochsPerSyncCommitteePeriod
+	})
 	voted.AltairForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.AltairForkEpoch })
 	voted.FuluForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.FuluForkEpoch })
 	voted.GloasForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.GloasForkEpoch })
@@ -123,7 +126,9 @@ func selectValue[T comparable](votes []*duty.ChainSpec, getValue func(*duty.Chai
 }
 
 // findPlurality returns the first vote with the most frequent value, or nil if votes is empty.
-func findPlurality[T comparable](votes []*duty.ChainSpec, getValue func(*duty.ChainSpec) T) (winner *duty.ChainSpec, winnerCount int) {
+func findPlurality[T comparable](
+	votes []*duty.ChainSpec, getValue func(*duty.ChainSpec) T,
+) (winner *duty.ChainSpec, winnerCount int) {
 	for _, vote := range votes {
 		count := 0
 		for _, other := range votes {

@@ -59,7 +59,8 @@ func (c Chain) getGenesis() Chain {
 type election struct {
 	// leader is nil if no upstream serves a permitted chain.
 	leader *duty.ChainSpec
-	// genesisCount is the number of upstreams with the leader's genesis, and chainCount of those with its slot parameters too.
+	// genesisCount is the number of upstreams with the leader's genesis, and chainCount of those with its slot parameters
+	// too.
 	genesisCount, chainCount int
 	// fit is the best one of the leader's heads.
 	fit headFit
@@ -203,7 +204,8 @@ func (t *Tracker) canReplaceBoundChain(e election, now *clock.Reading) bool {
 // isOutvoted reports whether a majority has another genesis than the unconfirmed one in use. A sole upstream is no such
 // majority, because one wrong URL must change nothing.
 func (t *Tracker) isOutvoted(e election) bool {
-	return t.isBound && !t.isConfirmed && e.genesisCount > 1 && t.isMajority(e.genesisCount) && !NewChain(e.leader).getGenesis().matches(t.spec)
+	return t.isBound && !t.isConfirmed && e.genesisCount > 1 && t.isMajority(e.genesisCount) &&
+		!NewChain(e.leader).getGenesis().matches(t.spec)
 }
 
 // FindOverrulingChain returns the chain of a majority that cannot replace the chain in use, while a minority still
@@ -251,12 +253,17 @@ func (t *Tracker) CheckSlotTimes() error {
 		return nil
 	}
 	fired := &t.config.LastFiring
-	return fmt.Errorf("the stored spec is lost, and a beacon node serves %s, in which slot %d starts at %s, but the store has fired it at %s",
-		NewChain(specs[0]), fired.Slot, specs[0].SlotStart(fired.Slot).UTC().Format(time.RFC3339), fired.SlotStart.UTC().Format(time.RFC3339))
+	return fmt.Errorf(
+		"the stored spec is lost, and a beacon node serves %s, in which slot %d starts at %s, but the store has fired it at %s",
+		NewChain(specs[0]),
+		fired.Slot,
+		specs[0].SlotStart(fired.Slot).UTC().Format(time.RFC3339),
+		fired.SlotStart.UTC().Format(time.RFC3339),
+	)
 }
 
-// FindConflict returns the required chain and that of the first upstream, if no spec is in use and every upstream serves
-// another chain. With a stored spec the process has duties to fire, and reports such upstreams as in any outage.
+// FindConflict returns the required chain and that of the first upstream, if no spec is in use and every upstream
+// serves another chain. With a stored spec the process has duties to fire, and reports such upstreams as in any outage.
 func (t *Tracker) FindConflict() (required, served Chain, hasConflict bool) {
 	mayMatch := func(n node) bool { return n.spec == nil || t.config.Required.matches(n.spec) }
 	if t.reported != nil || slices.ContainsFunc(t.nodes, mayMatch) {

@@ -40,8 +40,8 @@ func NewID(header *duty.Event, isUnknown bool) duty.EventID {
 	return duty.EventID{Slot: header.Slot, Incarnation: incarnation, Sequence: 1}
 }
 
-// getGapSequence returns the sequence in the IDs of a gap's misses in slot: 1, or a digest of the processes that saved a
-// firing in it. A killed process may not have delivered that firing. Another node, such as a standby, can report the
+// getGapSequence returns the sequence in the IDs of a gap's misses in slot: 1, or a digest of the processes that saved
+// a firing in it. A killed process may not have delivered that firing. Another node, such as a standby, can report the
 // same miss, and a cursor at its miss must not count as a cursor after the firing.
 func getGapSequence(slot duty.Slot, records []record.Record) uint32 {
 	var digest uint32

@@ -20,8 +20,12 @@ func newRows(validators ...duty.ValidatorIndex) *record.Rows {
 	return rows
 }
 
-func newRecord(dutyType duty.Type, slot duty.Slot, status duty.Status, rows *record.Rows, clusters ...record.ClusterKey) record.Record {
-	return record.Record{Header: duty.Event{Type: dutyType, Slot: slot, Status: status}, Rows: rows, UnresolvedClusters: clusters}
+func newRecord(
+	dutyType duty.Type, slot duty.Slot, status duty.Status, rows *record.Rows, clusters ...record.ClusterKey,
+) record.Record {
+	return record.Record{
+		Header: duty.Event{Type: dutyType, Slot: slot, Status: status}, Rows: rows, UnresolvedClusters: clusters,
+	}
 }
 
 func describeMisses(misses []record.Record) (descriptions []string) {
@@ -46,25 +50,43 @@ func TestDerive(t *testing.T) {
 		record   record.Record
 		expected []string
 	}{
-		"nothing is assigned":   {attester, nil, record.Record{}, nil},
-		"nothing has fired":     {attester, assigned, record.Record{}, []string{"downtime [1 2 3]"}},
-		"some have fired":       {attester, assigned, newRecord(attester, slot, fired, newRows(2)), []string{"downtime [1 3]"}},
-		"all have fired":        {attester, assigned, newRecord(attester, slot, fired, newRows(1, 2, 3)), nil},
-		"another type has":      {attester, assigned, newRecord(aggregator, slot, fired, newRows(2)), []string{"downtime [1 2 3]"}},
-		"a live miss stays":     {attester, assigned, newRecord(attester, slot, duty.Missed, newRows(1)), []string{"downtime [2 3]"}},
-		"a live unknown stays":  {attester, assigned, newRecord(attester, slot, duty.Missed, nil), nil},
-		"one cluster's unknown": {attester, assigned, newRecord(attester, slot, duty.Missed, nil, 2), []string{"downtime [1 3]"}},
+		"nothing is assigned": {attester, nil, record.Record{}, nil},
+		"nothing has fired":   {attester, assigned, record.Record{}, []string{"downtime [1 2 3]"}},
+		"some have fired": {
+			attester, assigned, newRecord(attester, slot, fired, newRows(2)), []string{"downtime [1 3]"},
+		},
+		"all have fired": {attester, assigned, newRecord(attester, slot, fired, newRows(1, 2, 3)), nil},
+		"another type has": {
+			attester, assigned, newRecord(aggregator, slot, fired, newRows(2)), []string{"downtime [1 2 3]"},
+		},
+		"a live miss stays": {
+			attester, assigned, newRecord(attester, slot, duty.Missed, newRows(1)), []string{"downtime [2 3]"},
+		},
+		"a live unknown stays": {attester, assigned, newRecord(attester, slot, duty.Missed, nil), nil},
+		"one cluster's unknown": {
+			attester, assigned, newRecord(attester, slot, duty.Missed, nil, 2), []string{"downtime [1 3]"},
+		},
 		"attested in another slot": {
 			attester, assigned, newRecord(attester, 2, fired, newRows(2)), []string{"downtime [1 3]", "already_fired [2]"},
 		},
-		"missed in another slot":     {attester, assigned, newRecord(attester, 2, duty.Missed, newRows(2)), []string{"downtime [1 2 3]"}},
-		"aggregated in another slot": {aggregator, assigned, newRecord(aggregator, 2, fired, newRows(2)), []string{"downtime [1 2 3]"}},
-		"unknown":                    {attester, unknown, newRecord(attester, 2, fired, newRows(2)), []string{"no_record unknown []"}},
-		"unknown after a firing":     {attester, unknown, newRecord(attester, slot, fired, newRows(2)), nil},
-		"cluster after a firing":     {attester, partlyUnknown, newRecord(attester, slot, fired, newRows(2)), []string{"no_record unknown [9]"}},
-		"cluster after a proposal":   {duty.Proposer, partlyUnknown, newRecord(duty.Proposer, slot, fired, newRows(2)), nil},
+		"missed in another slot": {
+			attester, assigned, newRecord(attester, 2, duty.Missed, newRows(2)), []string{"downtime [1 2 3]"},
+		},
+		"aggregated in another slot": {
+			aggregator, assigned, newRecord(aggregator, 2, fired, newRows(2)), []string{"downtime [1 2 3]"},
+		},
+		"unknown": {
+			attester, unknown, newRecord(attester, 2, fired, newRows(2)), []string{"no_record unknown []"},
+		},
+		"unknown after a firing": {attester, unknown, newRecord(attester, slot, fired, newRows(2)), nil},
+		"cluster after a firing": {
+			attester, partlyUnknown, newRecord(attester, slot, fired, newRows(2)), []string{"no_record unknown [9]"},
+		},
+		"cluster after a proposal": {duty.Proposer, partlyUnknown, newRecord(duty.Proposer, slot, fired, newRows(2)), nil},
 		"one event per reason": {
-			attester, []Duties{{Reason: duty.ReasonReorg, Rows: newRows(4)}, assigned[0], {Reason: duty.ReasonReorg, Rows: newRows(0, 7)}},
+			attester, []Duties{
+				{Reason: duty.ReasonReorg, Rows: newRows(4)}, assigned[0], {Reason: duty.ReasonReorg, Rows: newRows(0, 7)},
+			},
 			record.Record{}, []string{"downtime [1 2 3]", "reorg [0 4 7]"},
 		},
 	} {
@@ -80,7 +102,9 @@ func TestIDsFollowFiringsInTheOrderOfTypeAndReason(t *testing.T) {
 	for dutyType := range duty.TypeCount {
 		for _, reason := range reasonOrder {
 			for variant, isUnknown := range []bool{false, false, true} {
-				header := duty.Event{Slot: 5, Type: dutyType, Reason: reason, Voided: variant == 0, DependentRoot: duty.Root{byte(variant)}}
+				header := duty.Event{
+					Slot: 5, Type: dutyType, Reason: reason, Voided: variant == 0, DependentRoot: duty.Root{byte(variant)},
+				}
 				id := NewID(&header, isUnknown)
 				header.DependentRoot[31]++
 				if id.Compare(previous) <= 0 || !IsDerivedID(id) || NewID(&header, isUnknown) == id {
@@ -92,7 +116,8 @@ func TestIDsFollowFiringsInTheOrderOfTypeAndReason(t *testing.T) {
 	}
 	// Stores and subscribers keep IDs, so the function never changes.
 	const expected = "5-f0102191aa939c79-1"
-	if id := NewID(&duty.Event{Slot: 5, Type: duty.Attester, Reason: duty.ReasonDowntime, DependentRoot: duty.Root{1}}, false); id.String() != expected {
+	id := NewID(&duty.Event{Slot: 5, Type: duty.Attester, Reason: duty.ReasonDowntime, DependentRoot: duty.Root{1}}, false)
+	if id.String() != expected {
 		t.Errorf("the ID is %s, expected %s", id, expected)
 	}
 }
@@ -129,13 +154,16 @@ func TestGapSlotDerivesAttestations(t *testing.T) {
 			[]string{"reorg [1 4]"},
 		},
 	} {
-		assignment := &Assignment{Key: Key{FirstSlot: 4, EndSlot: 8}, Rows: []*record.Rows{newRows(1), newRows(2, 3), newRows(4), nil}}
+		assignment := &Assignment{
+			Key: Key{FirstSlot: 4, EndSlot: 8}, Rows: []*record.Rows{newRows(1), newRows(2, 3), newRows(4), nil},
+		}
 		facts := GapSlot{Timing: Timing{Spec: newSpec()}, Slot: test.slot, Records: slices.Clone(earlier)}
 		facts.Assignments[dutyset.AttesterEndpoint] = assignment
 		test.change(&facts, assignment)
 		misses, isComplete := facts.DeriveMisses()
 		if actual := describeMisses(record.SelectType(misses, attester)); !slices.Equal(actual, test.expected) || isComplete {
-			t.Errorf("%s: the misses are %q and isComplete is %t, expected %q and false", name, actual, isComplete, test.expected)
+			t.Errorf("%s: the misses are %q and isComplete is %t, expected %q and false",
+				name, actual, isComplete, test.expected)
 		}
 	}
 }
@@ -169,7 +197,8 @@ func TestKeyHasTheSlotsOfOneSet(t *testing.T) {
 		{dutyset.ProposerEndpoint, 1, 6, 8}, {dutyset.AttesterEndpoint, 1, 4, 8}, {dutyset.AttesterEndpoint, 2, 8, 10},
 		{dutyset.SyncEndpoint, 1, 6, 7}, {dutyset.SyncEndpoint, 2, 7, 10}, {dutyset.PTCEndpoint, 2, 0, 0},
 	} {
-		if key := newKey(newSpec(), Gap{6, 10}, test.endpoint, test.epoch); key.FirstSlot != test.firstSlot || key.EndSlot != test.endSlot {
+		key := newKey(newSpec(), Gap{6, 10}, test.endpoint, test.epoch)
+		if key.FirstSlot != test.firstSlot || key.EndSlot != test.endSlot {
 			t.Errorf("the key is %+v, expected %+v", key, test)
 		}
 	}

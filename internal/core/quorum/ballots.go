@@ -29,8 +29,8 @@ type ballot struct {
 	isStalled bool
 }
 
-// HasLeftRootOptimistically reports whether an upstream has left rootInUse under the optimistic flag. It is pending until probes show
-// whether the flag lasts.
+// HasLeftRootOptimistically reports whether an upstream has left rootInUse under the optimistic flag. It is pending
+// until probes show whether the flag lasts.
 func HasLeftRootOptimistically(r *chainview.UpstreamRoot, rootInUse duty.Root) bool {
 	return r.LeaseState == chainview.Leased && r.Optimism == chainview.Flagged && r.Root != rootInUse
 }
@@ -39,27 +39,31 @@ func isPending(r *chainview.UpstreamRoot) bool {
 	return r.LeaseState == chainview.Awaited || r.LeaseState == chainview.Lapsed
 }
 
-// RetainAbsentVotes precedes ChooseRoot. An outage is no evidence for a fork that has been outvoted, so it changes the reports of absent
-// views on the final root in use to Lapsed, for LagLimit slots after their last block. That block must follow every other view's departure,
-// and they must not have come from another branch themselves. They must be most upstreams, or still announce heads that seem early.
+// RetainAbsentVotes precedes ChooseRoot. An outage is no evidence for a fork that has been outvoted, so it changes the
+// reports of absent views on the final root in use to Lapsed, for LagLimit slots after their last block. That block
+// must follow every other view's departure, and they must not have come from another branch themselves. They must be
+// most upstreams, or still announce heads that seem early.
 func (e *Election) RetainAbsentVotes() {
 	var departureSlot duty.Slot
 	for index := range e.Reports {
-		if r := &e.Reports[index]; r.LeaseState != chainview.Absent && (r.Root != e.Previous.Root || r.IsWithdrawn) && (r.IsFinal || r.IsReorged) {
+		r := &e.Reports[index]
+		if r.LeaseState != chainview.Absent && (r.Root != e.Previous.Root || r.IsWithdrawn) && (r.IsFinal || r.IsReorged) {
 			departureSlot = max(departureSlot, r.AdoptedSlot)
 		}
 	}
 	var holders UpstreamSet
 	for index := 0; index < len(e.Reports) && departureSlot != 0 && e.Previous.IsFinal; index++ {
 		r := &e.Reports[index]
-		isHolding := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement && !r.IsWithdrawn && r.AbandonedRoot != r.Root && r.Rival.Root.IsZero() && r.Optimism != chainview.Optimistic
+		isHolding := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement && !r.IsWithdrawn &&
+			r.AbandonedRoot != r.Root && r.Rival.Root.IsZero() && r.Optimism != chainview.Optimistic
 		if slot := max(r.HeadSlot, r.EarlyEventSlot); isHolding && departureSlot < slot && e.Slot < slot+LagLimit {
 			holders |= 1 << index
 		}
 	}
 	for index := range e.Reports {
 		r := &e.Reports[index]
-		if holders.Contains(index) && r.LeaseState == chainview.Absent && (2*holders.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot) {
+		if holders.Contains(index) && r.LeaseState == chainview.Absent &&
+			(2*holders.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot) {
 			r.LeaseState = chainview.Lapsed
 			if r.EarlyEventSlot < r.HeadSlot {
 				e.silentVoters |= 1 << index
@@ -73,7 +77,8 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 	// If every view is suspect, the root in use loses whether or not the flags last, and waiting would fire its duties.
 	topRank, hasUnsuspected := rankLagging, false
 	for index := range e.Reports {
-		hasUnsuspected = hasUnsuspected || (e.Reports[index].LeaseState != chainview.Absent && !HasLeftRootOptimistically(&e.Reports[index], e.Previous.Root))
+		hasUnsuspected = hasUnsuspected ||
+			(e.Reports[index].LeaseState != chainview.Absent && !HasLeftRootOptimistically(&e.Reports[index], e.Previous.Root))
 	}
 	for index := range e.Reports {
 		var b ballot
@@ -82,7 +87,10 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		switch {
 		case e.holdsReplacedAncestor(index), r.IsMisnamed, isSuspect && r.IsFlagUnchecked:
 		case isPending(r) || isSuspect:
-			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStallConfirmed || (r.IsStalled && e.Previous.Root.IsZero())}
+			b = ballot{
+				root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStallConfirmed ||
+					(r.IsStalled && e.Previous.Root.IsZero()),
+			}
 			if !isSuspect && !e.Previous.Root.IsZero() && cmp.Or(r.Root, e.Previous.Root) != e.Previous.Root {
 				b.rank = e.getRank(index) // It was last seen on another root, so its answer can only matter at that rank.
 			}
@@ -98,7 +106,8 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 	return ballots
 }
 
-// isValidated reports whether a leased view holds root without the optimistic flag, and most views that are not absent hold it.
+// isValidated reports whether a leased view holds root without the optimistic flag, and most views that are not absent
+// hold it.
 func (e *Election) isValidated(root duty.Root) bool {
 	balance, isValidated := 0, false
 	for index := range e.Reports {
@@ -111,8 +120,8 @@ func (e *Election) isValidated(root duty.Root) bool {
 	return isValidated && balance > 0
 }
 
-// holdsReplacedAncestor reports whether the upstream holds another root of the previous boundary than the one in use. Its root
-// of this boundary then does not descend from that, whether it follows a fork or has restarted behind.
+// holdsReplacedAncestor reports whether the upstream holds another root of the previous boundary than the one in use.
+// Its root of this boundary then does not descend from that, whether it follows a fork or has restarted behind.
 func (e *Election) holdsReplacedAncestor(upstream int) bool {
 	if e.EarlierReports == nil || e.Earlier.Root.IsZero() {
 		return false
@@ -140,8 +149,11 @@ func (e *Election) isBehind(r *chainview.UpstreamRoot) bool {
 	for index := range e.Reports {
 		other := &e.Reports[index]
 		hasExpired := other.LeaseEnd != 0 && other.Root == r.Root && other.HeadSlot < r.HeadSlot+LagLimit
-		hasOutlasted := other.LeaseState == chainview.Leased && other.Root == e.Previous.Root && r.Root != other.Root && max(r.HeadSlot, r.AdoptedSlot) < other.HeadSlot
-		if isAhead(other, r) || (((isPending(other) && !hasExpired) || (hasOutlasted && other.Optimism == chainview.Validated)) && r.HeadSlot+LagLimit <= e.Slot) {
+		hasOutlasted := other.LeaseState == chainview.Leased && other.Root == e.Previous.Root && r.Root != other.Root &&
+			max(r.HeadSlot, r.AdoptedSlot) < other.HeadSlot
+		if isAhead(other, r) ||
+			(((isPending(other) && !hasExpired) || (hasOutlasted && other.Optimism == chainview.Validated)) &&
+				r.HeadSlot+LagLimit <= e.Slot) {
 			return true
 		}
 	}
@@ -151,7 +163,8 @@ func (e *Election) isBehind(r *chainview.UpstreamRoot) bool {
 // isAhead excludes the blocks of an optimistic view that contradict a validated root, because they can be invalid. They
 // do not contradict the provisional root of a view that has stalled on their branch.
 func isAhead(other, r *chainview.UpstreamRoot) bool {
-	isOptimisticFork := other.Optimism == chainview.Optimistic && r.Optimism != chainview.Optimistic && other.Root != r.Root
+	isOptimisticFork := other.Optimism == chainview.Optimistic && r.Optimism != chainview.Optimistic &&
+		other.Root != r.Root
 	isOptimisticFork = isOptimisticFork && (r.IsFinal || !r.IsStalled)
 	return other.LeaseState == chainview.Leased && r.HeadSlot+LagLimit <= other.HeadSlot && !isOptimisticFork
 }
@@ -166,8 +179,10 @@ func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoo
 		if other.Root != rootInUse && (isImpaired(other) || other.IsStalled) {
 			continue
 		}
-		isSlow := other.LeaseState == chainview.Lapsed && !other.IsFailing // Its probe can take longer than the lead of the renewal.
-		if other.Root == r.Root && other.IsFinal && (other.LeaseState == chainview.Leased || other.LeaseState == chainview.Awaited || isSlow) {
+		isSlow := other.LeaseState == chainview.Lapsed &&
+			!other.IsFailing // Its probe can take longer than the lead of the renewal.
+		if other.Root == r.Root && other.IsFinal &&
+			(other.LeaseState == chainview.Leased || other.LeaseState == chainview.Awaited || isSlow) {
 			count++
 		}
 	}

@@ -20,8 +20,8 @@ func isTrusted(r *chainview.UpstreamRoot) bool {
 
 // lacksMandate reports whether the root of next can be that of a fork. Against views on another branch it needs
 // the unimpaired votes of a majority of all upstreams, or as many as any other root including the first upstream's. A
-// stalled or restarted view opposes too, because it can be behind on the canonical branch. Against any other unimpaired view the root
-// needs one unimpaired vote.
+// stalled or restarted view opposes too, because it can be behind on the canonical branch. Against any other unimpaired
+// view the root needs one unimpaired vote.
 func (e *Election) lacksMandate(ballots []ballot, next *Choice) bool {
 	var voters, opponents UpstreamSet
 	isOpposed := false

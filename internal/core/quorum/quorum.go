@@ -53,7 +53,8 @@ type Choice struct {
 	IsFinal bool
 	// IsDecided is true if Root has supporters, and the answers of the awaited views cannot outvote them.
 	IsDecided bool
-	// IsContested is true if a view contradicts Root or it is an old head of a minority, and the answers of the awaited views can still replace it.
+	// IsContested is true if a view contradicts Root or it is an old head of a minority, and the answers of the awaited
+	// views can still replace it.
 	IsContested bool
 	// IsRestored is true if Root comes from the store, and no view has supported it since the start.
 	IsRestored bool
@@ -116,7 +117,10 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case isUndecidable, isMerelyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
-		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
+		next = Choice{
+			State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor,
+			Voters: next.Voters,
+		}
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
 	case next.Supporters != 0:
@@ -124,7 +128,8 @@ func (e *Election) ChooseRoot() Choice {
 	case isAwaiting:
 		next.State = Awaiting
 	}
-	next.IsDecided = next.Supporters != 0 && (!isAwaiting || 2*next.Supporters.countUpstreams() > next.Voters.countUpstreams())
+	next.IsDecided = next.Supporters != 0 &&
+		(!isAwaiting || 2*next.Supporters.countUpstreams() > next.Voters.countUpstreams())
 	if !next.IsDecided && (next.Root != e.Previous.Root || !e.Previous.IsFinal) {
 		next.IsFinal = false // The awaited views may yet outvote the root, also with a provisional one.
 	}
@@ -160,14 +165,16 @@ func (e *Election) ChooseRoot() Choice {
 	return next
 }
 
-// isChangeUndecidable reports whether next has won against the previous root, and either can be an orphan. Supporters that are
-// stalled or replay old blocks can be on an old branch, or can have left a fork. A majority that is merely behind, but has not moved
-// back, can be frozen, or in empty slots beside a fork. A block in the last slot before the boundary is no ancestor of the previous root.
+// isChangeUndecidable reports whether next has won against the previous root, and either can be an orphan. Supporters
+// that are stalled or replay old blocks can be on an old branch, or can have left a fork. A majority that is merely
+// behind, but has not moved back, can be frozen, or in empty slots beside a fork. A block in the last slot before the
+// boundary is no ancestor of the previous root.
 func (e *Election) isChangeUndecidable(next *Choice, isMerelyBehind bool) bool {
 	return next.Root != e.Previous.Root && e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
 		if isMerelyBehind {
 			isFrozen := r.IsStalled && r.HeadSlot+LagLimit <= e.Slot
-			return (r.HasNeverPassed || r.IsLastBlock) && !r.MayBeReplayed && !isFrozen && 2*next.Supporters.countUpstreams() > len(e.Reports)
+			return (r.HasNeverPassed || r.IsLastBlock) && !r.MayBeReplayed && !isFrozen &&
+				2*next.Supporters.countUpstreams() > len(e.Reports)
 		}
 		return (r.MayBeReplayed && e.Previous.IsFinal) || r.IsOnStalledBranch || r.IsCatchingUp
 	})
@@ -195,12 +202,15 @@ func (e *Election) holdsEarlierRoot(upstreams UpstreamSet) bool {
 }
 
 func (e *Election) isOrphaned(next *Choice) bool {
-	return next.Ancestor == unknownRoot || (!next.Ancestor.IsZero() && !e.Earlier.Root.IsZero() && next.Ancestor != e.Earlier.Root)
+	return next.Ancestor == unknownRoot ||
+		(!next.Ancestor.IsZero() && !e.Earlier.Root.IsZero() && next.Ancestor != e.Earlier.Root)
 }
 
 // countSupporters sets the voters, supporters, lease and finality of next. It returns the supporters' newest head slot,
 // whether a view's answer is expected, and whether a chain_reorg has taken a supporter back before the boundary.
-func (e *Election) countSupporters(ballots []ballot, next *Choice) (supportedSlot duty.Slot, isAwaiting, isReorged bool) {
+func (e *Election) countSupporters(
+	ballots []ballot, next *Choice,
+) (supportedSlot duty.Slot, isAwaiting, isReorged bool) {
 	for index, b := range ballots {
 		r := &e.Reports[index]
 		if b.isCounted {
@@ -217,7 +227,8 @@ func (e *Election) countSupporters(ballots []ballot, next *Choice) (supportedSlo
 	return supportedSlot, isAwaiting, isReorged
 }
 
-// selectWinner returns the root with the most votes. A tie goes to the earliest upstream whose root has a voter that is not stalled.
+// selectWinner returns the root with the most votes. A tie goes to the earliest upstream whose root has a voter that is
+// not stalled.
 func (e *Election) selectWinner(ballots []ballot) duty.Root {
 	winner, winnerCount, isWinnerStalled := e.Previous.Root, 0, false
 	for _, b := range ballots {
@@ -254,20 +265,26 @@ func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty
 	for index, b := range ballots {
 		r := &e.Reports[index]
 		isPresent := b.rank != rankAbsent || (e.Earlier.State == Disputed && e.holdsReplacedAncestor(index))
-		hasRival := !getRivalRoot(r, next).IsZero() && !r.Rival.IsProvisional && !r.Rival.MayBeOldHead && 2*next.Supporters.countUpstreams() <= len(ballots)
-		if isPresent && ((isDissenting(r, next, supportedSlot) && supportedSlot <= r.AdoptedSlot) || (hasRival && supportedSlot <= r.Rival.Slot)) {
+		hasRival := !getRivalRoot(r, next).IsZero() && !r.Rival.IsProvisional && !r.Rival.MayBeOldHead &&
+			2*next.Supporters.countUpstreams() <= len(ballots)
+		if isPresent && ((isDissenting(r, next, supportedSlot) && supportedSlot <= r.AdoptedSlot) ||
+			(hasRival && supportedSlot <= r.Rival.Slot)) {
 			return true
 		}
 	}
 	return false
 }
 
-// isOldHeadUndecided reports whether the root of next is an old head of a minority, and another upstream's first root is awaited. After a start,
-// nothing has shown whether the slots since that head were empty.
+// isOldHeadUndecided reports whether the root of next is an old head of a minority, and another upstream's first root
+// is awaited. After a start, nothing has shown whether the slots since that head were empty.
 func (e *Election) isOldHeadUndecided(next *Choice) bool {
-	isOldHead := e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool { return !r.IsFinal && r.HeadSlot+1 < e.Slot && !r.IsLastBlock })
+	isOldHead := e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
+		return !r.IsFinal && r.HeadSlot+1 < e.Slot && !r.IsLastBlock
+	})
 	return next.Supporters != 0 && !next.IsFinal && 2*next.Supporters.countUpstreams() <= len(e.Reports) && isOldHead &&
-		slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool { return r.LeaseState == chainview.Awaited && r.IsFirstRootAwaited })
+		slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+			return r.LeaseState == chainview.Awaited && r.IsFirstRootAwaited
+		})
 }
 
 // isDissenting reports whether r has left the root of next, whose supporters' newest head is in supportedSlot.
@@ -291,7 +308,8 @@ func (e *Election) CheckInvariants(next *Choice) error {
 		}
 	}
 	if next.Root != e.Previous.Root || next.State == Verified {
-		return fmt.Errorf("quorum: root %s follows %s in state %d, and no leased view holds it", next.Root, e.Previous.Root, next.State)
+		return fmt.Errorf("quorum: root %s follows %s in state %d, and no leased view holds it",
+			next.Root, e.Previous.Root, next.State)
 	}
 	return nil
 }

@@ -90,7 +90,8 @@ func (s *Schedule) getLeaseEnd(duties *epochDuties) clock.Instant {
 	choice, limit := s.chain.GetChoice(boundary), clock.Never
 	if choice == nil {
 		// The vote has ended. Unless an event or a branch check links the set to the next root, only its last lease remains.
-		if choice = s.chain.GetChoice(boundary + 1); choice == nil || (choice.Root != duties.activeSet.descendant && choice.Root != duties.lastNextRoot) {
+		choice = s.chain.GetChoice(boundary + 1)
+		if choice == nil || (choice.Root != duties.activeSet.descendant && choice.Root != duties.lastNextRoot) {
 			return 0
 		} else if choice.Root != duties.activeSet.descendant {
 			limit = duties.lastLeaseEnd
@@ -108,16 +109,21 @@ func (s *Schedule) AppendStoredSets(sets []stored.Set) []stored.Set {
 	for _, duties := range s.duties {
 		for _, k := range duties.sets {
 			if duties.epoch >= s.epoch && !k.isUnkeyed {
-				isInUse := k == duties.activeSet && (duties.IsRootless || s.chain.GetChoice(duties.Boundary).State != quorum.Suspended)
+				isInUse := k == duties.activeSet &&
+					(duties.IsRootless || s.chain.GetChoice(duties.Boundary).State != quorum.Suspended)
 				isFinal := isInUse && s.isSetFinal(duties)
-				sets = append(sets, stored.Set{Endpoint: duties.endpoint, Epoch: duties.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: !isInUse, Duties: k.Set})
+				sets = append(sets, stored.Set{
+					Endpoint: duties.endpoint, Epoch: duties.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: !isInUse,
+					Duties: k.Set,
+				})
 			}
 		}
 	}
 	return sets
 }
 
-// isSetFinal reports whether the root of the set in use is final, or for a sync committee, whether the vote has confirmed it.
+// isSetFinal reports whether the root of the set in use is final, or for a sync committee, whether the vote has
+// confirmed it.
 func (s *Schedule) isSetFinal(duties *epochDuties) bool {
 	if duties.IsRootless {
 		return duties.syncVotes.isConfirmed

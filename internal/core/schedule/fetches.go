@@ -40,13 +40,19 @@ type Fetch struct {
 }
 
 // AppendFetches appends the requests that are needed now, and returns when that list next grows without an input.
-func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift time.Duration) (_ []Fetch, nextDeadline clock.Instant) {
+func (s *Schedule) AppendFetches(
+	fetches []Fetch, now *clock.Reading, maxDrift time.Duration,
+) (_ []Fetch, nextDeadline clock.Instant) {
 	nextDeadline = clock.Never
 	v := &s.validators
-	lookup := Fetch{Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, Since: v.replacedAt}
+	lookup := Fetch{
+		Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck},
+		Since:   v.replacedAt,
+	}
 	if v.renewal.base != nil {
 		renewal := exchange.Request{Kind: exchange.LookUpValidators, Registry: v.renewal.base}
-		fetches = append(fetches, Fetch{Request: renewal, Since: v.replacedAt, Upstream: renewalScope, Answered: v.renewal.answered})
+		fetches = append(fetches,
+			Fetch{Request: renewal, Since: v.replacedAt, Upstream: renewalScope, Answered: v.renewal.answered})
 	}
 	// A stored lookup can be old, so a validator that it shows without an activation epoch can be active.
 	needsRefresh := v.registry.NeedsRefresh() && (!v.hasLookup || v.isRestored || s.isLookupAheadOfItsSource())
@@ -99,9 +105,9 @@ func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 	}
 }
 
-// getPriorityEnd returns until when the request for duties waits for the set of the current epoch, or zero. After a start or a reorg
-// all processes fetch at once, so the duties that are due sooner go first.
-// The extension for a long list ends while that transfer still fits before the next epoch.
+// getPriorityEnd returns until when the request for duties waits for the set of the current epoch, or zero. After a
+// start or a reorg all processes fetch at once, so the duties that are due sooner go first. The extension for a long
+// list ends while that transfer still fits before the next epoch.
 func (s *Schedule) getPriorityEnd(duties *epochDuties, now *clock.Reading) clock.Instant {
 	current := s.findEpochDuties(duties.endpoint, s.epoch)
 	if duties.epoch <= s.epoch || current == nil || current.activeSet != nil {
@@ -138,7 +144,15 @@ func (s *Schedule) getFetchTime(duties *epochDuties, maxDrift time.Duration) (fe
 
 func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	registry := s.getRequestRegistry()
-	fetch := Fetch{Request: exchange.Request{Kind: exchange.FetchDuties, Spec: s.spec, Registry: registry, Endpoint: duties.endpoint, Epoch: duties.epoch}}
+	fetch := Fetch{
+		Request: exchange.Request{
+			Kind:     exchange.FetchDuties,
+			Spec:     s.spec,
+			Registry: registry,
+			Endpoint: duties.endpoint,
+			Epoch:    duties.epoch,
+		},
+	}
 	switch {
 	case duties.epoch == s.epoch:
 		fetch.DueAt = dueInThisEpoch
@@ -150,7 +164,8 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	fetch.Request.MayReadCommittees = (duties.epoch == s.epoch || duties.usableSince != 0) && s.hasCheckedKeys(registry)
 	fetch.Request.Committee = s.findExpectedCommittee(duties)
 	// A vote must not inherit the rows of a committee that it is to check.
-	if duties.IsRootless && (!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
+	if duties.IsRootless &&
+		(!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
 		return fetch
 	}
 	// A proposer response covers all validators anyway. Only the whole list shows whether a payload committee is empty.
@@ -161,8 +176,8 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	return fetch
 }
 
-// hasCheckedKeys reports whether an attester response has named the public keys of registry. The first set of its validators
-// cannot be from the committees, so any set shows that.
+// hasCheckedKeys reports whether an attester response has named the public keys of registry. The first set of its
+// validators cannot be from the committees, so any set shows that.
 func (s *Schedule) hasCheckedKeys(registry *dutyset.Registry) bool {
 	hasSameMembers := func(k *keyedSet) bool { return k.HasMembersOf(registry) }
 	return slices.ContainsFunc(s.duties, func(duties *epochDuties) bool {
@@ -170,8 +185,8 @@ func (s *Schedule) hasCheckedKeys(registry *dutyset.Registry) bool {
 	})
 }
 
-// findExpectedCommittee returns the previous epoch's sync committee if its members' rows are enough to renew it, or nil.
-// A committee without a managed member has no row that another committee would contradict.
+// findExpectedCommittee returns the previous epoch's sync committee if its members' rows are enough to renew it, or
+// nil. A committee without a managed member has no row that another committee would contradict.
 func (s *Schedule) findExpectedCommittee(duties *epochDuties) *dutyset.Set {
 	previous := s.findReusableDuties(duties)
 	if previous == nil || previous.activeSet == nil || previous.syncVotes.isOpen() {
@@ -193,7 +208,8 @@ func (s *Schedule) getPrefetchTime() time.Time {
 
 // getEpochTime returns the time at a fraction of the current epoch.
 func (s *Schedule) getEpochTime(fraction float64) time.Time {
-	return s.spec.EpochStart(s.epoch).Add(time.Duration(fraction * float64(s.spec.SlotsPerEpoch) * float64(s.spec.SlotDuration)))
+	return s.spec.EpochStart(s.epoch).
+		Add(time.Duration(fraction * float64(s.spec.SlotsPerEpoch) * float64(s.spec.SlotDuration)))
 }
 
 // getInstant returns when the estimate reaches instant, or now if it has.

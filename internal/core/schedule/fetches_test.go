@@ -44,7 +44,9 @@ func measurePrefetchDelay(s *schedule.Schedule, offset time.Duration) (delay tim
 		return fetch.Request.Endpoint == dutyset.AttesterEndpoint && fetch.Request.Epoch > testEpoch
 	}
 	for ; ; delay += time.Second {
-		now := clock.Reading{Estimate: testSpec.EpochStart(testEpoch).Add(offset + delay), Elapsed: clock.Instant(1).Add(delay)}
+		now := clock.Reading{
+			Estimate: testSpec.EpochStart(testEpoch).Add(offset + delay), Elapsed: clock.Instant(1).Add(delay),
+		}
 		s.ApplyRootsInUse(now.Elapsed)
 		if fetches, _ := s.AppendFetches(nil, &now, 0); slices.ContainsFunc(fetches, isPrefetch) {
 			return delay
@@ -61,7 +63,8 @@ func TestPrefetchOfALongListIsEarlyAndFollowsTheCurrentEpoch(t *testing.T) {
 		{4, time.Minute, 3 * time.Second}, {40_000, time.Minute, 6 * time.Second},
 		{40_000, 377 * time.Second, 3 * time.Second}, {40_000, 381 * time.Second, 2 * time.Second},
 	} {
-		if actual := measurePrefetchDelay(newScheduleWithoutSets(t, test.validatorCount), test.offset); actual != test.expected {
+		actual := measurePrefetchDelay(newScheduleWithoutSets(t, test.validatorCount), test.offset)
+		if actual != test.expected {
 			t.Errorf("%+v: the next attesters are requested after %s", test, actual)
 		}
 	}

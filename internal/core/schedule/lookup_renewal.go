@@ -9,15 +9,15 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// lookupRenewal is the state of a lookup that replaces all earlier results, because these can be of another branch. They
-// stay in use until it is answered.
+// lookupRenewal is the state of a lookup that replaces all earlier results, because these can be of another branch.
+// They stay in use until it is answered.
 type lookupRenewal struct {
 	// base is the list without lookup results, from which the request is built. It is nil while no renewal is needed.
 	base *dutyset.Registry
 	// minoritySources holds the upstreams that have answered a lookup, and have not been part of a majority since.
 	minoritySources quorum.UpstreamSet
-	// mismatchSources holds the upstreams whose rows have contradicted the registry's public keys since the last renewal, and
-	// answered those that have answered a renewal. Both are of the current epoch.
+	// mismatchSources holds the upstreams whose rows have contradicted the registry's public keys since the last renewal,
+	// and answered those that have answered a renewal. Both are of the current epoch.
 	mismatchSources, answered quorum.UpstreamSet
 }
 
@@ -31,8 +31,8 @@ func (s *Schedule) RecordLookupSource(upstream int) {
 	s.validators.renewal.minoritySources |= 1 << upstream
 }
 
-// ReviewSources requests again what the outvoted upstreams have answered, and renews the lookup if they may have answered it,
-// or if supporters contradict it. supporters confirm the root of the current epoch's attestations.
+// ReviewSources requests again what the outvoted upstreams have answered, and renews the lookup if they may have
+// answered it, or if supporters contradict it. supporters confirm the root of the current epoch's attestations.
 func (s *Schedule) ReviewSources(now clock.Instant, supporters, outvoted quorum.UpstreamSet) {
 	s.withdrawSyncVotes(outvoted, now)
 	v, r := &s.validators, &s.validators.renewal
@@ -45,7 +45,8 @@ func (s *Schedule) ReviewSources(now clock.Instant, supporters, outvoted quorum.
 	}
 	// A later upstream's mismatch counts only if the earlier ones do not win the vote against it.
 	dissenters := r.mismatchSources & supporters
-	if dissenters != 0 && (dissenters == supporters || isDecisive(dissenters, s.upstreamCount)) && supporters&^r.answered != 0 {
+	if dissenters != 0 && (dissenters == supporters || isDecisive(dissenters, s.upstreamCount)) &&
+		supporters&^r.answered != 0 {
 		s.startRenewal(now)
 	}
 }
@@ -59,8 +60,8 @@ func (s *Schedule) startRenewal(now clock.Instant) {
 // IsRenewal reports whether base is the registry of the renewal that is needed now.
 func (s *Schedule) IsRenewal(base *dutyset.Registry) bool { return base == s.validators.renewal.base }
 
-// ApplyRenewal installs upstream's result of the renewal, as ApplyLookup does, and drops the sets that have other public keys.
-// If the mismatch persists, another upstream answers the next renewal.
+// ApplyRenewal installs upstream's result of the renewal, as ApplyLookup does, and drops the sets that have other
+// public keys. If the mismatch persists, another upstream answers the next renewal.
 func (s *Schedule) ApplyRenewal(result *dutyset.Registry, upstream int, epoch, sourceEpoch duty.Epoch) {
 	v := &s.validators
 	v.registry, v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.recheck = result, epoch, sourceEpoch, true, nil

@@ -24,11 +24,12 @@ const maxSetsPerEpoch = 2
 const minPrefetchPhase, maxPrefetchPhase = 0.03, 0.45
 
 // maxPrefetchWindow is the time over which processes spread their prefetches. An outage that starts inside it can cost
-// the next epoch. 900 processes then use half of an upstream that serves 120 requests/s (journal/bugs/late-prefetch.md).
+// the next epoch. 900 processes then use half of an upstream that serves 120 requests/s
+// (journal/bugs/late-prefetch.md).
 const maxPrefetchWindow = 45 * time.Second
 
-// maxSpreadListLength is the longest list that uses the whole window. Fewer processes of a longer one share an upstream,
-// and each has more to lose, so its window shrinks in proportion.
+// maxSpreadListLength is the longest list that uses the whole window. Fewer processes of a longer one share an
+// upstream, and each has more to lose, so its window shrinks in proportion.
 const maxSpreadListLength = 64
 
 // Chain is what the upstreams have shown about the canonical chain. Its methods have no side effect.
@@ -101,7 +102,8 @@ func (s *Schedule) ResetUpstreams(upstreamCount int) {
 	}
 }
 
-// SetEpoch adds the entries of epoch and of the next one, and drops those before firstEpoch or of another fork schedule.
+// SetEpoch adds the entries of epoch and of the next one, and drops those before firstEpoch or of another fork
+// schedule.
 func (s *Schedule) SetEpoch(spec *duty.ChainSpec, epoch, firstEpoch duty.Epoch) {
 	if spec == s.spec && epoch == s.epoch && (len(s.duties) == 0 || s.duties[0].epoch >= firstEpoch) {
 		return
@@ -115,8 +117,10 @@ func (s *Schedule) SetEpoch(spec *duty.ChainSpec, epoch, firstEpoch duty.Epoch) 
 	})
 	for _, dutyEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
 		for endpoint := range dutyset.EndpointCount {
-			if d := dutytable.GetDependency(spec, endpoint, dutyEpoch); d.Exists && d.Boundary <= epoch && s.findEpochDuties(endpoint, dutyEpoch) == nil {
-				s.duties = append(s.duties, &epochDuties{endpoint: endpoint, epoch: dutyEpoch, Dependency: d, syncVotes: newSyncVotes(endpoint)})
+			d := dutytable.GetDependency(spec, endpoint, dutyEpoch)
+			if d.Exists && d.Boundary <= epoch && s.findEpochDuties(endpoint, dutyEpoch) == nil {
+				s.duties = append(s.duties,
+					&epochDuties{endpoint: endpoint, epoch: dutyEpoch, Dependency: d, syncVotes: newSyncVotes(endpoint)})
 			}
 		}
 	}
@@ -141,9 +145,11 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 	s.keySet(duties, added)
 	s.RecheckValidators(set.ListOmitted(registry))
 	s.addRecheck(set.ListDoubted(), false)
-	if index := slices.IndexFunc(duties.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot }); index >= 0 {
+	index := slices.IndexFunc(duties.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot })
+	if index >= 0 {
 		// An equal set would only make the firing path prepare its batches again.
-		if held := duties.sets[index]; held == duties.activeSet && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
+		held := duties.sets[index]
+		if held == duties.activeSet && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
 			return
 		}
 		duties.sets = slices.Delete(duties.sets, index, index+1)
@@ -187,7 +193,8 @@ func (s *Schedule) ApplyRootsInUse(now clock.Instant) {
 		if selected != nil && selected != duties.sets[len(duties.sets)-1] {
 			slices.Reverse(duties.sets)
 		}
-		if next := s.chain.GetChoice(duties.Boundary + 1); selected != nil && next != nil && s.chain.GetChoice(duties.Boundary) != nil {
+		next := s.chain.GetChoice(duties.Boundary + 1)
+		if selected != nil && next != nil && s.chain.GetChoice(duties.Boundary) != nil {
 			duties.lastLeaseEnd, duties.lastNextRoot = s.getLeaseEnd(duties), next.Root
 		}
 	}
@@ -225,14 +232,17 @@ func (s *Schedule) confirmPastSet(duties *epochDuties, next *quorum.Choice) *key
 // reuseSyncSet gives duties the sync committee that was fetched for the previous epoch of the same period.
 // A reused set is not passed on, so a wrong response lasts for at most two epochs.
 func (s *Schedule) reuseSyncSet(duties *epochDuties) {
-	if previous := s.findReusableDuties(duties); previous != nil && previous.activeSet != nil && previous.activeSet.Epoch == previous.epoch {
+	previous := s.findReusableDuties(duties)
+	if previous != nil && previous.activeSet != nil && previous.activeSet.Epoch == previous.epoch {
 		duties.sets, duties.syncVotes = []*keyedSet{{Set: previous.activeSet.Set}}, previous.syncVotes
 	}
 }
 
-// findReusableDuties returns the previous epoch's duties if duties lacks a sync committee and has the same one, or else nil.
+// findReusableDuties returns the previous epoch's duties if duties lacks a sync committee and has the same one, or else
+// nil.
 func (s *Schedule) findReusableDuties(duties *epochDuties) *epochDuties {
-	if duties.endpoint != dutyset.SyncEndpoint || duties.sets != nil || uint64(duties.epoch)%s.spec.EpochsPerSyncCommitteePeriod == 0 {
+	if duties.endpoint != dutyset.SyncEndpoint || duties.sets != nil ||
+		uint64(duties.epoch)%s.spec.EpochsPerSyncCommitteePeriod == 0 {
 		return nil
 	}
 	return s.findEpochDuties(duties.endpoint, duties.epoch-1)
@@ -241,7 +251,8 @@ func (s *Schedule) findReusableDuties(duties *epochDuties) *epochDuties {
 // CheckInvariants returns an error if a set is in use under another root than the root in use.
 func (s *Schedule) CheckInvariants() error {
 	for _, duties := range s.duties {
-		if choice := s.chain.GetChoice(duties.Boundary); duties.activeSet != nil && !duties.IsRootless && choice != nil && !choice.CanFire(duties.activeSet.DependentRoot) {
+		choice := s.chain.GetChoice(duties.Boundary)
+		if duties.activeSet != nil && !duties.IsRootless && choice != nil && !choice.CanFire(duties.activeSet.DependentRoot) {
 			return fmt.Errorf("schedule: the %s set of epoch %d has root %s, but the root in use is %s in state %d",
 				duties.endpoint, duties.epoch, duties.activeSet.DependentRoot, choice.Root, choice.State)
 		}

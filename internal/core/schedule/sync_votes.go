@@ -15,14 +15,15 @@ import (
 // minSyncVoterCount is the number of upstreams from which the others can outvote the first.
 const minSyncVoterCount = 3
 
-// syncVotes is the vote on one sync committee. A committee names no root, so only a comparison of the rows lets a majority
-// override the first upstream. An entry that reuses a committee shares its vote.
+// syncVotes is the vote on one sync committee. A committee names no root, so only a comparison of the rows lets a
+// majority override the first upstream. An entry that reuses a committee shares its vote.
 type syncVotes struct {
 	// sets holds each upstream's committee, or nil. It is empty until the first vote.
 	sets []*dutyset.Set
 	// votedAt is the time of the last vote. It is zero once the winner is in use.
 	votedAt clock.Instant
-	// isConfirmed is true if the upstreams that have not voted for the committee in use can neither outvote nor complete it.
+	// isConfirmed is true if the upstreams that have not voted for the committee in use can neither outvote nor complete
+	// it.
 	isConfirmed bool
 }
 
@@ -39,8 +40,8 @@ func isDecisive(voters quorum.UpstreamSet, upstreamCount int) bool {
 	return 2*count > upstreamCount || (2*count == upstreamCount && voters.Contains(0))
 }
 
-// findWinner returns the committee of most upstreams, or in a tie the earliest one with rows, with those upstreams. Only
-// the responses that cover most validators of registry count.
+// findWinner returns the committee of most upstreams, or in a tie the earliest one with rows, with those upstreams.
+// Only the responses that cover most validators of registry count.
 func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set, supporters quorum.UpstreamSet) {
 	minUncoveredCount := math.MaxInt
 	for _, set := range v.sets {
@@ -124,7 +125,8 @@ func (s *Schedule) isSyncVoteOfAll(epoch duty.Epoch, set *dutyset.Set) bool {
 	return set != nil && set.GetDutyCount() == 0 && !s.isSyncCommitteeInUse(epoch, set)
 }
 
-// isSyncCommitteeInUse reports whether a committee in use in the period of epoch has the rows of set and covers the list.
+// isSyncCommitteeInUse reports whether a committee in use in the period of epoch has the rows of set and covers the
+// list.
 func (s *Schedule) isSyncCommitteeInUse(epoch duty.Epoch, set *dutyset.Set) bool {
 	periodLength := duty.Epoch(s.spec.EpochsPerSyncCommitteePeriod)
 	return slices.ContainsFunc(s.duties, func(duties *epochDuties) bool {
@@ -142,21 +144,26 @@ func (s *Schedule) RestoreSyncSet(epoch duty.Epoch, set *dutyset.Set, isConfirme
 	}
 }
 
-// ElectSyncCommittees adds the winner of each vote that has a new response, once no expected response can change it. One is
-// expected from each of awaited, whose roots are unknown, and for chainview.AnswerTimeout from each of supporters. It returns
-// when that timeout next ends.
-func (s *Schedule) ElectSyncCommittees(now clock.Instant, supporters, awaited quorum.UpstreamSet) (nextDeadline clock.Instant) {
+// ElectSyncCommittees adds the winner of each vote that has a new response, once no expected response can change it.
+// One is expected from each of awaited, whose roots are unknown, and for chainview.AnswerTimeout from each of
+// supporters. It returns when that timeout next ends.
+func (s *Schedule) ElectSyncCommittees(
+	now clock.Instant, supporters, awaited quorum.UpstreamSet,
+) (nextDeadline clock.Instant) {
 	nextDeadline = clock.Never
 	for _, duties := range s.duties {
 		v, registry := duties.syncVotes, s.validators.registry
-		if held := duties.activeSet; v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch && held != nil && !held.CoversRegistry(registry) && v.listVoters(registry) != 0 {
+		held := duties.activeSet
+		if v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch && held != nil && !held.CoversRegistry(registry) &&
+			v.listVoters(registry) != 0 {
 			v.votedAt = now // An earlier vote covers the list again, so its upstream is not asked.
 		}
 		if v == nil || v.votedAt == 0 {
 			continue
 		}
 		winner, winners := v.findWinner(registry)
-		isConfirmed, expected, timeoutAt := isDecisive(winners, s.upstreamCount), awaited, v.votedAt.Add(chainview.AnswerTimeout)
+		isConfirmed, expected, timeoutAt := isDecisive(winners,
+			s.upstreamCount), awaited, v.votedAt.Add(chainview.AnswerTimeout)
 		if now < timeoutAt {
 			expected |= supporters
 		}
@@ -187,8 +194,10 @@ func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
 			continue
 		}
 		if held := duties.activeSet; held != nil && len(held.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
-			isMoreComplete := s.mayLackExitedMember(winner) && !s.mayLackExitedMember(held.Set) && held.AgreesOnSyncCommittee(winner)
-			if (!held.HasSameSyncCommittee(winner) && !isMoreComplete) || (s.mayLackExitedMember(held.Set) && !s.mayLackExitedMember(winner)) {
+			isMoreComplete := s.mayLackExitedMember(winner) && !s.mayLackExitedMember(held.Set) &&
+				held.AgreesOnSyncCommittee(winner)
+			if (!held.HasSameSyncCommittee(winner) && !isMoreComplete) ||
+				(s.mayLackExitedMember(held.Set) && !s.mayLackExitedMember(winner)) {
 				duties.sets = nil
 			}
 		}
@@ -208,8 +217,8 @@ func (s *Schedule) withdrawSyncVotes(upstreams quorum.UpstreamSet, now clock.Ins
 	}
 }
 
-// ForgetSyncVoters makes the voters of each confirmed committee unknown, because upstream can have been repaired or replaced.
-// On an unconfirmed one that is in use, upstream votes again.
+// ForgetSyncVoters makes the voters of each confirmed committee unknown, because upstream can have been repaired or
+// replaced. On an unconfirmed one that is in use, upstream votes again.
 func (s *Schedule) ForgetSyncVoters(upstream int) {
 	for _, duties := range s.duties {
 		if v := duties.syncVotes; v != nil && !v.isOpen() {
@@ -220,8 +229,8 @@ func (s *Schedule) ForgetSyncVoters(upstream int) {
 	}
 }
 
-// ReopenSyncVotes follows a change of the root of the current epoch's attestations. The committees whose voters are unknown, as after
-// a start, can be of another branch. Each stays in use until its new vote ends.
+// ReopenSyncVotes follows a change of the root of the current epoch's attestations. The committees whose voters are
+// unknown, as after a start, can be of another branch. Each stays in use until its new vote ends.
 func (s *Schedule) ReopenSyncVotes() {
 	for _, duties := range s.duties {
 		if v := duties.syncVotes; v != nil && v.sets == nil {
@@ -236,8 +245,8 @@ func (s *Schedule) RepeatSyncVotes(upstream int, now clock.Instant) {
 	s.ReopenSyncVotes()
 }
 
-// appendSyncFetches appends the requests for a sync committee. If the first upstream can be outvoted, all that have not voted
-// are asked at once, so that a hung one delays nothing.
+// appendSyncFetches appends the requests for a sync committee. If the first upstream can be outvoted, all that have not
+// voted are asked at once, so that a hung one delays nothing.
 func (s *Schedule) appendSyncFetches(fetches []Fetch, fetch Fetch, v *syncVotes) []Fetch {
 	if v.isOpen() {
 		fetch.Answered = v.listVoters(s.validators.registry)

@@ -26,7 +26,8 @@ type validatorState struct {
 	// while they are unknown, and isRestored is true while they are those of an earlier process.
 	lookupEpoch, sourceEpoch duty.Epoch
 	hasLookup, isRestored    bool
-	// isLookupRestarted is true if a change of the list has cancelled the lookup of added validators, and none has been applied since.
+	// isLookupRestarted is true if a change of the list has cancelled the lookup of added validators, and none has been
+	// applied since.
 	isLookupRestarted bool
 	renewal           lookupRenewal
 	// anticipated is the argument of AnticipateLookup while registry has no confirmed validator. hasAnticipated stays true
@@ -38,8 +39,8 @@ type validatorState struct {
 // GetRegistry returns the validator list with its lookup results.
 func (s *Schedule) GetRegistry() *dutyset.Registry { return s.validators.registry }
 
-// GetLookupDate returns the date to store. It is unknown if no validator is unconfirmed, or if the upstreams that have answered
-// can be outvoted, because the next process would not know them.
+// GetLookupDate returns the date to store. It is unknown if no validator is unconfirmed, or if the upstreams that have
+// answered can be outvoted, because the next process would not know them.
 func (s *Schedule) GetLookupDate() stored.LookupDate {
 	v := &s.validators
 	isDisputable := v.renewal.minoritySources != 0 && !isDecisive(v.renewal.minoritySources, s.upstreamCount)
@@ -55,8 +56,8 @@ func (s *Schedule) RestoreLookupDate(date stored.LookupDate) {
 	v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.isRestored = date.Epoch, date.SourceEpoch, date.IsKnown, date.IsKnown
 }
 
-// ReplaceRegistry installs a new validator list. A lookup in flight goes on if the list is the same. So does one of added
-// validators that an earlier change has restarted, or changes in quick succession would let none finish.
+// ReplaceRegistry installs a new validator list. A lookup in flight goes on if the list is the same. So does one of
+// added validators that an earlier change has restarted, or changes in quick succession would let none finish.
 func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant) {
 	if v := &s.validators; registry != v.registry {
 		isInterrupted := v.registry.IsLookupPending() && registry.IsLookupPending() && v.renewal.base == nil
@@ -82,10 +83,12 @@ func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Regist
 	}
 }
 
-// ApplyOvertakingLookup is ApplyLookup for the response of another upstream than the preferred one, or of one with a backend that
-// is behind. Its rows count, but its omissions prove nothing: earlier ones keep their date, and after a new one the lookup is
-// repeated at once.
-func (s *Schedule) ApplyOvertakingLookup(request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant) {
+// ApplyOvertakingLookup is ApplyLookup for the response of another upstream than the preferred one, or of one with a
+// backend that is behind. Its rows count, but its omissions prove nothing: earlier ones keep their date, and after a
+// new one the lookup is repeated at once.
+func (s *Schedule) ApplyOvertakingLookup(
+	request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant,
+) {
 	v, previous := &s.validators, s.validators
 	s.ApplyLookup(request, result, epoch, sourceEpoch)
 	if request.Registry == previous.registry && result.GetValidatorCount() > len(result.GetIndices()) {
@@ -94,7 +97,8 @@ func (s *Schedule) ApplyOvertakingLookup(request *exchange.Request, result *duty
 	}
 }
 
-// ApplyLookupRows installs the rows of a result that omits a validator. Earlier omissions keep their date, and a new one has none.
+// ApplyLookupRows installs the rows of a result that omits a validator. Earlier omissions keep their date, and a new
+// one has none.
 func (s *Schedule) ApplyLookupRows(request *exchange.Request, result *dutyset.Registry) {
 	v := &s.validators
 	s.ApplyOvertakingLookup(request, result, v.lookupEpoch, v.sourceEpoch, v.replacedAt)
@@ -103,8 +107,8 @@ func (s *Schedule) ApplyLookupRows(request *exchange.Request, result *dutyset.Re
 // AcceptsOutdatedLookup reports whether a lookup in flight can be of an earlier list.
 func (s *Schedule) AcceptsOutdatedLookup() bool { return s.validators.isLookupRestarted }
 
-// MergeOutdatedLookup confirms the listed validators that result, a lookup of an earlier list, has found. Its omissions do not
-// count. The lookup of the others starts at once. It reports whether it has changed the registry.
+// MergeOutdatedLookup confirms the listed validators that result, a lookup of an earlier list, has found. Its omissions
+// do not count. The lookup of the others starts at once. It reports whether it has changed the registry.
 func (s *Schedule) MergeOutdatedLookup(result *dutyset.Registry, now clock.Instant) bool {
 	v := &s.validators
 	if !v.isLookupRestarted {
@@ -122,14 +126,16 @@ func (s *Schedule) MergeOutdatedLookup(result *dutyset.Registry, now clock.Insta
 // hasNewOmission reports whether result lacks a validator that no earlier lookup of previous has omitted.
 func hasNewOmission(previous, result *dutyset.Registry) bool {
 	for validator := range result.GetLookupIDs(nil) {
-		if result.IsUnconfirmed(validator) && (!previous.IsUnconfirmed(validator) || previous.IsValidatorLookupPending(validator)) {
+		if result.IsUnconfirmed(validator) &&
+			(!previous.IsUnconfirmed(validator) || previous.IsValidatorLookupPending(validator)) {
 			return true
 		}
 	}
 	return false
 }
 
-// RecheckValidators has these confirmed validators looked up again, because their lifetimes can be wrong. indices is sorted.
+// RecheckValidators has these confirmed validators looked up again, because their lifetimes can be wrong. indices is
+// sorted.
 func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) { s.addRecheck(indices, true) }
 
 func (s *Schedule) addRecheck(indices []duty.ValidatorIndex, isUrgent bool) {
@@ -151,8 +157,8 @@ func (s *Schedule) IsLookupCurrent() bool {
 	return !registry.NeedsRefresh() || IsLookupCurrent(registry, s.IsLookupRecent())
 }
 
-// isLookupAheadOfItsSource reports whether the head's next epoch will end IsLookupRecent before the periodic refresh, and a
-// newer state is available. That follows a lookup on a fast clock.
+// isLookupAheadOfItsSource reports whether the head's next epoch will end IsLookupRecent before the periodic refresh,
+// and a newer state is available. That follows a lookup on a fast clock.
 func (s *Schedule) isLookupAheadOfItsSource() bool {
 	v := &s.validators
 	return s.spec != nil && v.sourceEpoch+1 < v.lookupEpoch && v.sourceEpoch < s.spec.EpochOf(s.chain.GetHeadSlot())
@@ -165,5 +171,6 @@ func (s *Schedule) IsLookupRecent() bool {
 	if !v.hasLookup || s.spec == nil {
 		return v.hasLookup
 	}
-	return s.epoch <= min(v.lookupEpoch, v.sourceEpoch+1)+lookupValidityEpochs && v.sourceEpoch+1 >= min(v.lookupEpoch, s.spec.EpochOf(s.chain.GetHeadSlot()))
+	return s.epoch <= min(v.lookupEpoch, v.sourceEpoch+1)+lookupValidityEpochs &&
+		v.sourceEpoch+1 >= min(v.lookupEpoch, s.spec.EpochOf(s.chain.GetHeadSlot()))
 }

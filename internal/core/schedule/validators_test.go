@@ -16,8 +16,11 @@ func TestStoredLookupWithoutAnActivationEpochIsRepeatedAtTheStart(t *testing.T) 
 	listed, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}})
 	require.NoError(t, err)
 	for activationEpoch, expectedCount := range map[duty.Epoch]int{3: 0, duty.FarFutureEpoch: 1} {
-		row := dutyset.LookupRow{Index: 1, PublicKey: duty.PublicKey{1}, ActivationEpoch: activationEpoch, ExitEpoch: duty.FarFutureEpoch}
-		fetches, _ := schedule.New(nil, dutysettest.ApplyLookup(listed, []dutyset.LookupRow{row}), 0).AppendFetches(nil, &clock.Reading{}, 0)
+		row := dutyset.LookupRow{
+			Index: 1, PublicKey: duty.PublicKey{1}, ActivationEpoch: activationEpoch, ExitEpoch: duty.FarFutureEpoch,
+		}
+		fetches, _ := schedule.New(nil, dutysettest.ApplyLookup(listed, []dutyset.LookupRow{row}), 0).AppendFetches(nil,
+			&clock.Reading{}, 0)
 		if len(fetches) != expectedCount || (expectedCount > 0 && fetches[0].Request.Kind != exchange.LookUpValidators) {
 			t.Errorf("activation epoch %d: the fetches are %+v, expected %d lookups", activationEpoch, fetches, expectedCount)
 		}
@@ -38,7 +41,8 @@ func TestOvertakingLookupCastsDoubtOnlyOnNewOmissions(t *testing.T) {
 		listed, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 2}})
 		require.NoError(t, err)
 		s := schedule.New(nil, listed, 0)
-		s.ApplyLookup(&exchange.Request{Registry: listed}, dutysettest.ApplyLookup(listed, []dutyset.LookupRow{newRow(1)}), 0, 0)
+		s.ApplyLookup(&exchange.Request{Registry: listed}, dutysettest.ApplyLookup(listed, []dutyset.LookupRow{newRow(1)}), 0,
+			0)
 		extended, err := s.GetRegistry().ReplaceValidators([]duty.Validator{{Index: 1}, {Index: 2}, {Index: 3}})
 		require.NoError(t, err)
 		s.ReplaceRegistry(extended, 1)

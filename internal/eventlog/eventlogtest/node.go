@@ -87,7 +87,9 @@ type Node struct {
 // NewNode returns a node on mainnet's time parameters that has published nothing.
 func NewNode(incarnation uint64, archive *Archive) *Node {
 	node := &Node{
-		Spec:    duty.ChainSpec{GenesisTime: time.Unix(1606824023, 0).UTC(), SlotDuration: 12 * time.Second, SlotsPerEpoch: 32},
+		Spec: duty.ChainSpec{
+			GenesisTime: time.Unix(1606824023, 0).UTC(), SlotDuration: 12 * time.Second, SlotsPerEpoch: 32,
+		},
 		archive: archive, incarnation: incarnation,
 	}
 	node.Log = eventlog.New(func() clock.Reading { return *node.reading.Load() })
@@ -144,7 +146,8 @@ func NewRows(slot duty.Slot, rowCount, clusterCount int) *record.Rows {
 	for index := range rowCount {
 		definition := duty.Definition{
 			ValidatorIndex: duty.ValidatorIndex(index), Slot: slot,
-			CommitteeIndex: uint64(index % 64), CommitteeLength: 500, CommitteesAtSlot: 64, ValidatorCommitteeIndex: uint64(index % 500),
+			CommitteeIndex: uint64(index % 64), CommitteeLength: 500, CommitteesAtSlot: 64,
+			ValidatorCommitteeIndex: uint64(index % 500),
 		}
 		binary.BigEndian.PutUint64(definition.PublicKey[:], uint64(index)+1)
 		rows.Validators = append(rows.Validators, definition.ValidatorIndex)

@@ -48,9 +48,13 @@ func newDaemon(tb testing.TB) *daemon {
 		validators = fmt.Appendf(validators, "%d\n", index)
 	}
 	validatorsPath := harness.WriteFile(tb, directory, "validators.csv", string(validators))
-	dataFlag, runtimeFlag := "--data-dir="+filepath.Join(directory, "data"), "--runtime-dir="+filepath.Join(directory, "runtime")
+	dataFlag, runtimeFlag := "--data-dir="+filepath.Join(directory, "data"), "--runtime-dir="+filepath.Join(directory,
+		"runtime")
 	harness.RunCommand(tb, "", d.binary, "init", dataFlag, runtimeFlag)
-	d.arguments = []string{"run", dataFlag, runtimeFlag, "--validators", validatorsPath, "--beacon-nodes", harness.ServeHandler(tb, node), "--listen", d.address}
+	d.arguments = []string{
+		"run", dataFlag, runtimeFlag, "--validators", validatorsPath, "--beacon-nodes", harness.ServeHandler(tb, node),
+		"--listen", d.address,
+	}
 	d.startProcess()
 	return d
 }

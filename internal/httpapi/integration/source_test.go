@@ -32,7 +32,10 @@ func TestSchedulerIsASource(t *testing.T) {
 	chain.SlotDuration = slotDuration
 	node, err := beacontest.New(beacontest.Config{Chain: chain})
 	require.NoError(t, err)
-	config := scheduler.Config{Upstreams: []scheduler.Upstream{{Name: "simulated", Client: node.NewClient()}}, DataDir: t.TempDir(), RuntimeDir: t.TempDir()}
+	config := scheduler.Config{
+		Upstreams: []scheduler.Upstream{{Name: "simulated", Client: node.NewClient()}}, DataDir: t.TempDir(),
+		RuntimeDir: t.TempDir(),
+	}
 	for index := range duty.ValidatorIndex(validatorCount) {
 		config.Validators = append(config.Validators, duty.Validator{Index: index})
 	}
@@ -58,7 +61,8 @@ func checkSource(t *testing.T, source duty.Source, stopSource func()) {
 	checkNotices(ctx, t, source)
 
 	cancelledCtx, cancelEarly := context.WithCancel(ctx)
-	subscription, err := source.OpenSubscription(cancelledCtx, duty.SubscribeOptions{FromSlot: new(duty.Slot(5)), ToSlot: new(duty.Slot(5))})
+	subscription, err := source.OpenSubscription(cancelledCtx,
+		duty.SubscribeOptions{FromSlot: new(duty.Slot(5)), ToSlot: new(duty.Slot(5))})
 	require.NoError(t, err)
 	cancelEarly()
 	for _, step := range []struct {
@@ -97,7 +101,8 @@ func checkSource(t *testing.T, source duty.Source, stopSource func()) {
 // checkNotices reads until it has seen each kind of notice, and a proposal that was upcoming and then fired.
 func checkNotices(ctx context.Context, t *testing.T, source duty.Source) {
 	kinds := []duty.EventKind{duty.EpochNotice, duty.UpcomingNotice, duty.HeadNotice, duty.BatchEndNotice}
-	subscription, err := source.OpenSubscription(ctx, duty.SubscribeOptions{Types: []duty.Type{duty.Proposer}, Notices: kinds})
+	subscription, err := source.OpenSubscription(ctx,
+		duty.SubscribeOptions{Types: []duty.Type{duty.Proposer}, Notices: kinds})
 	require.NoError(t, err)
 	defer subscription.Close()
 	last := map[duty.EventKind]duty.Event{}
@@ -115,10 +120,12 @@ func checkNotices(ctx context.Context, t *testing.T, source duty.Source) {
 	if fired.Status != duty.Fired || fired.Slot != upcoming.Slot || !slices.Equal(fired.Validators, upcoming.Validators) {
 		t.Errorf("upcoming notice %+v, but then %+v", upcoming, fired)
 	}
-	if beacontest.GetRootSlot(head.BlockRoot) != head.Slot || head.Slot == 0 || last[duty.EpochNotice].DependentRoot.IsZero() {
+	if beacontest.GetRootSlot(head.BlockRoot) != head.Slot || head.Slot == 0 ||
+		last[duty.EpochNotice].DependentRoot.IsZero() {
 		t.Errorf("head notice %+v and epoch notice %+v, expected their roots", head, last[duty.EpochNotice])
 	}
-	result, err := source.ReadDuty(ctx, duty.Proposer, fired.Slot, duty.Validator{PublicKey: upcoming.Definitions[0].PublicKey})
+	result, err := source.ReadDuty(ctx, duty.Proposer, fired.Slot,
+		duty.Validator{PublicKey: upcoming.Definitions[0].PublicKey})
 	if err != nil || result.Status != duty.Assigned || result.Definition.ValidatorIndex != fired.Validators[0] {
 		t.Errorf("ReadDuty: %+v with error %v, expected the proposal of %v", result, err, fired.Validators)
 	}

@@ -30,7 +30,8 @@ func TestCurlReadsSlotRange(t *testing.T) {
 	node := newDaemon(t)
 	slot := node.getSlot() + 2
 	url := fmt.Sprintf("http://%s/v1/events?from_slot=%d&to_slot=%d", node.address, slot-50, slot)
-	output := harness.RunCommand(t, "", "curl", "--silent", "--show-error", "--fail", "--noproxy", "127.0.0.1", "--max-time", fmt.Sprint(testTimeout.Seconds()), url)
+	output := harness.RunCommand(t, "", "curl", "--silent", "--show-error", "--fail", "--noproxy", "127.0.0.1",
+		"--max-time", fmt.Sprint(testTimeout.Seconds()), url)
 	if strings.Count(output, "event: slot\n") != 51 || !strings.Contains(output, `"status":"fired"`) {
 		t.Errorf("output %s, expected 51 slot events and a fired duty", output)
 	}

@@ -122,7 +122,8 @@ type Start struct {
 	Marker       Marker
 	Fences       []record.Fence
 	Locks        []LoadedLock
-	// UnstoredRemovals, unless nil, covers the validators that an earlier process has removed, but that List can still have.
+	// UnstoredRemovals, unless nil, covers the validators that an earlier process has removed, but that List can still
+	// have.
 	UnstoredRemovals *record.Fence
 }
 

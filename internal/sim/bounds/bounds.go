@@ -35,7 +35,8 @@ func checkValue(key string, value reflect.Value, tag reflect.StructTag) error {
 	case limits != "":
 		lower, upper, _ := strings.Cut(limits, " to ")
 		number := value.Convert(reflect.TypeFor[float64]()).Float()
-		return CheckCondition(parseLimit(lower) <= number && number <= parseLimit(upper), "%s is %v, expected %s", key, value, limits)
+		return CheckCondition(parseLimit(lower) <= number && number <= parseLimit(upper), "%s is %v, expected %s",
+			key, value, limits)
 	}
 	return errors.Join(errs...)
 }

@@ -15,7 +15,8 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// These tests have expectations that go beyond the checker, which, for example, allows unresolved answers after any fault.
+// These tests have expectations that go beyond the checker, which, for example, allows unresolved answers after any
+// fault.
 
 func loadPlan(t *testing.T, name string, overrides ...string) *plan.Scenario {
 	t.Helper()
@@ -43,10 +44,14 @@ func (s *simulation) checkAnswers(t *testing.T, isExpected func(duty.SetResult) 
 }
 
 func TestQueriesStayResolved(t *testing.T) {
-	for _, name := range []string{"brief_flags_after_each_block", "frozen_upstream_catches_up_silently", "rejecting_upstream_imports_first"} {
+	for _, name := range []string{
+		"brief_flags_after_each_block", "frozen_upstream_catches_up_silently", "rejecting_upstream_imports_first",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, startSimulation(t, loadPlan(t, name)).checkAnswers(t, func(result duty.SetResult) bool { return result.Status != duty.Unresolved }))
+			require.NoError(t, startSimulation(t, loadPlan(t, name)).checkAnswers(t, func(result duty.SetResult) bool {
+				return result.Status != duty.Unresolved
+			}))
 		})
 	}
 }
@@ -57,13 +62,17 @@ func TestEpochIsNotPrunedBeforeItsEnd(t *testing.T) {
 			t.Parallel()
 			scenario := loadPlan(t, "silent_reorg_before_an_epoch_ends")
 			scenario.Faults[0].Mode = mode
-			require.NoError(t, startSimulation(t, scenario).checkAnswers(t, func(result duty.SetResult) bool { return result.Reason != duty.ReasonPruned }))
+			require.NoError(t, startSimulation(t, scenario).checkAnswers(t, func(result duty.SetResult) bool {
+				return result.Reason != duty.ReasonPruned
+			}))
 		})
 	}
 }
 
 func TestStatusNamesResponsesWhoseRootContradictsTheEvents(t *testing.T) {
-	s := startSimulation(t, loadPlan(t, "only_upstream_restarts_behind", "faults=[{kind: upstream, mode: wrong_dependent_root, targets: [0], slot: 0}]"))
+	s := startSimulation(t,
+		loadPlan(t, "only_upstream_restarts_behind",
+			"faults=[{kind: upstream, mode: wrong_dependent_root, targets: [0], slot: 0}]"))
 	require.NoError(t, s.runUntil(s.plan.Scenario.GetStartTime()+20*time.Second))
 	status, err := json.Marshal(s.operators[0].process.actor.GetStatus().Upstreams[0])
 	if err == nil && !strings.Contains(string(status), "name dependent root") {
@@ -85,7 +94,8 @@ func TestPowerLossLeavesAtMostTheLastCommitUnconfirmed(t *testing.T) {
 			}
 		}
 		if len(slots) > 1 {
-			errs = append(errs, fmt.Errorf("operator %d has unconfirmed records in %d slots, expected at most one", o.index, len(slots)))
+			errs = append(errs,
+				fmt.Errorf("operator %d has unconfirmed records in %d slots, expected at most one", o.index, len(slots)))
 		}
 	}
 	require.NoError(t, errors.Join(errs...))

@@ -39,7 +39,9 @@ func (o *Outcome) ListFailures() (names []string) {
 
 // RunBatch runs the scenarios that getScenario returns for 0 to count-1 on all cores, and passes each outcome to visit
 // as soon as its run ends, one at a time. Once visit returns false, no further run starts.
-func RunBatch(count int, getScenario func(index int) (*plan.Scenario, error), visit func(index int, outcome *Outcome) bool) {
+func RunBatch(
+	count int, getScenario func(index int) (*plan.Scenario, error), visit func(index int, outcome *Outcome) bool,
+) {
 	var group errgroup.Group
 	var mutex sync.Mutex
 	var isStopped atomic.Bool

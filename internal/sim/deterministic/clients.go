@@ -51,7 +51,9 @@ func (c *component) readSubscriber(log *eventlog.Log, s *subscriber) error {
 func (c *component) readEvents(log *eventlog.Log, s *subscriber) (err error) {
 	scenario := c.plan.Scenario
 	if s.cursor == nil && c.now >= s.resumeAt {
-		options := duty.SubscribeOptions{Cursor: s.lastID, FromSlot: new(duty.Slot(scenario.FirstSlot)), OmitDefinitions: !scenario.Subscribers.Definitions}
+		options := duty.SubscribeOptions{
+			Cursor: s.lastID, FromSlot: new(duty.Slot(scenario.FirstSlot)), OmitDefinitions: !scenario.Subscribers.Definitions,
+		}
 		if s.StartsLive {
 			options.FromSlot = nil
 		}
@@ -135,8 +137,9 @@ func (c *component) sendQuery(target queryTarget, dutyType duty.Type, slot duty.
 	clusters := c.plan.Operators[c.index].Clusters
 	cluster := &c.plan.Clusters[clusters[c.random.IntN(len(clusters))]]
 	query := &history.Query{
-		Operator: c.index, Type: dutyType, Slot: slot, IsClusterQuery: isClusterQuery, ScheduledAt: c.now, SentAt: c.now, ReceivedAt: c.now,
-		Validator: cluster.FirstValidator + duty.ValidatorIndex(c.random.IntN(cluster.ValidatorCount)),
+		Operator: c.index, Type: dutyType, Slot: slot, IsClusterQuery: isClusterQuery, ScheduledAt: c.now, SentAt: c.now,
+		ReceivedAt: c.now,
+		Validator:  cluster.FirstValidator + duty.ValidatorIndex(c.random.IntN(cluster.ValidatorCount)),
 	}
 	if isClusterQuery {
 		result := target.QueryDuties(dutyType, slot, cluster.Name)

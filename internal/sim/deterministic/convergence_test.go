@@ -19,7 +19,8 @@ import (
 // These tests check that no state outlasts its fault: a bounded time after the faults end, a node fires every duty
 // that is required of one that never met them.
 
-var convergenceSeedCount = flag.Uint64("convergence-seed-count", 24, "number of seeds in TestNodeConvergesAfterDrawnFaults")
+var convergenceSeedCount = flag.Uint64("convergence-seed-count", 24,
+	"number of seeds in TestNodeConvergesAfterDrawnFaults")
 
 const faultySlotCount = 64
 
@@ -29,11 +30,13 @@ func getConvergenceSlotCount(scenario *plan.Scenario) uint64 {
 	return uint64((2*lease+4*scenario.RequestBound)/scenario.Chain.SlotDuration) + 1
 }
 
-// newFaultFreeReference returns scenario with only the faults of its chain and its refused streams, and without an outdated spec.
+// newFaultFreeReference returns scenario with only the faults of its chain and its refused streams, and without an
+// outdated spec.
 func newFaultFreeReference(scenario *plan.Scenario) *plan.Scenario {
 	reference := *scenario
 	reference.Faults = slices.DeleteFunc(slices.Clone(scenario.Faults), func(fault plan.FaultConfig) bool {
-		return fault.Kind.GetTargetClass() != plan.TargetChain && (fault.Endpoint != beacontest.EndpointEvents || fault.Duration > 0)
+		return fault.Kind.GetTargetClass() != plan.TargetChain &&
+			(fault.Endpoint != beacontest.EndpointEvents || fault.Duration > 0)
 	})
 	reference.Upstreams.Nodes = slices.Clone(scenario.Upstreams.Nodes)
 	for index := range reference.Upstreams.Nodes {
@@ -46,7 +49,8 @@ func newFaultFreeReference(scenario *plan.Scenario) *plan.Scenario {
 func endFaults(scenario *plan.Scenario, endSlot duty.Slot) {
 	scenario.TimeServers = nil
 	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
-		return fault.Kind == plan.FaultClockStep || fault.Kind == plan.FaultClockSlew || fault.Kind.GetTargetClass() == plan.TargetTimeServer
+		return fault.Kind == plan.FaultClockStep || fault.Kind == plan.FaultClockSlew ||
+			fault.Kind.GetTargetClass() == plan.TargetTimeServer
 	})
 	for index, fault := range scenario.Faults {
 		if fault.Slot == 0 { // The warmup is at most two slots.
@@ -59,8 +63,8 @@ func endFaults(scenario *plan.Scenario, endSlot duty.Slot) {
 	}
 }
 
-// addServerBehaviors gives one upstream of scenario permanent behaviors of real servers and proxies. Only the lack of an
-// event stream may cost a firing, so reference gets it too.
+// addServerBehaviors gives one upstream of scenario permanent behaviors of real servers and proxies. Only the lack of
+// an event stream may cost a firing, so reference gets it too.
 func addServerBehaviors(random *rand.Rand, reference, scenario *plan.Scenario, upstream int, endSlot uint64) {
 	node := &scenario.Upstreams.Nodes[upstream]
 	node.NamesEarlierForkRoot = random.IntN(2) == 0
@@ -79,9 +83,12 @@ func addServerBehaviors(random *rand.Rand, reference, scenario *plan.Scenario, u
 		addFaults(scenario, upstream, fault)
 	}
 	// The upgrade precedes the fork by over an epoch. Meanwhile a proxy answers 502, and the stream closes.
-	if lastEpoch := duty.Epoch(endSlot / scenario.Chain.SlotsPerEpoch); scenario.Chain.GloasEpoch == duty.FarFutureEpoch || scenario.Chain.GloasEpoch > lastEpoch+1 {
+	lastEpoch := duty.Epoch(endSlot / scenario.Chain.SlotsPerEpoch)
+	if scenario.Chain.GloasEpoch == duty.FarFutureEpoch || scenario.Chain.GloasEpoch > lastEpoch+1 {
 		outage, closure := newUpstreamFault(beacontest.FaultError, 0), newUpstreamFault(beacontest.FaultStreamDropped, 0)
-		outage.Slot, outage.Duration, outage.StatusCode = endSlot-4-random.Uint64N(faultySlotCount/2), 4*scenario.Chain.SlotDuration, http.StatusBadGateway
+		outage.Slot, outage.Duration, outage.StatusCode = endSlot-4-random.Uint64N(
+			faultySlotCount/2,
+		), 4*scenario.Chain.SlotDuration, http.StatusBadGateway
 		closure.Slot, closure.Duration = outage.Slot, outage.Duration
 		node.UpgradeTime = scenario.GetSlotStart(duty.Slot(outage.Slot + 1))
 		addFaults(scenario, upstream, outage, closure)

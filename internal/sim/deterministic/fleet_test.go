@@ -22,7 +22,8 @@ const (
 	// In scenarios/per-seat.yaml, each upstream serves 2,000 requests/s and is the first choice of 1,250 processes.
 	// fleetRoundTime is the time in which its upstreams serve one request of every process.
 	fleetRoundTime = 1250 * time.Second / 2000
-	// startRequestCount is genesis, spec, the head and a probe for two upstreams, a lookup, the sync committee and four sets.
+	// startRequestCount is genesis, spec, the head and a probe for two upstreams, a lookup, the sync committee and four
+	// sets.
 	startRequestCount = 4*2 + 6
 	reorgRequestCount = 4
 	samplingInterval  = 50 * time.Millisecond
@@ -56,7 +57,8 @@ func (c resolveCost) getPercentile(epochOffset, percent int) time.Duration {
 
 func (c resolveCost) String() string {
 	return fmt.Sprintf("current epoch p50 %.2f p99 %.2f s, next epoch p99 %.2f s, %.1f requests per process",
-		c.getPercentile(0, 50).Seconds(), c.getPercentile(0, 99).Seconds(), c.getPercentile(1, 99).Seconds(), c.requestsPerProcess)
+		c.getPercentile(0, 50).Seconds(), c.getPercentile(0, 99).Seconds(), c.getPercentile(1, 99).Seconds(),
+		c.requestsPerProcess)
 }
 
 func newFleet(t *testing.T, config fleetConfig, seed int) *simulation {
@@ -65,12 +67,15 @@ func newFleet(t *testing.T, config fleetConfig, seed int) *simulation {
 		chain: {sync_committee_size: 16, empty_slot_probability: 0.03, late_block_probability: 0.05},
 		topology: {layout: per_seat, cluster_size_skew: 0, validator_count: %d, cluster_count: %d},
 		upstreams: {count: %[5]d, per_operator: %[5]d, latency_p50: %s, latency_p99: %s}, faults: [{kind: reorg, slot: %d, offset: 1900ms, depth: 54}]}`,
-		seed, fleetFirstSlot, fleetProcessCount, fleetProcessCount/4, max(config.upstreamCount, 2), config.latencyP50, config.latencyP99, fleetReorgSlot)
+		seed, fleetFirstSlot, fleetProcessCount, fleetProcessCount/4, max(config.upstreamCount, 2), config.latencyP50,
+		config.latencyP99, fleetReorgSlot)
 	capacity := beacontest.Capacity{
 		RequestsPerSecond: float64(config.capacityPercent) / 100 * fleetProcessCount / 2 / fleetRoundTime.Seconds(),
 		QueueLength:       max(config.queueLength, 1024*fleetProcessCount/2/1250),
 	}
-	scenario.Upstreams.Nodes = []beacontest.NodeConfig{{Capacity: capacity, ClockOffset: -300 * time.Millisecond}, {Capacity: capacity, ClockOffset: 300 * time.Millisecond}}
+	scenario.Upstreams.Nodes = []beacontest.NodeConfig{
+		{Capacity: capacity, ClockOffset: -300 * time.Millisecond}, {Capacity: capacity, ClockOffset: 300 * time.Millisecond},
+	}
 	for len(scenario.Upstreams.Nodes) < config.upstreamCount {
 		scenario.Upstreams.Nodes = append(scenario.Upstreams.Nodes, beacontest.NodeConfig{Capacity: capacity})
 	}
@@ -80,10 +85,12 @@ func newFleet(t *testing.T, config fleetConfig, seed int) *simulation {
 // isResolved reports whether the process answers for the epoch's proposals, attestations and sync messages under the
 // canonical roots.
 func (p *process) isResolved(epoch duty.Epoch) bool {
-	return !slices.ContainsFunc([]duty.Type{duty.Proposer, duty.Attester, duty.SyncMessage}, func(dutyType duty.Type) bool {
-		result := p.actor.QueryDuties(dutyType, p.chain.GetFirstSlot(epoch), "")
-		return result.Status == duty.Unresolved || dutyType != duty.SyncMessage && result.DependentRoot != p.chain.GetCanonicalRoot(dutyType, epoch, p.now)
-	})
+	return !slices.ContainsFunc([]duty.Type{duty.Proposer, duty.Attester, duty.SyncMessage},
+		func(dutyType duty.Type) bool {
+			result := p.actor.QueryDuties(dutyType, p.chain.GetFirstSlot(epoch), "")
+			return result.Status == duty.Unresolved ||
+				dutyType != duty.SyncMessage && result.DependentRoot != p.chain.GetCanonicalRoot(dutyType, epoch, p.now)
+		})
 }
 
 func (s *simulation) countRequests() (total int) {
@@ -105,7 +112,8 @@ func (s *simulation) measureResolveCost(t *testing.T) (cost resolveCost) {
 		require.NoError(t, s.runUntil(s.now+samplingInterval))
 		for offset := range pending {
 			pending[offset] = slices.DeleteFunc(pending[offset], func(o *operator) bool {
-				isDone := s.now >= start+timeout || o.process.isResolved(max(epoch+duty.Epoch(offset), s.chain.GetEpoch(s.chain.GetSlot(s.now))))
+				isDone := s.now >= start+timeout ||
+					o.process.isResolved(max(epoch+duty.Epoch(offset), s.chain.GetEpoch(s.chain.GetSlot(s.now))))
 				if isDone {
 					cost.times[offset] = append(cost.times[offset], s.now-start)
 				}
@@ -123,15 +131,18 @@ func measureFleet(t *testing.T, config fleetConfig, seed int) (start, reorg reso
 	start = s.measureResolveCost(t)
 	require.NoError(t, s.runUntil(s.plan.Faults[0].Start))
 	reorg = s.measureResolveCost(t)
-	t.Logf("capacity %d%%, latency p50 %s p99 %s, seed %d\nstart: %s\nreorg: %s", config.capacityPercent, config.latencyP50, config.latencyP99, seed, start, reorg)
+	t.Logf("capacity %d%%, latency p50 %s p99 %s, seed %d\nstart: %s\nreorg: %s",
+		config.capacityPercent, config.latencyP50, config.latencyP99, seed, start, reorg)
 	return start, reorg
 }
 
 // checkCost compares cost with the requestCount requests that each process needs.
 func checkCost(name string, cost resolveCost, requestCount int) error {
 	floor := time.Duration(requestCount) * fleetRoundTime
-	if p99 := max(cost.getPercentile(0, 99), cost.getPercentile(1, 99)); p99 > floor*3/2 || cost.requestsPerProcess > 3.5*float64(requestCount) {
-		return fmt.Errorf("%s: %s; expected a p99 of at most %s and at most %.0f requests", name, cost, floor*3/2, 3.5*float64(requestCount))
+	p99 := max(cost.getPercentile(0, 99), cost.getPercentile(1, 99))
+	if p99 > floor*3/2 || cost.requestsPerProcess > 3.5*float64(requestCount) {
+		return fmt.Errorf("%s: %s; expected a p99 of at most %s and at most %.0f requests",
+			name, cost, floor*3/2, 3.5*float64(requestCount))
 	}
 	return nil
 }
@@ -141,7 +152,15 @@ func TestFleetStartsAndRefetchesWithoutRetryStorm(t *testing.T) {
 	start, reorg := measureFleet(t, defaultFleet, 1)
 	err := errors.Join(checkCost("start", start, startRequestCount), checkCost("reorg", reorg, reorgRequestCount))
 	if current, next := reorg.getPercentile(0, 50), reorg.getPercentile(1, 50); current+fleetRoundTime > next {
-		err = errors.Join(err, fmt.Errorf("median resolve times are %s for the current epoch and %s for the next, expected at least %s between them", current, next, fleetRoundTime))
+		err = errors.Join(
+			err,
+			fmt.Errorf(
+				"median resolve times are %s for the current epoch and %s for the next, expected at least %s between them",
+				current,
+				next,
+				fleetRoundTime,
+			),
+		)
 	}
 	require.NoError(t, err)
 }
@@ -153,7 +172,8 @@ func TestFleetStartsIfUpstreamsNeverReject(t *testing.T) {
 	config.queueLength = 1 << 30
 	start := newFleet(t, config, 1).measureResolveCost(t)
 	var err error
-	if last, limit := max(start.getPercentile(0, 100), start.getPercentile(1, 100)), 2*startRequestCount*fleetRoundTime; last > limit {
+	last, limit := max(start.getPercentile(0, 100), start.getPercentile(1, 100)), 2*startRequestCount*fleetRoundTime
+	if last > limit {
 		err = fmt.Errorf("a process is unresolved after %s, expected at most %s", last, limit)
 	}
 	require.NoError(t, err)
@@ -170,8 +190,8 @@ func TestReorgReachesFreshAnswersWithinASecondAtATailLatencyOfThree(t *testing.T
 	require.NoError(t, err)
 }
 
-// measureLossyFleet returns the cost of a reorg while upstream 0 loses 5% of its packets, and the limit of its p99. Every
-// request pays for a handshake, with Linux's retransmission timeouts.
+// measureLossyFleet returns the cost of a reorg while upstream 0 loses 5% of its packets, and the limit of its p99.
+// Every request pays for a handshake, with Linux's retransmission timeouts.
 func measureLossyFleet(t *testing.T) (reorg resolveCost, limit time.Duration) {
 	t.Helper()
 	const upstreamCount, processesPerUpstream, lossProbability = 8, 250, 0.05
@@ -181,7 +201,9 @@ func measureLossyFleet(t *testing.T) (reorg resolveCost, limit time.Duration) {
 		topology: {layout: per_seat, cluster_size_skew: 0, validator_count: %d, cluster_count: %d},
 		upstreams: {count: %d, per_operator: 2, latency_p50: 150ms, latency_p99: 3s}, faults: [{kind: reorg, slot: 176, offset: 1900ms, depth: 54}]}`,
 		upstreamCount*processesPerUpstream, upstreamCount*processesPerUpstream/4, upstreamCount)
-	capacity := beacontest.Capacity{RequestsPerSecond: processesPerUpstream / fleetRoundTime.Seconds(), QueueLength: 1024 * processesPerUpstream / 1250}
+	capacity := beacontest.Capacity{
+		RequestsPerSecond: processesPerUpstream / fleetRoundTime.Seconds(), QueueLength: 1024 * processesPerUpstream / 1250,
+	}
 	scenario.Upstreams.Nodes = slices.Repeat([]beacontest.NodeConfig{{Capacity: capacity}}, upstreamCount)
 	s, random := startSimulation(t, scenario), rand.New(rand.NewPCG(1, 0))
 	s.drawSendDelay = func(node *beacontest.Node) (delay time.Duration) {
@@ -205,7 +227,8 @@ func TestFleetRefetchesInTimeBesideALossyUpstream(t *testing.T) {
 		t.Errorf("1%% of the processes are unresolved after %s, expected at most %s", resolveTime, limit)
 	}
 	// A request for the next epoch is not hedged, so its loss costs one timeout of 3 s.
-	if resolveTime, lastLimit := max(reorg.getPercentile(0, 100), reorg.getPercentile(1, 100)), limit+3*time.Second; resolveTime > lastLimit {
+	resolveTime, lastLimit := max(reorg.getPercentile(0, 100), reorg.getPercentile(1, 100)), limit+3*time.Second
+	if resolveTime > lastLimit {
 		t.Errorf("a process is unresolved after %s, expected at most %s", resolveTime, lastLimit)
 	}
 }
@@ -225,9 +248,12 @@ func TestFleetSweep(t *testing.T) {
 	}
 	var configs []fleetConfig
 	for _, percent := range []int{50, 80, 100, 200, 0} {
-		configs = append(configs, fleetConfig{capacityPercent: percent, latencyP50: defaultFleet.latencyP50, latencyP99: defaultFleet.latencyP99})
+		configs = append(configs,
+			fleetConfig{capacityPercent: percent, latencyP50: defaultFleet.latencyP50, latencyP99: defaultFleet.latencyP99})
 	}
-	for _, latency := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second} {
+	for _, latency := range []time.Duration{
+		10 * time.Millisecond, 100 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second,
+	} {
 		configs = append(configs, fleetConfig{capacityPercent: 100, latencyP50: latency, latencyP99: latency})
 	}
 	for _, config := range configs {
@@ -258,8 +284,14 @@ func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
 	}
 	var err error
 	if mean := total / secondCount; maximum > fleetProcessCount*2 || mean > fleetProcessCount || unresolvedCount > 0 {
-		err = fmt.Errorf("requests per second: maximum %d and mean %d, expected at most %d and %d; %d samples have an unresolved process",
-			maximum, mean, 2*fleetProcessCount, fleetProcessCount, unresolvedCount)
+		err = fmt.Errorf(
+			"requests per second: maximum %d and mean %d, expected at most %d and %d; %d samples have an unresolved process",
+			maximum,
+			mean,
+			2*fleetProcessCount,
+			fleetProcessCount,
+			unresolvedCount,
+		)
 	}
 	t.Logf("requests per second: maximum %d, mean %d", maximum, total/secondCount)
 	require.NoError(t, err)

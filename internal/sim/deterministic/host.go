@@ -125,7 +125,8 @@ func (o *operator) scheduleListing() {
 	})
 }
 
-// listStore records what `dutyd records` prints on a disk without faults. Of a corrupt store, that is the readable part.
+// listStore records what `dutyd records` prints on a disk without faults. Of a corrupt store, that is the readable
+// part.
 func (o *operator) listStore() {
 	fileSystem, scenario := o.host.fileSystem, o.plan.Scenario
 	fileSystem.SetHook(nil)

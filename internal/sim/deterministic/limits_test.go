@@ -33,16 +33,34 @@ var knownFailuresByPlan = map[string]knownFailure{
 		bugName: "first-sync-committee-is-late", ruleNames: "P3/unresolved_without_cause",
 	},
 
-	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
-	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
-	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`},
-	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
-	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
+	"fast_standby_beside_an_upstream_without_dates": {
+		bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice",
+	},
+	"demo_reorgs_a_justified_epoch": {
+		bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock",
+	},
+	"rate_limited_upstream_without_a_stream_leaves_a_fork": {
+		bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`,
+	},
+	"outage_precedes_the_prefetch": {
+		bugName: "outage-before-prefetch", missClass: "before_prefetch",
+	},
+	"majority_stands_still_on_an_orphan": {
+		bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault",
+	},
 
-	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
-	"optimistic_fork_beside_a_frozen_upstream":              {bugName: "optimistic-fork-beside-a-frozen-upstream", missClass: "unsettled_upstream_fault"},
-	"first_balancer_has_a_frozen_backend":                   {bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules},
-	"first_forks_in_empty_slots_without_a_healthy_majority": {bugName: "fork-beside-empty-slots", missClass: "unsettled_upstream_fault"},
+	"first_balancer_has_a_backend_on_an_optimistic_fork": {
+		bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules,
+	},
+	"optimistic_fork_beside_a_frozen_upstream": {
+		bugName: "optimistic-fork-beside-a-frozen-upstream", missClass: "unsettled_upstream_fault",
+	},
+	"first_balancer_has_a_frozen_backend": {
+		bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules,
+	},
+	"first_forks_in_empty_slots_without_a_healthy_majority": {
+		bugName: "fork-beside-empty-slots", missClass: "unsettled_upstream_fault",
+	},
 }
 
 // maxLimitSeedCount is the number of seeds with which a plan must pass for its bug to count as fixed. Any change of the

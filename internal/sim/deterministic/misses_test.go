@@ -33,13 +33,15 @@ func (o outcomesByBatch) mayReport(batch dutyBatch, validator duty.ValidatorInde
 	})
 }
 
-// collectOutcomes returns the duty events that an operator's primary subscriber has received, and those that its store lists.
+// collectOutcomes returns the duty events that an operator's primary subscriber has received, and those that its store
+// lists.
 func collectOutcomes(t *testing.T, s *simulation, operator int) (delivered, stored outcomesByBatch) {
 	delivered, stored = outcomesByBatch{}, outcomesByBatch{}
 	require.NoError(t, s.history.ReadRecords(func(r history.Record) error {
 		switch r := r.(type) {
 		case *history.Event:
-			if subscriber := &s.plan.Subscribers[r.Subscriber]; subscriber.Operator == operator && subscriber.Primary && r.Kind == duty.DutyEvent {
+			subscriber := &s.plan.Subscribers[r.Subscriber]
+			if subscriber.Operator == operator && subscriber.Primary && r.Kind == duty.DutyEvent {
 				delivered.addOutcome(r.Outcome)
 			}
 		case *history.Stored:

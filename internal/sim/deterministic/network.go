@@ -79,14 +79,17 @@ func (p *process) recordResponseRoot(request *exchange.Request, response *exchan
 		p.recordNotice(request.Upstream, max(request.Epoch, 1)-1, response.Root, false)
 	case response.ProposerV1:
 		p.recordNotice(request.Upstream, request.Epoch, response.Set.DependentRoot, false)
-	case response.Set != nil && (request.Endpoint == dutyset.AttesterEndpoint || request.Endpoint == dutyset.ProposerEndpoint):
+	case response.Set != nil &&
+		(request.Endpoint == dutyset.AttesterEndpoint || request.Endpoint == dutyset.ProposerEndpoint):
 		p.recordNotice(request.Upstream, max(request.Epoch, 1)-1, response.Set.DependentRoot, false)
 	}
 }
 
 // recordNotice records that an upstream has named root as R(boundary), if that is news, and then queries the process.
 func (p *process) recordNotice(upstream int, boundary duty.Epoch, root duty.Root, isEvent bool) {
-	notice := history.Notice{Operator: p.index, Upstream: p.plan.Operators[p.index].Upstreams[upstream], Boundary: boundary, IsEvent: isEvent}
+	notice := history.Notice{
+		Operator: p.index, Upstream: p.plan.Operators[p.index].Upstreams[upstream], Boundary: boundary, IsEvent: isEvent,
+	}
 	if previous := p.notices[notice]; previous != root && !root.IsZero() && p.ctx.Err() == nil {
 		p.notices[notice] = root
 		notice.ReceivedAt, notice.Root = p.now, root
@@ -114,12 +117,13 @@ func (p *process) OpenStream(subscription exchange.Subscription) {
 		}
 	}
 	node := p.getNode(subscription.Upstream)
-	p.streams[subscription.Upstream] = p.startCall(p.drawDuration(0, maxEventDelay), node, func(_ *call, client upstream.Client) {
-		adapter.FollowEvents(p.ctx, client, subscription, func(event exchange.Event) {
-			queue = append(queue, event)
-			p.scheduleAction(p.now+p.drawDuration(0, maxEventDelay), deliverEvent)
+	p.streams[subscription.Upstream] = p.startCall(p.drawDuration(0, maxEventDelay), node,
+		func(_ *call, client upstream.Client) {
+			adapter.FollowEvents(p.ctx, client, subscription, func(event exchange.Event) {
+				queue = append(queue, event)
+				p.scheduleAction(p.now+p.drawDuration(0, maxEventDelay), deliverEvent)
+			})
 		})
-	})
 }
 
 // CloseStream implements actor.Driver.
@@ -133,7 +137,9 @@ const (
 // pollTimeServer measures one time server, and schedules the next poll of a history that began at historyStart.
 func (p *process) pollTimeServer(index int, historyStart time.Duration) {
 	server := p.plan.GetTimeServer(index, p.now)
-	measurement := clock.Measurement{Source: index, Sample: p.host.Now(), Duration: server.RequestDelay + server.ResponseDelay}
+	measurement := clock.Measurement{
+		Source: index, Sample: p.host.Now(), Duration: server.RequestDelay + server.ResponseDelay,
+	}
 	if p.random.Float64() < server.LossProbability {
 		measurement.Err = os.ErrDeadlineExceeded
 	}

@@ -141,7 +141,8 @@ func (p *process) reloadValidators() {
 
 // superviseProcess starts a process if none exists and no fault prevents it. A start on a stalled disk would block.
 func (o *operator) superviseProcess() {
-	if o.process == nil && o.now >= o.restartAt && !o.activeFaults.IsProcessDown() && !o.isPaused() && !o.hasFault(plan.FaultStalledDisk) {
+	if o.process == nil && o.now >= o.restartAt && !o.activeFaults.IsProcessDown() && !o.isPaused() &&
+		!o.hasFault(plan.FaultStalledDisk) {
 		o.startProcess()
 	}
 }
@@ -151,7 +152,9 @@ func (o *operator) listValidators() []duty.Validator {
 	validators := o.plan.ListValidators(o.index, o.activeFaults.ListRemovedValidators())
 	for position, validator := range validators {
 		if validator.Index%2 == 0 {
-			validators[position] = duty.Validator{PublicKey: beacontest.GetPublicKey(validator.Index), Cluster: validator.Cluster}
+			validators[position] = duty.Validator{
+				PublicKey: beacontest.GetPublicKey(validator.Index), Cluster: validator.Cluster,
+			}
 		}
 	}
 	return validators

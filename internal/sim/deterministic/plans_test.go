@@ -19,7 +19,8 @@ func checkOutcome(outcome *Outcome) error {
 	case outcome.Err != nil:
 		return outcome.Err
 	case len(failures) > 0:
-		return fmt.Errorf("%s has the failures %v, the first of which is %+v", outcome.Scenario.Name, failures, outcome.Report.Violations[0])
+		return fmt.Errorf("%s has the failures %v, the first of which is %+v",
+			outcome.Scenario.Name, failures, outcome.Report.Violations[0])
 	case outcome.Report.FiringCount == 0:
 		return fmt.Errorf("%s fired nothing", outcome.Scenario.Name)
 	}
@@ -64,12 +65,15 @@ func TestPlans(t *testing.T) {
 	}
 }
 
-// The totals show that the seeds reach each cause of a miss, and that the checker's exemptions leave most firings required.
+// The totals show that the seeds reach each cause of a miss, and that the checker's exemptions leave most firings
+// required.
 func TestSeeds(t *testing.T) {
 	var firingCount, requiredCount int
 	missCounts := map[string]int{}
 	outcomes := make([]*Outcome, 48)
-	RunBatch(len(outcomes), func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }, func(index int, outcome *Outcome) bool {
+	RunBatch(len(outcomes), func(index int) (*plan.Scenario, error) {
+		return plan.GenerateScenario(uint64(index), 200)
+	}, func(index int, outcome *Outcome) bool {
 		outcomes[index] = outcome
 		return checkOutcome(outcome) == nil // A mutant needs only its first failure.
 	})
@@ -84,7 +88,8 @@ func TestSeeds(t *testing.T) {
 		t.Errorf("%d of %d firings are required, expected at least three quarters", requiredCount, firingCount)
 	}
 	for _, class := range []string{
-		"operator_down", "operator_paused", "validator_unlisted", "disk_fault", "clock_fault", "history_unknown", "moved_attestation", "moved_after_lock",
+		"operator_down", "operator_paused", "validator_unlisted", "disk_fault", "clock_fault", "history_unknown",
+		"moved_attestation", "moved_after_lock",
 		"unsettled_after_reorg", "unsettled_after_start", "unsettled_upstream_fault",
 	} {
 		if missCounts[class] == 0 {
@@ -97,16 +102,19 @@ func TestThreeOperatorsFireEveryDutyAtEveryClockCombination(t *testing.T) {
 	clockErrors := [...]string{"-500ms", "0s", "500ms"}
 	for _, slotDuration := range []time.Duration{2 * time.Second, 12 * time.Second} {
 		for combination := range 27 {
-			name := strings.Join([]string{clockErrors[combination%3], clockErrors[combination/3%3], clockErrors[combination/9]}, ",")
+			name := strings.Join([]string{clockErrors[combination%3], clockErrors[combination/3%3], clockErrors[combination/9]},
+				",")
 			t.Run(fmt.Sprint(slotDuration, " ", name), func(t *testing.T) {
 				t.Parallel()
 				var firedCounts [duty.TypeCount]int
-				err := runChecked(parseScenario(t, `{seed: %d, slot_count: 24, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
+				err := runChecked(parseScenario(t,
+					`{seed: %d, slot_count: 24, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
 					chain: {slot_duration: %s, gloas_epoch: 4, sync_committee_size: 4, payload_committee_size: 1},
 					clocks: {operator_errors: [%s]}, faults: [{kind: kill, targets: [3], slot: 0}]}`, combination, slotDuration, name),
 					checker.WithFiringObserver(func(firing checker.Firing) {
 						// At 2 s slots a payload attestation is due 500 ms before the slot's end, so it has no window.
-						if isExpected := firing.Operator < 3 && (firing.Type != duty.PayloadAttester || slotDuration > 2*time.Second); firing.IsFired != isExpected {
+						isExpected := firing.Operator < 3 && (firing.Type != duty.PayloadAttester || slotDuration > 2*time.Second)
+						if firing.IsFired != isExpected {
 							t.Errorf("%+v: expected IsFired %t", firing, isExpected)
 						}
 						firedCounts[firing.Type]++
@@ -126,7 +134,8 @@ func TestEqualSeedsGiveEqualTraces(t *testing.T) {
 		for index := range traces {
 			scenario, err := plan.GenerateScenario(seed, 100)
 			require.NoError(t, err)
-			result, err := Run(scenario, Options{Trace: Trace{Output: &traces[index], Operator: int(seed % 4), HasQueries: true}})
+			result, err := Run(scenario,
+				Options{Trace: Trace{Output: &traces[index], Operator: int(seed % 4), HasQueries: true}})
 			fmt.Fprintln(&traces[index], err)
 			if result != nil {
 				fmt.Fprintln(&traces[index], result.Violations, result.MissedFirings)
@@ -138,14 +147,17 @@ func TestEqualSeedsGiveEqualTraces(t *testing.T) {
 	}
 }
 
-// The request bound is false for the upstream, which the checker takes for healthy, so firings are lost after the reorg.
+// The request bound is false for the upstream, which the checker takes for healthy, so firings are lost after the
+// reorg.
 func TestShrinkKeepsOnlyTheFaultThatCausesTheFailure(t *testing.T) {
-	scenario := parseScenario(t, `{slot_count: 40, request_bound: 1ms, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
+	scenario := parseScenario(t,
+		`{slot_count: 40, request_bound: 1ms, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
 		upstreams: {capacity: 2}, warmup: 60s, chain: {sync_committee_size: 4},
 		faults: [{kind: slow_disk, targets: [1], slot: 122, latency: 5ms, duration: 1s}, {kind: reorg, slot: 130, depth: 70},
 			{kind: kill, targets: [0, 2], slot: 150, duration: 1s}]}`)
 	shrunk := Shrink(scenario, "P5/not_fired")
 	if len(shrunk.Faults) != 1 || shrunk.Faults[0].Kind != plan.FaultReorg || shrunk.SlotCount > 15 {
-		t.Errorf("the result has %d slots and the faults %+v, expected at most 15 slots and the reorg", shrunk.SlotCount, shrunk.Faults)
+		t.Errorf("the result has %d slots and the faults %+v, expected at most 15 slots and the reorg",
+			shrunk.SlotCount, shrunk.Faults)
 	}
 }

@@ -50,7 +50,9 @@ type process struct {
 }
 
 func (o *operator) startProcess() {
-	p := &process{operator: o, requests: map[uint64]*call{}, streams: map[int]*call{}, notices: map[history.Notice]duty.Root{}}
+	p := &process{
+		operator: o, requests: map[uint64]*call{}, streams: map[int]*call{}, notices: map[history.Notice]duty.Root{},
+	}
 	o.process = p
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.recordAction(history.ProcessStarted, 0)
@@ -163,7 +165,8 @@ func (p *process) ObserveStep(_ core.Input, effects *core.Effects) {
 
 // ArmTimer implements actor.Driver.
 func (p *process) ArmTimer(delay time.Duration) {
-	if clocks := &p.plan.Scenario.Clocks; delay > clocks.EarlyWakeup && p.random.Float64() < clocks.EarlyWakeupProbability {
+	clocks := &p.plan.Scenario.Clocks
+	if delay > clocks.EarlyWakeup && p.random.Float64() < clocks.EarlyWakeupProbability {
 		delay -= clocks.EarlyWakeup
 	}
 	p.timerDeadline = p.host.Now().Monotonic + delay

@@ -83,11 +83,14 @@ func TestRequestsPerSteadyEpoch(t *testing.T) {
 			t.Parallel()
 			rates := measureRequests(t, parseScenario(t, `{first_slot: 192, warmup: 800s, slot_count: %d, queries: {rate: 0},
 				chain: {slot_duration: 12s, empty_slot_probability: 0.01, late_block_probability: 0.05, sync_committee_size: 4}, topology: {validator_count: 32, cluster_count: 1},
-				upstreams: {count: %d, per_operator: %[2]d, latency_p50: 150ms, latency_p99: 3s}}`, 32*epochCount, index+1), epochCount)
+				upstreams: {count: %d, per_operator: %[2]d, latency_p50: 150ms, latency_p99: 3s}}`, 32*epochCount, index+1),
+				epochCount)
 			require.NoError(t, errors.Join(
 				rates.checkSum("duty requests", 8, isDutyRequest),
 				rates.checkSum("all requests", maxTotal, func(requestKey) bool { return true }),
-				rates.checkSum("requests to the second of two upstreams", 4, func(key requestKey) bool { return index == 1 && key.upstream == 1 })))
+				rates.checkSum("requests to the second of two upstreams", 4, func(key requestKey) bool {
+					return index == 1 && key.upstream == 1
+				})))
 		})
 	}
 }
@@ -101,16 +104,22 @@ func TestSharedFallbackStaysBelowItsCapacity(t *testing.T) {
 		upstreams: {count: 2, per_operator: 2, same_order: true, latency_p50: 150ms, latency_p99: 3s, nodes: [{}, {capacity: {requests_per_second: %f, queue_length: 114}}]}}`,
 		processCount, processCount/4, capacity)
 	rates := measureRequests(t, scenario, (scenario.GetEndTime() - scenario.GetStartTime()).Seconds())
-	require.NoError(t, rates.checkSum("requests per second to the fallback", capacity/processCount, func(key requestKey) bool { return key.upstream == 1 }))
+	require.NoError(t,
+		rates.checkSum("requests per second to the fallback", capacity/processCount, func(key requestKey) bool {
+			return key.upstream == 1
+		}))
 }
 
 func TestReorgAtConstantLatencyCostsAboutOneRequestPerSet(t *testing.T) {
 	for _, latency := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(latency.String(), func(t *testing.T) {
 			t.Parallel()
-			scenario := loadPlan(t, "reorg_at_constant_latency", fmt.Sprintf("upstreams={latency_p50: %s, latency_p99: %[1]s}", latency))
+			scenario := loadPlan(t, "reorg_at_constant_latency",
+				fmt.Sprintf("upstreams={latency_p50: %s, latency_p99: %[1]s}", latency))
 			// The reorg changes the proposers and the attesters of two epochs.
-			require.NoError(t, measureRequests(t, scenario, 4).checkSum("requests per set", 1.25, func(key requestKey) bool { return key.kind == exchange.FetchDuties }))
+			require.NoError(t, measureRequests(t, scenario, 4).checkSum("requests per set", 1.25, func(key requestKey) bool {
+				return key.kind == exchange.FetchDuties
+			}))
 		})
 	}
 }
@@ -131,7 +140,8 @@ func TestGloasForkCostsOnePTCRequestAfterTheProposal(t *testing.T) {
 	earlyCount := countRequests(forkTime + s.plan.Scenario.Daemon.MaxDrift)
 	var err error
 	if count := countRequests(s.chain.GetDueTime(duty.PayloadAttester, 128)); earlyCount > 0 || count != 1 {
-		err = fmt.Errorf("%d requests precede the proposal and %d the payload attestation, expected 0 and 1", earlyCount, count)
+		err = fmt.Errorf("%d requests precede the proposal and %d the payload attestation, expected 0 and 1",
+			earlyCount, count)
 	}
 	require.NoError(t, err)
 }

@@ -108,11 +108,15 @@ func listSimplerScenarios(scenario *plan.Scenario) (candidates []*plan.Scenario)
 	addCandidate(chain.FuluEpoch > 0 || chain.GloasEpoch != duty.FarFutureEpoch, func(s *plan.Scenario) {
 		s.Chain.AltairEpoch, s.Chain.FuluEpoch, s.Chain.GloasEpoch = 0, 0, duty.FarFutureEpoch
 	})
-	addCandidate(chain.EmptySlotProbability+chain.LateBlockProbability > 0, func(s *plan.Scenario) { s.Chain.EmptySlotProbability, s.Chain.LateBlockProbability = 0, 0 })
+	addCandidate(chain.EmptySlotProbability+chain.LateBlockProbability > 0, func(s *plan.Scenario) {
+		s.Chain.EmptySlotProbability, s.Chain.LateBlockProbability = 0, 0
+	})
 	addCandidate(daemon.CommitLead > 0, func(s *plan.Scenario) { s.Daemon.CommitLead = 0 })
 	for index, node := range scenario.Upstreams.Nodes {
 		hasTraits := node.ClockOffset != 0 || node.ImportDelay != 0 || node.V1Only || len(node.MissingEndpoints) > 0
-		addCandidate(hasTraits, func(s *plan.Scenario) { s.Upstreams.Nodes[index] = beacontest.NodeConfig{MaxLatency: node.MaxLatency} })
+		addCandidate(hasTraits, func(s *plan.Scenario) {
+			s.Upstreams.Nodes[index] = beacontest.NodeConfig{MaxLatency: node.MaxLatency}
+		})
 	}
 	return candidates
 }

@@ -1,6 +1,7 @@
 // Package deterministic runs a plan in virtual time, on one goroutine. Each operator is the production actor with its
 // store and event log, and each upstream a beacontest.Node behind the production adapter. The package supplies time,
-// processes, disks and transport, records a history, and passes it to the checker. A run is a pure function of its plan.
+// processes, disks and transport, records a history, and passes it to the checker. A run is a pure function of its
+// plan.
 package deterministic
 
 import (

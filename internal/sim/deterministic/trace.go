@@ -73,7 +73,8 @@ func (s *simulation) traceGroundTruth() {
 			for _, head := range state.Heads {
 				description += s.formatHead(head) + "; "
 			}
-			return fmt.Sprintf("%sanswers %t, announces %t, optimistic %t", description, state.AnswersAll, state.AnnouncesAll, state.IsOptimistic), state.Until
+			return fmt.Sprintf("%sanswers %t, announces %t, optimistic %t",
+				description, state.AnswersAll, state.AnnouncesAll, state.IsOptimistic), state.Until
 		})
 	}
 }
@@ -89,7 +90,8 @@ func (s *simulation) traceChanges(name, previous string, describe func() (descri
 func (s *simulation) formatHead(head beacontest.Block) string {
 	epoch := s.chain.GetEpoch(s.chain.GetSlot(s.now))
 	return fmt.Sprintf("head %s R(%d)=%s R(%d)=%s", s.formatRoot(head.Root), max(epoch, 1)-1,
-		s.formatRoot(s.chain.GetBoundaryRoot(head, max(epoch, 1)-1)), epoch, s.formatRoot(s.chain.GetBoundaryRoot(head, epoch)))
+		s.formatRoot(s.chain.GetBoundaryRoot(head, max(epoch, 1)-1)), epoch,
+		s.formatRoot(s.chain.GetBoundaryRoot(head, epoch)))
 }
 
 func (p *process) traceRequest(request *exchange.Request) {
@@ -101,7 +103,8 @@ func (p *process) traceRequest(request *exchange.Request) {
 		if request.Kind == exchange.FetchHeaderByRoot {
 			description += " " + p.formatRoot(request.BlockRoot)
 		}
-		p.writeLine("  request #%d to u%d: %s, epoch %d, fallback %t", request.ID, request.Upstream, description, request.Epoch, request.IsFallback)
+		p.writeLine("  request #%d to u%d: %s, epoch %d, fallback %t",
+			request.ID, request.Upstream, description, request.Epoch, request.IsFallback)
 	}
 }
 
@@ -114,8 +117,10 @@ func (p *process) traceInput(input core.Input) {
 		if input.Kind == exchange.StreamOpened || input.Kind == exchange.StreamClosed {
 			p.writeLine("< u%d stream open %t, error %v", input.Upstream, input.Kind == exchange.StreamOpened, input.Err)
 		} else {
-			p.writeLine("< u%d event: block %s, slot %d, roots %s %s, chain_reorg %t, depth %d, optimistic %t", input.Upstream, p.formatRoot(input.Block), input.Slot,
-				p.formatRoot(input.PreviousRoot), p.formatRoot(input.CurrentRoot), input.Kind == exchange.ChainReorg, input.Depth, input.IsOptimistic)
+			p.writeLine("< u%d event: block %s, slot %d, roots %s %s, chain_reorg %t, depth %d, optimistic %t",
+				input.Upstream, p.formatRoot(input.Block), input.Slot,
+				p.formatRoot(input.PreviousRoot), p.formatRoot(input.CurrentRoot), input.Kind == exchange.ChainReorg, input.Depth,
+				input.IsOptimistic)
 		}
 	case exchange.Response:
 		p.writeLine("< response #%d: %s", input.RequestID, p.formatResponse(&input))
@@ -135,7 +140,8 @@ func (s *simulation) formatResponse(response *exchange.Response) string {
 		return fmt.Sprintf("header %s, parent %s, optimistic %t",
 			s.formatRoot(header.Block), s.formatRoot(header.Parent), header.IsOptimistic)
 	case response.Head != exchange.HeadHeader{}:
-		return fmt.Sprintf("head %s, slot %d, optimistic %t", s.formatRoot(response.Head.Block), response.Head.Slot, response.Head.IsOptimistic)
+		return fmt.Sprintf("head %s, slot %d, optimistic %t",
+			s.formatRoot(response.Head.Block), response.Head.Slot, response.Head.IsOptimistic)
 	}
 	return "ok"
 }
@@ -146,8 +152,10 @@ func (p *process) traceStatus() {
 		return
 	}
 	reading, trueTime := p.actor.ReadClock(), p.genesisTime.Add(p.now)
-	status := fmt.Sprintf("STATUS clock [%s, %s], confirmed %t; not ready: [%s]", reading.Earliest.Sub(trueTime).Round(10*time.Millisecond),
-		reading.Latest.Sub(trueTime).Round(10*time.Millisecond), reading.Confirmed, strings.Join(p.actor.GetStatus().NotReadyReasons, "; "))
+	status := fmt.Sprintf("STATUS clock [%s, %s], confirmed %t; not ready: [%s]",
+		reading.Earliest.Sub(trueTime).Round(10*time.Millisecond),
+		reading.Latest.Sub(trueTime).Round(10*time.Millisecond), reading.Confirmed,
+		strings.Join(p.actor.GetStatus().NotReadyReasons, "; "))
 	if status != p.tracedStatus {
 		p.tracedStatus = status
 		p.writeLine("%s", status)
@@ -160,13 +168,15 @@ func (c *component) traceEvent(s *subscriber, event *duty.Event) {
 	case event.Kind == duty.SlotEvent:
 		c.writeLine("> slot %d %s %s", event.Slot, event.Status, event.Reason)
 	default:
-		c.writeLine("> %s of slot %d %s %s %v under %s, verified %t", event.Type, event.Slot, event.Status, event.Reason, event.Validators, c.formatRoot(event.DependentRoot), event.Verified)
+		c.writeLine("> %s of slot %d %s %s %v under %s, verified %t", event.Type, event.Slot, event.Status, event.Reason,
+			event.Validators, c.formatRoot(event.DependentRoot), event.Verified)
 	}
 }
 
 func (c *component) traceQuery(query *history.Query) {
 	if c.trace.HasQueries && c.isTraced() {
-		c.writeLine("? %s of slot %d, validator %d: %s %s under %s", query.Type, query.Slot, query.Validator, query.Status, query.Reason, c.formatRoot(query.DependentRoot))
+		c.writeLine("? %s of slot %d, validator %d: %s %s under %s",
+			query.Type, query.Slot, query.Validator, query.Status, query.Reason, c.formatRoot(query.DependentRoot))
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
-// eventQueue is virtual true time since genesis and the actions that wait for it. Those of one instant run in FIFO order.
+// eventQueue is virtual true time since genesis and the actions that wait for it. Those of one instant run in FIFO
+// order.
 type eventQueue struct {
 	now time.Duration
 	// actions is sorted latest first. Most insertions are near its end, so they move few elements.

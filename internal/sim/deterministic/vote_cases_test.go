@@ -27,27 +27,44 @@ type voteCase struct {
 const deepReorg = "kind: reorg, slot: 140, offset: 1500ms, depth: 70"
 
 func formatFault(mode, targets string, slot int, parameters ...string) string {
-	return fmt.Sprintf("kind: upstream, mode: %s, targets: [%s], slot: %d, %s", mode, targets, slot, strings.Join(parameters, ", "))
+	return fmt.Sprintf("kind: upstream, mode: %s, targets: [%s], slot: %d, %s",
+		mode, targets, slot, strings.Join(parameters, ", "))
 }
 
 func listVoteCases(slotDuration time.Duration) []voteCase {
 	return []voteCase{
 		{"endpoints_lag_the_stream", 1, 0.05, []string{formatFault("old_branch", "0", 120, "delay: 300ms"), deepReorg}},
 		{"only_the_second_announces_a_reorg", 2, 0.05, []string{formatFault("stream_stalled", "0", 138), deepReorg}},
-		{"first_imports_a_reorg_late", 2, 0.05, []string{formatFault("lagging", "0", 120, "delay: 400ms"), "kind: reorg, slot: 140, offset: 100ms, depth: 70"}},
+		{
+			"first_imports_a_reorg_late", 2, 0.05,
+			[]string{formatFault("lagging", "0", 120, "delay: 400ms"), "kind: reorg, slot: 140, offset: 100ms, depth: 70"},
+		},
 		{"first_is_frozen_before_a_reorg", 2, 6, []string{formatFault("frozen", "0", 138), deepReorg}},
-		{"stream_is_buffered", 1, 3, []string{formatFault("stream_buffered", "0", 120), deepReorg, "kind: reorg, slot: 147, depth: 70", "kind: reorg, slot: 158, depth: 70"}},
+		{
+			"stream_is_buffered", 1, 3, []string{
+				formatFault("stream_buffered", "0", 120), deepReorg, "kind: reorg, slot: 147, depth: 70",
+				"kind: reorg, slot: 158, depth: 70",
+			},
+		},
 		{"balancer_has_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 2")}},
 		{"balancer_streams_from_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 1")}},
-		{"balancer_has_a_frozen_backend_while_an_epoch_starts_empty", 1, 0, []string{formatFault("frozen", "0", 150, "backend: 2"), "kind: sparse_blocks, slot: 160, duration: " + (6 * slotDuration).String()}},
+		{
+			"balancer_has_a_frozen_backend_while_an_epoch_starts_empty", 1, 0, []string{
+				formatFault("frozen", "0", 150, "backend: 2"),
+				"kind: sparse_blocks, slot: 160, duration: " + (6 * slotDuration).String(),
+			},
+		},
 		{"first_of_three_follows_a_fork", 3, 0, []string{formatFault("minority_fork", "0", 130)}},
 		{"majority_follows_an_optimistic_fork", 3, 0, []string{formatFault("optimistic_fork", "0, 1", 130)}},
 		{"first_lags_by_an_epoch_and_a_half", 2, 0, []string{formatFault("frozen", "0", 80)}},
 		{"reorg_happens_during_a_restart", 1, 0.05, []string{
-			fmt.Sprintf("kind: kill, targets: [0, 2], slot: 139, offset: %s, duration: 1200ms", slotDuration-100*time.Millisecond), "kind: reorg, slot: 139, offset: " + (slotDuration - 50*time.Millisecond).String() + ", depth: 70",
+			fmt.Sprintf("kind: kill, targets: [0, 2], slot: 139, offset: %s, duration: 1200ms",
+				slotDuration-100*time.Millisecond),
+			"kind: reorg, slot: 139, offset: " + (slotDuration - 50*time.Millisecond).String() + ", depth: 70",
 		}},
 		{"second_is_on_a_fork_after_an_outage", 2, 0, []string{
-			formatFault("minority_fork", "1", 125), formatFault("hang", "0", 135, "duration: 37s"), formatFault("hang", "1", 135, "duration: 36s"),
+			formatFault("minority_fork", "1", 125), formatFault("hang", "0", 135, "duration: 37s"),
+			formatFault("hang", "1", 135, "duration: 36s"),
 		}},
 	}
 }
@@ -65,21 +82,30 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 				// The proposals are fetched inside the first one's window, which a 2 s slot leaves too short for retries.
 				if strings.HasPrefix(test.name, "balancer_") && slotDuration == 2*time.Second && fuluEpoch > 0 {
 					// The backends are drawn, so any change of the requests decides anew. No other failure matches.
-					knownbug.ExpectIntermittentFailure(t, "first-proposal-before-fulu", `\.go:\d+: \{Operator:\d Type:proposer Slot:(128|160) .* is lost\nFAIL`)
+					knownbug.ExpectIntermittentFailure(t, "first-proposal-before-fulu",
+						`\.go:\d+: \{Operator:\d Type:proposer Slot:(128|160) .* is lost\nFAIL`)
 				}
-				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1, fulu_epoch: %d}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
+				scenario := parseScenario(
+					t,
+					`{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1, fulu_epoch: %d}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
 					upstreams: {count: %d, per_operator: %[3]d, same_order: true, latency_p50: 5ms, latency_p99: 30ms}, faults: [{%s}]}`,
-					slotDuration, fuluEpoch, test.upstreamCount, strings.Join(test.faults, "}, {"))
+					slotDuration,
+					fuluEpoch,
+					test.upstreamCount,
+					strings.Join(test.faults, "}, {"),
+				)
 				isTolerated := func(start, end time.Duration) bool {
 					return slices.ContainsFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
 						reorgTime := scenario.GetSlotStart(duty.Slot(fault.Slot)) + fault.Offset
-						return fault.Kind == plan.FaultReorg && reorgTime <= end && start < reorgTime+time.Duration(test.tolerance*float64(slotDuration))
+						return fault.Kind == plan.FaultReorg && reorgTime <= end &&
+							start < reorgTime+time.Duration(test.tolerance*float64(slotDuration))
 					})
 				}
 				var lossError error
 				runError := runChecked(scenario, checker.WithFiringObserver(func(firing checker.Firing) {
 					// A reorg can move an attestation that has fired. The aggregation stands for its set.
-					if !firing.IsFired && firing.Type != duty.Attester && lossError == nil && !isTolerated(scenario.GetSlotStart(firing.Slot), scenario.GetSlotStart(firing.Slot+1)) {
+					if !firing.IsFired && firing.Type != duty.Attester && lossError == nil &&
+						!isTolerated(scenario.GetSlotStart(firing.Slot), scenario.GetSlotStart(firing.Slot+1)) {
 						lossError = fmt.Errorf("%+v is lost", firing)
 					}
 				}))
@@ -98,8 +124,10 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 func (s *simulation) checkFiredRoots(isTolerated func(start, end time.Duration) bool) error {
 	for event := range s.listFirings {
 		canonicalRoot := s.chain.GetCanonicalRoot(event.Type, s.chain.GetEpoch(event.Slot), event.ReceivedAt)
-		if !event.DependentRoot.IsZero() && event.DependentRoot != canonicalRoot && !isTolerated(event.ReceivedAt, event.ReceivedAt) {
-			return fmt.Errorf("operator %d fired a %s duty under root %s in slot %s", event.Subscriber, event.Type, s.formatRoot(event.DependentRoot), s.formatTime(event.ReceivedAt))
+		if !event.DependentRoot.IsZero() && event.DependentRoot != canonicalRoot &&
+			!isTolerated(event.ReceivedAt, event.ReceivedAt) {
+			return fmt.Errorf("operator %d fired a %s duty under root %s in slot %s",
+				event.Subscriber, event.Type, s.formatRoot(event.DependentRoot), s.formatTime(event.ReceivedAt))
 		}
 	}
 	return nil

@@ -22,12 +22,15 @@ import (
 
 var (
 	voteSeedCount   = flag.Uint64("vote-seed-count", 16, "number of seeds for each property of the vote")
-	printsVotePlans = flag.Bool("print-vote-plans", false, "print each plan that breaks a property of the vote or does not converge")
+	printsVotePlans = flag.Bool("print-vote-plans", false,
+		"print each plan that breaks a property of the vote or does not converge")
 )
 
 // newVoteScenario returns a drawn scenario with a known chain, upstreamCount upstreams in one order, and only the
 // chain's faults. It also returns the drawn faults of upstreams, without their targets.
-func newVoteScenario(t *testing.T, seed uint64, upstreamCount int) (scenario *plan.Scenario, upstreamFaults []plan.FaultConfig) {
+func newVoteScenario(
+	t *testing.T, seed uint64, upstreamCount int,
+) (scenario *plan.Scenario, upstreamFaults []plan.FaultConfig) {
 	t.Helper()
 	scenario, err := plan.GeneratePrimaryScenario(seed/2*8+uint64(upstreamCount-1)*2+seed%2, 150)
 	require.NoError(t, err)
@@ -68,7 +71,9 @@ func compareFirings(t *testing.T, reference, scenario *plan.Scenario, firstSlot 
 	_, err := Run(reference, Options{Checker: []checker.Option{checker.WithFiringObserver(func(firing checker.Firing) {
 		epochStart := firing.Slot - firing.Slot%duty.Slot(scenario.Chain.SlotsPerEpoch)
 		if firing.IsRequired && firing.Slot >= firstSlot && (firing.Type != duty.Attester || epochStart >= firstSlot) {
-			missing[checker.Firing{Operator: firing.Operator, Type: firing.Type, Slot: firing.Slot, Validator: firing.Validator}] = true
+			missing[checker.Firing{
+				Operator: firing.Operator, Type: firing.Type, Slot: firing.Slot, Validator: firing.Validator,
+			}] = true
 		}
 	})}})
 	require.NoError(t, err)
@@ -85,7 +90,8 @@ func compareFirings(t *testing.T, reference, scenario *plan.Scenario, firstSlot 
 		lost := slices.SortedFunc(maps.Keys(missing), func(a, b checker.Firing) int {
 			return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Operator, b.Operator), cmp.Compare(a.Type, b.Type))
 		})
-		return fmt.Errorf("%s: %d of %d required firings are lost in slots %d to %d, first operator %d's %s duty", scenario.Name,
+		return fmt.Errorf("%s: %d of %d required firings are lost in slots %d to %d, first operator %d's %s duty",
+			scenario.Name,
 			len(lost), requiredCount, lost[0].Slot, lost[len(lost)-1].Slot, lost[0].Operator, lost[0].Type)
 	}
 	return checkOutcome(&Outcome{scenario, result, err})
@@ -103,7 +109,8 @@ func requireEqualFirings(t *testing.T, reference, scenario *plan.Scenario, first
 // listFirings yields the fired events of the primary subscribers, whose indices are those of their operators.
 func (s *simulation) listFirings(yield func(*history.Event) bool) {
 	_ = s.history.ReadRecords(func(record history.Record) error { // The only error is the one below.
-		if event, isEvent := record.(*history.Event); isEvent && event.Status == duty.Fired && event.Subscriber < len(s.operators) && !yield(event) {
+		event, isEvent := record.(*history.Event)
+		if isEvent && event.Status == duty.Fired && event.Subscriber < len(s.operators) && !yield(event) {
 			return io.EOF
 		}
 		return nil
@@ -111,7 +118,11 @@ func (s *simulation) listFirings(yield func(*history.Event) bool) {
 }
 
 // checkVoteProperty runs one subtest per seed. knownBugs names the open bug of each seed that loses firings.
-func checkVoteProperty(t *testing.T, knownBugs map[uint64]string, buildScenarios func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario)) {
+func checkVoteProperty(
+	t *testing.T,
+	knownBugs map[uint64]string,
+	buildScenarios func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario),
+) {
 	t.Parallel()
 	for seed := range *voteSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -126,35 +137,40 @@ func checkVoteProperty(t *testing.T, knownBugs map[uint64]string, buildScenarios
 }
 
 func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
-	checkVoteProperty(t, map[uint64]string{6: "fork-beside-empty-slots"}, func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
-		scenario, faults := newVoteScenario(t, seed, 2)
-		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[0])
-		addFaults(scenario, 1, faults...)
-		return reference, scenario
-	})
+	checkVoteProperty(t, map[uint64]string{6: "fork-beside-empty-slots"},
+		func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
+			scenario, faults := newVoteScenario(t, seed, 2)
+			reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[0])
+			addFaults(scenario, 1, faults...)
+			return reference, scenario
+		})
 }
 
-// In the references below, a latency fault of 1 ms selects the settling time that applies while an upstream has a fault.
+// In the references below, a latency fault of 1 ms selects the settling time that applies while an upstream has a
+// fault.
 
 func TestOneHealthyUpstreamIsEnough(t *testing.T) {
-	checkVoteProperty(t, map[uint64]string{6: "late-import-of-a-last-block"}, func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
-		scenario.FirstSlot = max(scenario.FirstSlot, 32)
-		healthy := random.IntN(scenario.Upstreams.Count)
-		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
-		addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
-		faults := []plan.FaultConfig{
-			newUpstreamFault(beacontest.FaultCutOff, 0), newUpstreamFault(beacontest.FaultHang, 0), newUpstreamFault(beacontest.FaultOptimisticFork, 0),
-			newUpstreamFault(beacontest.FaultOtherChain, 0), newUpstreamFault(beacontest.FaultLagging, 16*scenario.Chain.SlotDuration),
-		}
-		for upstream := range scenario.Upstreams.Count {
-			if upstream != healthy {
-				addFaults(scenario, upstream, faults[random.IntN(len(faults))])
+	checkVoteProperty(t, map[uint64]string{6: "late-import-of-a-last-block"},
+		func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
+			scenario.FirstSlot = max(scenario.FirstSlot, 32)
+			healthy := random.IntN(scenario.Upstreams.Count)
+			reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
+			addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
+			faults := []plan.FaultConfig{
+				newUpstreamFault(beacontest.FaultCutOff, 0), newUpstreamFault(beacontest.FaultHang, 0),
+				newUpstreamFault(beacontest.FaultOptimisticFork, 0),
+				newUpstreamFault(beacontest.FaultOtherChain, 0),
+				newUpstreamFault(beacontest.FaultLagging, 16*scenario.Chain.SlotDuration),
 			}
-		}
-		return reference, scenario
-	})
+			for upstream := range scenario.Upstreams.Count {
+				if upstream != healthy {
+					addFaults(scenario, upstream, faults[random.IntN(len(faults))])
+				}
+			}
+			return reference, scenario
+		})
 }
 
 func TestHealthyMajorityOverridesAnyMinority(t *testing.T) {

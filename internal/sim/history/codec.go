@@ -15,7 +15,8 @@ import (
 // recordKinds has one record of each type. A type's index is its kind in a file. A change of this list, or of a
 // record's fields, needs a new formatSignature.
 var recordKinds = [...]Record{
-	&Event{}, &StoreRead{}, &Stored{}, &Query{}, &Process{}, &Fault{}, &Resources{}, &UpstreamRequests{}, &Lateness{}, &ClockOffset{}, &Notice{}, &Subscription{},
+	&Event{}, &StoreRead{}, &Stored{}, &Query{}, &Process{}, &Fault{}, &Resources{}, &UpstreamRequests{}, &Lateness{},
+	&ClockOffset{}, &Notice{}, &Subscription{},
 	&Readiness{},
 }
 
@@ -71,7 +72,9 @@ func appendFields(fields []reflect.Value, parent reflect.Value) []reflect.Value 
 }
 
 func (b *block) appendRecord(record Record) {
-	kind := slices.IndexFunc(recordKinds[:], func(other Record) bool { return reflect.TypeOf(other) == reflect.TypeOf(record) })
+	kind := slices.IndexFunc(recordKinds[:], func(other Record) bool {
+		return reflect.TypeOf(other) == reflect.TypeOf(record)
+	})
 	fields := appendFields(make([]reflect.Value, 0, 16), reflect.ValueOf(record).Elem())
 	if b.Kinds = append(b.Kinds, byte(kind)); b.Columns[kind] == nil {
 		b.Columns[kind] = make([]column, len(fields))

@@ -68,12 +68,15 @@ func Load(directories ...string) (*History, Manifest, error) {
 	loaded := &History{GenesisTime: first.Manifest.GenesisTime, IsUpgrade: first.Manifest.IsUpgrade}
 	for index, file := range files {
 		manifest := file.Manifest
-		if manifest.Scenario != first.Manifest.Scenario || manifest.Seed != first.Manifest.Seed || !manifest.GenesisTime.Equal(loaded.GenesisTime) {
-			return nil, Manifest{}, fmt.Errorf("%s and %s belong to different runs: the scenario, seed or genesis time differs", first.Path, file.Path)
+		if manifest.Scenario != first.Manifest.Scenario || manifest.Seed != first.Manifest.Seed ||
+			!manifest.GenesisTime.Equal(loaded.GenesisTime) {
+			return nil, Manifest{}, fmt.Errorf("%s and %s belong to different runs: the scenario, seed or genesis time differs",
+				first.Path, file.Path)
 		}
 		for _, earlier := range files[:index] {
 			if earlier.Manifest.Shard == manifest.Shard && earlier.Manifest.StartedAt == manifest.StartedAt {
-				return nil, Manifest{}, fmt.Errorf("%s and %s are copies of one history of shard %q", earlier.Path, file.Path, manifest.Shard)
+				return nil, Manifest{}, fmt.Errorf("%s and %s are copies of one history of shard %q",
+					earlier.Path, file.Path, manifest.Shard)
 			}
 		}
 		if manifest.IsGateway {

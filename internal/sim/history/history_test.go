@@ -24,13 +24,17 @@ func newSampleRecords(index int) []Record {
 	at := time.Duration(index-1) * 1234567 * time.Microsecond
 	outcome := Outcome{
 		Slot: duty.Slot(100 - index), Type: duty.Aggregator, Status: duty.Missed, Reason: duty.ReasonDeadline, Voided: true,
-		DependentRoot: duty.Root{31: byte(index % 2)}, Validators: []duty.ValidatorIndex{9, 1 << 63, 3}[:index%4], Digest: 1<<32 - 1, NodeFiredAt: at,
+		DependentRoot: duty.Root{31: byte(index % 2)}, Validators: []duty.ValidatorIndex{9, 1 << 63, 3}[:index%4],
+		Digest: 1<<32 - 1, NodeFiredAt: at,
 	}
 	return []Record{
 		&Event{index, at, duty.DutyEvent, duty.EventID{Slot: 7, Incarnation: 1 << 63, Sequence: 2}, outcome},
 		&StoreRead{index, at, 5}, &Subscription{index, 3, 1<<64 - 1}, &Readiness{index, at, at, true},
 		&Stored{index, at, duty.EventID{Slot: 3, Incarnation: 1 << 63, Sequence: 2}, outcome},
-		&Query{index, duty.Attester, 8, 77, true, false, at, at + time.Millisecond, at + time.Second, fmt.Sprint("error ", index), duty.Unresolved, duty.ReasonReorg, duty.Root{1}, 42},
+		&Query{
+			index, duty.Attester, 8, 77, true, false, at, at + time.Millisecond, at + time.Second, fmt.Sprint("error ", index),
+			duty.Unresolved, duty.ReasonReorg, duty.Root{1}, 42,
+		},
 		&Process{index, at, ProcessExited, -1},
 		&Fault{index, 3, at, true}, &Notice{2, 1, at, 7, duty.Root{9}, true},
 		&Resources{index, at, time.Second, 1, 2, 3, 4, 5},
@@ -44,7 +48,9 @@ func newSampleRecords(index int) []Record {
 func writeFile(t *testing.T, write func(*Writer)) File {
 	t.Helper()
 	directory := t.TempDir()
-	manifest := Manifest{Scenario: "name: test", Seed: 1<<64 - 1, GenesisTime: time.Unix(1e9, 0).UTC(), Shard: "a/b", StartedAt: 3}
+	manifest := Manifest{
+		Scenario: "name: test", Seed: 1<<64 - 1, GenesisTime: time.Unix(1e9, 0).UTC(), Shard: "a/b", StartedAt: 3,
+	}
 	writer, err := Create(directory, manifest)
 	require.NoError(t, err)
 	write(writer)
@@ -97,7 +103,8 @@ func TestTruncatedFileYieldsPrefix(t *testing.T) {
 				require.NoError(t, os.WriteFile(file.Path, slices.Concat(content[:size], tail), 0o600))
 				actual, err := formatRecords(file)
 				if !slices.Equal(actual, expected[:len(actual)]) || len(actual) < len(expected) && !errors.Is(err, ErrTruncated) {
-					t.Fatalf("size %d, %d trailing zeros: read %q, %v; expected a prefix and ErrTruncated", size, len(tail), actual, err)
+					t.Fatalf("size %d, %d trailing zeros: read %q, %v; expected a prefix and ErrTruncated",
+						size, len(tail), actual, err)
 				}
 				prefixLengths[len(actual)] = true
 			}

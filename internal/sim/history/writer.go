@@ -36,7 +36,8 @@ type Writer struct {
 
 // Create starts a history file with a new name in directory, so a restarted shard keeps its earlier files.
 func Create(directory string, manifest Manifest) (*Writer, error) {
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
 	if err != nil {
 		return nil, fmt.Errorf("create compressor: %w", err)
 	}
@@ -44,7 +45,10 @@ func Create(directory string, manifest Manifest) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
-	w := &Writer{block: newBlock(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor), closing: make(chan struct{})}
+	w := &Writer{
+		block: newBlock(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor),
+		closing: make(chan struct{}),
+	}
 	compressor.Reset(file)
 	w.err = cmp.Or(w.encoder.Encode(formatSignature), w.encoder.Encode(manifest), compressor.Close())
 	compressor.Reset(file)

@@ -52,7 +52,8 @@ func encodeResponse(request *packet, receiveTime, transmitTime time.Time, behavi
 	}
 	copy(response[referenceIDOffset:referenceTimeOffset], referenceID)
 	response[precisionOffset] = precisionMicrosecond
-	binary.BigEndian.PutUint32(response[rootDispersionOffset:], uint32(math.Ceil(behavior.RootDispersion.Seconds()*(1<<16))))
+	binary.BigEndian.PutUint32(response[rootDispersionOffset:],
+		uint32(math.Ceil(behavior.RootDispersion.Seconds()*(1<<16))))
 	copy(response[originTimeOffset:receiveTimeOffset], request[transmitTimeOffset:])
 	if behavior.KissCode != "" {
 		return response // RFC 5905, section 7.4, leaves the other timestamps undefined.

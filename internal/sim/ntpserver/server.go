@@ -100,7 +100,9 @@ func (s *Server) serveRequests(ctx context.Context, random *rand.Rand) {
 
 // sendResponse waits for both delays at once. Any excess of the wait is reported as the server's processing time,
 // so that the client measures the configured delays.
-func (s *Server) sendResponse(ctx context.Context, request *packet, client net.Addr, arrivedAt time.Time, behavior *Behavior) {
+func (s *Server) sendResponse(
+	ctx context.Context, request *packet, client net.Addr, arrivedAt time.Time, behavior *Behavior,
+) {
 	select {
 	case <-ctx.Done():
 		return

@@ -17,7 +17,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestServerIgnoresInvalidPacketsAndServesTheInjectedTime(t *testing.T) {
 	trueTime := time.Unix(1_800_000_000, 250e6)
-	server, err := ntpserver.Start(ntpserver.Config{Now: func() time.Time { return trueTime }, Behavior: ntpserver.Behavior{Error: time.Hour}})
+	server, err := ntpserver.Start(ntpserver.Config{
+		Now: func() time.Time { return trueTime }, Behavior: ntpserver.Behavior{Error: time.Hour},
+	})
 	require.NoError(t, err)
 	defer server.Close()
 	address := strings.TrimPrefix(server.GetURL(), "ntp://")
@@ -31,7 +33,9 @@ func TestServerIgnoresInvalidPacketsAndServesTheInjectedTime(t *testing.T) {
 	}
 	response, err := ntp.Query(address)
 	require.NoError(t, err)
-	if err := response.Validate(); err != nil || response.Timestamps.ServerXmit.Sub(trueTime) != time.Hour || server.GetRequestCount() != 1 {
-		t.Fatalf("response %+v (%v) after %d requests, expected an error of 1h after 1", response, err, server.GetRequestCount())
+	if err := response.Validate(); err != nil || response.Timestamps.ServerXmit.Sub(trueTime) != time.Hour ||
+		server.GetRequestCount() != 1 {
+		t.Fatalf("response %+v (%v) after %d requests, expected an error of 1h after 1",
+			response, err, server.GetRequestCount())
 	}
 }

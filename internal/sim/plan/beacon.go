@@ -13,9 +13,14 @@ import (
 // NewChainConfig returns the plan's chain, with its faults, for a run with the given genesis time.
 func (p *Plan) NewChainConfig(genesisTime time.Time) beacontest.ChainConfig {
 	config := p.Scenario.Chain
-	config.Seed, config.GenesisTime, config.ValidatorCount = p.Scenario.Seed, genesisTime, uint64(p.Scenario.Topology.ValidatorCount)
+	config.Seed, config.GenesisTime, config.ValidatorCount = p.Scenario.Seed, genesisTime, uint64(
+		p.Scenario.Topology.ValidatorCount,
+	)
 	for _, fault := range p.ListFaults(TargetChain, 0) {
-		period := beacontest.Period{StartSlot: p.Scenario.GetSlotAt(fault.Start), EndSlot: p.Scenario.GetSlotAt(fault.End-1) + 1, BlockInterval: fault.BlockInterval}
+		period := beacontest.Period{
+			StartSlot: p.Scenario.GetSlotAt(fault.Start), EndSlot: p.Scenario.GetSlotAt(fault.End-1) + 1,
+			BlockInterval: fault.BlockInterval,
+		}
 		switch fault.Kind {
 		case FaultUnjustified:
 			period.BlockInterval, period.Unjustified = 1, true
@@ -23,7 +28,9 @@ func (p *Plan) NewChainConfig(genesisTime time.Time) beacontest.ChainConfig {
 		case FaultSparseBlocks:
 			config.Periods = append(config.Periods, period)
 		default:
-			config.Reorgs = append(config.Reorgs, beacontest.Reorg{At: fault.Start, Depth: fault.Depth, LowerHead: fault.LowerHead, Revert: fault.Kind == FaultRevert})
+			config.Reorgs = append(config.Reorgs, beacontest.Reorg{
+				At: fault.Start, Depth: fault.Depth, LowerHead: fault.LowerHead, Revert: fault.Kind == FaultRevert,
+			})
 		}
 	}
 	return config

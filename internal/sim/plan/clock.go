@@ -30,7 +30,8 @@ func (p *Plan) GetClockErrorParts(operator int, sinceGenesis time.Duration) Cloc
 		if fault.Kind == FaultClockStep && fault.IsActive(sinceGenesis) {
 			parts.Step += fault.Step
 		} else if fault.Kind == FaultClockSlew && sinceGenesis > fault.Start {
-			parts.Slew += time.Duration(float64(fault.Step) * min(1, float64(sinceGenesis-fault.Start)/float64(fault.End-fault.Start)))
+			parts.Slew += time.Duration(float64(fault.Step) * min(1,
+				float64(sinceGenesis-fault.Start)/float64(fault.End-fault.Start)))
 		}
 	}
 	return parts
@@ -69,6 +70,7 @@ func (p *Plan) drawClock(random *rand.Rand, fixedErrors []time.Duration, index i
 	}
 	runDuration := p.Scenario.GetEndTime() - p.Scenario.GetLaunchTime()
 	maxChange := Clock{RatePPM: config.MaxRatePPM}.GetErrorAfter(runDuration)
-	change := drawDuration(random, max(-maxChange, -config.MaxError-initialError), min(maxChange, config.MaxError-initialError))
+	change := drawDuration(random, max(-maxChange, -config.MaxError-initialError),
+		min(maxChange, config.MaxError-initialError))
 	return Clock{Error: initialError, RatePPM: float64(change) / float64(runDuration) * 1e6}
 }

@@ -23,7 +23,8 @@ func (p *Plan) expandFaults(random *rand.Rand) error {
 	for _, isReorgPass := range []bool{true, false} {
 		for index, config := range p.Scenario.Faults {
 			if (config.Kind == FaultReorg) == isReorgPass && !p.addTimedFault(random, config) {
-				return fmt.Errorf("faults[%d]: trigger %q does not occur between slot %d and the end of the run", index, config.Trigger, config.Slot)
+				return fmt.Errorf("faults[%d]: trigger %q does not occur between slot %d and the end of the run",
+					index, config.Trigger, config.Slot)
 			}
 		}
 		for _, config := range p.Scenario.RandomFaults {
@@ -91,7 +92,10 @@ func (p *Plan) findTriggerTime(random *rand.Rand, trigger Trigger, fault Fault) 
 		return p.findDueTime(trigger, operator, fault.Start) + drawDuration(random, 0, maxTriggerJitter)
 	case TriggerRefetch:
 		reorgTime := p.Scenario.GetEndTime()
-		if index := slices.IndexFunc(p.Faults, func(reorg Fault) bool { return reorg.Kind == FaultReorg && reorg.Start >= fault.Start }); index >= 0 {
+		index := slices.IndexFunc(p.Faults, func(reorg Fault) bool {
+			return reorg.Kind == FaultReorg && reorg.Start >= fault.Start
+		})
+		if index >= 0 {
 			reorgTime = p.Faults[index].Start
 		}
 		return reorgTime + drawDuration(random, 0, p.Scenario.Upstreams.LatencyP50+maxTriggerJitter)
@@ -153,7 +157,9 @@ func (p *Plan) addRandomFaults(random *rand.Rand, config RandomFaultConfig, mode
 }
 
 // drawFault selects a duration, and a target that has no other fault within one slot of the new one.
-func (p *Plan) drawFault(random *rand.Rand, config RandomFaultConfig, kind FaultKind, notBefore time.Duration) (Fault, bool) {
+func (p *Plan) drawFault(
+	random *rand.Rand, config RandomFaultConfig, kind FaultKind, notBefore time.Duration,
+) (Fault, bool) {
 	if kind == FaultReorg {
 		fault := Fault{Kind: kind, Start: notBefore, End: notBefore}
 		return fault, !p.hasAdjacentFault(fault, 0)

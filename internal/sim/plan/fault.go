@@ -20,37 +20,67 @@ type FaultKind string
 
 // The fault kinds. The first seven stop the process at Fault.Start, change its disk then, and restart it at Fault.End.
 var (
-	FaultKill      = TargetOperator.defineFault("kill", Traits{StopsProcess: true})                                                 // SIGKILL
-	FaultTerminate = TargetOperator.defineFault("terminate", Traits{StopsProcess: true})                                            // SIGTERM, with the exit time measured
-	FaultWipe      = TargetOperator.defineFault("wipe", Traits{StopsProcess: true, LosesData: true})                                // SIGKILL; the data directory is deleted
-	FaultRestore   = TargetOperator.defineFault("restore", Traits{StopsProcess: true, LosesData: true, requiredKeys: "backup_age"}) // SIGKILL; the data directory is replaced by a copy BackupAge old
-	FaultReboot    = TargetOperator.defineFault("reboot", Traits{StopsProcess: true, LosesMarker: true})                            // power loss: the runtime directory, and so the marker, is deleted
-	FaultCorrupt   = TargetOperator.defineFault("corrupt", Traits{StopsProcess: true, LosesData: true})                             // SIGKILL; one bit of each stored file is inverted
-	FaultStandby   = TargetOperator.defineFault("standby", Traits{StopsProcess: true})                                              // SIGKILL; until the end, a process on a new host with an empty disk replaces it
+	FaultKill = TargetOperator.defineFault("kill",
+		Traits{StopsProcess: true}) // SIGKILL
+	FaultTerminate = TargetOperator.defineFault("terminate",
+		Traits{StopsProcess: true}) // SIGTERM, with the exit time measured
+	FaultWipe = TargetOperator.defineFault("wipe",
+		Traits{StopsProcess: true, LosesData: true}) // SIGKILL; the data directory is deleted
+	FaultRestore = TargetOperator.defineFault("restore", Traits{
+		StopsProcess: true, LosesData: true, requiredKeys: "backup_age",
+	}) // SIGKILL; the data directory is replaced by a copy BackupAge old
+	FaultReboot = TargetOperator.defineFault("reboot",
+		Traits{StopsProcess: true, LosesMarker: true}) // power loss: the runtime directory, and so the marker, is deleted
+	FaultCorrupt = TargetOperator.defineFault("corrupt",
+		Traits{StopsProcess: true, LosesData: true}) // SIGKILL; one bit of each stored file is inverted
+	FaultStandby = TargetOperator.defineFault("standby",
+		Traits{StopsProcess: true}) // SIGKILL; until the end, a process on a new host with an empty disk replaces it
 
-	FaultPause            = TargetOperator.defineFault("pause", Traits{PausesProcess: true})                      // SIGSTOP, then SIGCONT
-	FaultSuspend          = TargetOperator.defineFault("suspend", Traits{PausesProcess: true})                    // a pause that also stops the monotonic clock
-	FaultSlowDisk         = TargetOperator.defineFault("slow_disk", Traits{requiredKeys: "latency"})              // each sync takes Latency longer
-	FaultStalledDisk      = TargetOperator.defineFault("stalled_disk", Traits{BlocksSync: true})                  // syncs block
-	FaultFullDisk         = TargetOperator.defineFault("full_disk", Traits{BlocksSync: true})                     // writes fail with ENOSPC
-	FaultFailingSync      = TargetOperator.defineFault("failing_sync", Traits{BlocksSync: true})                  // most syncs fail with EIO
-	FaultReadError        = TargetOperator.defineFault("read_error", Traits{BlocksSync: true})                    // reads of the data directory fail with EIO
-	FaultLoseMarker       = TargetOperator.defineFault("lose_marker", Traits{IsInstant: true, LosesMarker: true}) // the runtime directory is deleted under the running process
-	FaultRemoveValidators = TargetOperator.defineFault("remove_validators", Traits{requiredKeys: "validators"})   // a reload removes Validators, and one at the end adds them
-	FaultClockStep        = TargetOperator.defineFault("clock_step", Traits{requiredKeys: "step"})                // the wall clock steps by Step, and back at the end
-	FaultClockSlew        = TargetOperator.defineFault("clock_slew", Traits{requiredKeys: "step"})                // a time daemon slews the clock by Step in all, which then stays
-	FaultPartition        = TargetOperator.defineFault("partition", Traits{})                                     // external only: no traffic to or from other machines
+	FaultPause = TargetOperator.defineFault("pause",
+		Traits{PausesProcess: true}) // SIGSTOP, then SIGCONT
+	FaultSuspend = TargetOperator.defineFault("suspend",
+		Traits{PausesProcess: true}) // a pause that also stops the monotonic clock
+	FaultSlowDisk = TargetOperator.defineFault("slow_disk",
+		Traits{requiredKeys: "latency"}) // each sync takes Latency longer
+	FaultStalledDisk = TargetOperator.defineFault("stalled_disk",
+		Traits{BlocksSync: true}) // syncs block
+	FaultFullDisk = TargetOperator.defineFault("full_disk",
+		Traits{BlocksSync: true}) // writes fail with ENOSPC
+	FaultFailingSync = TargetOperator.defineFault("failing_sync",
+		Traits{BlocksSync: true}) // most syncs fail with EIO
+	FaultReadError = TargetOperator.defineFault("read_error",
+		Traits{BlocksSync: true}) // reads of the data directory fail with EIO
+	FaultLoseMarker = TargetOperator.defineFault("lose_marker",
+		Traits{IsInstant: true, LosesMarker: true}) // the runtime directory is deleted under the running process
+	FaultRemoveValidators = TargetOperator.defineFault("remove_validators",
+		Traits{requiredKeys: "validators"}) // a reload removes Validators, and one at the end adds them
+	FaultClockStep = TargetOperator.defineFault("clock_step",
+		Traits{requiredKeys: "step"}) // the wall clock steps by Step, and back at the end
+	FaultClockSlew = TargetOperator.defineFault("clock_slew",
+		Traits{requiredKeys: "step"}) // a time daemon slews the clock by Step in all, which then stays
+	FaultPartition = TargetOperator.defineFault("partition",
+		Traits{}) // external only: no traffic to or from other machines
 
-	FaultUpstream     = TargetUpstream.defineFault("upstream", Traits{requiredKeys: "mode", optionalKeys: "endpoint backend status_code depth probability delay step rate"}) // the upstream behaves as Mode says
-	FaultUpstreamDown = TargetUpstream.defineFault("upstream_down", Traits{})                                                                                                // the upstream process is killed, and restarted at the end
+	FaultUpstream = TargetUpstream.defineFault("upstream", Traits{
+		requiredKeys: "mode", optionalKeys: "endpoint backend status_code depth probability delay step rate",
+	}) // the upstream behaves as Mode says
+	FaultUpstreamDown = TargetUpstream.defineFault("upstream_down",
+		Traits{}) // the upstream process is killed, and restarted at the end
 
-	FaultTimeServerError = TargetTimeServer.defineFault("time_server_error", Traits{requiredKeys: "step"}) // Step is added to the server's error
-	FaultTimeServerDown  = TargetTimeServer.defineFault("time_server_down", Traits{})                      // the server drops every request
+	FaultTimeServerError = TargetTimeServer.defineFault("time_server_error",
+		Traits{requiredKeys: "step"}) // Step is added to the server's error
+	FaultTimeServerDown = TargetTimeServer.defineFault("time_server_down",
+		Traits{}) // the server drops every request
 
-	FaultReorg        = TargetChain.defineFault("reorg", Traits{IsInstant: true, requiredKeys: "depth", optionalKeys: "lower_head"}) // the chain replaces the blocks of the last Depth slots
-	FaultRevert       = TargetChain.defineFault("revert", Traits{IsInstant: true})                                                   // the chain returns to the branch that the previous reorg orphaned
-	FaultSparseBlocks = TargetChain.defineFault("sparse_blocks", Traits{optionalKeys: "block_interval"})                             // only every BlockInterval-th slot has a canonical block; 0 means none
-	FaultUnjustified  = TargetChain.defineFault("unjustified", Traits{})                                                             // the epochs are never justified
+	FaultReorg = TargetChain.defineFault("reorg", Traits{
+		IsInstant: true, requiredKeys: "depth", optionalKeys: "lower_head",
+	}) // the chain replaces the blocks of the last Depth slots
+	FaultRevert = TargetChain.defineFault("revert",
+		Traits{IsInstant: true}) // the chain returns to the branch that the previous reorg orphaned
+	FaultSparseBlocks = TargetChain.defineFault("sparse_blocks",
+		Traits{optionalKeys: "block_interval"}) // only every BlockInterval-th slot has a canonical block; 0 means none
+	FaultUnjustified = TargetChain.defineFault("unjustified",
+		Traits{}) // the epochs are never justified
 )
 
 // TargetClass is the kind of component that a fault's Targets index.
@@ -204,12 +234,16 @@ func (f Faults) ListStarted(sinceGenesis time.Duration) Faults {
 
 // IsProcessDown reports whether neither the operator's own host nor a standby runs a process during the faults.
 func (f Faults) IsProcessDown() bool {
-	return slices.ContainsFunc(f, func(fault Fault) bool { return fault.Kind.GetTraits().StopsProcess && fault.Kind != FaultStandby })
+	return slices.ContainsFunc(f, func(fault Fault) bool {
+		return fault.Kind.GetTraits().StopsProcess && fault.Kind != FaultStandby
+	})
 }
 
 // CanLoseStore reports whether a data directory can lack a readable store after the faults.
 func (f Faults) CanLoseStore() bool {
-	return slices.ContainsFunc(f, func(fault Fault) bool { return fault.Kind.GetTraits().LosesData || fault.Kind == FaultStandby })
+	return slices.ContainsFunc(f, func(fault Fault) bool {
+		return fault.Kind.GetTraits().LosesData || fault.Kind == FaultStandby
+	})
 }
 
 // SumSyncLatency returns the time that the faults add to each sync.

@@ -60,19 +60,25 @@ func generatePlan(seed, slotCount uint64) (*Plan, error) {
 func (s *Scenario) drawChain(random *rand.Rand) {
 	chain := &s.Chain
 	chain.SlotsPerEpoch = drawElement[uint64](random, 8, 16, 32, 32)
-	chain.EpochsPerSyncPeriod, chain.SyncCommitteeSize, chain.PayloadCommitteeSize = 4, drawElement[uint64](random, 1, 3), 1
-	chain.EmptySlotProbability, chain.LateBlockProbability = drawElement(random, 0, 0.03, 0.03, 0.5), drawElement(random, 0, 0.05, 0.05, 0.5)
+	chain.EpochsPerSyncPeriod, chain.SyncCommitteeSize, chain.PayloadCommitteeSize = 4, drawElement[uint64](random, 1,
+		3), 1
+	chain.EmptySlotProbability, chain.LateBlockProbability = drawElement(random, 0, 0.03, 0.03, 0.5), drawElement(random,
+		0, 0.05, 0.05, 0.5)
 	epoch := drawElement[duty.Epoch](random, 0, 3, 3, 500_000)
-	s.FirstSlot, s.Warmup = uint64(epoch)*chain.SlotsPerEpoch+2+random.Uint64N(chain.SlotsPerEpoch), drawElement(random, time.Second, 2*chain.SlotDuration)
+	s.FirstSlot, s.Warmup = uint64(epoch)*chain.SlotsPerEpoch+2+random.Uint64N(chain.SlotsPerEpoch), drawElement(random,
+		time.Second, 2*chain.SlotDuration)
 
 	drawEpochCount := func() duty.Epoch { return duty.Epoch(random.Uint64N(s.SlotCount/chain.SlotsPerEpoch + 1)) }
 	chain.AltairEpoch = drawElement(random, 0, 0, 0, epoch+drawEpochCount()/4)
 	chain.FuluEpoch = max(chain.AltairEpoch, drawElement(random, 0, 0, epoch+drawEpochCount()))
-	chain.GloasEpoch = drawElement(random, duty.FarFutureEpoch, chain.FuluEpoch, max(chain.FuluEpoch, epoch+drawEpochCount()))
+	chain.GloasEpoch = drawElement(random, duty.FarFutureEpoch, chain.FuluEpoch,
+		max(chain.FuluEpoch, epoch+drawEpochCount()))
 	depositEpoch := epoch + drawEpochCount()/2
 	chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{
-		0:                           {ExitEpoch: epoch + drawEpochCount()},
-		generatedValidatorCount - 1: {DepositEpoch: depositEpoch, ActivationEpoch: depositEpoch + activationLeadEpochs, ExitEpoch: duty.FarFutureEpoch},
+		0: {ExitEpoch: epoch + drawEpochCount()},
+		generatedValidatorCount - 1: {
+			DepositEpoch: depositEpoch, ActivationEpoch: depositEpoch + activationLeadEpochs, ExitEpoch: duty.FarFutureEpoch,
+		},
 	}
 }
 
@@ -86,23 +92,28 @@ func (s *Scenario) drawUpstreams(random *rand.Rand, count int) {
 	for range count {
 		s.Upstreams.Nodes = append(s.Upstreams.Nodes, beacontest.NodeConfig{
 			ClockOffset: drawExtremeDuration(random, -s.Clocks.MaxError, s.Clocks.MaxError).Truncate(time.Millisecond),
-			ImportDelay: drawElement(random, 0, drawDuration(random, 0, 300*time.Millisecond), drawDuration(random, 0, s.Chain.SlotDuration/4)).Truncate(time.Millisecond),
-			MaxLatency:  s.RequestBound, ZeroSyncDistance: drawBool(random, 0.5), SendsHeadFirst: drawBool(random, 0.5),
+			ImportDelay: drawElement(random, 0, drawDuration(random, 0, 300*time.Millisecond),
+				drawDuration(random, 0, s.Chain.SlotDuration/4)).Truncate(time.Millisecond),
+			MaxLatency: s.RequestBound, ZeroSyncDistance: drawBool(random, 0.5), SendsHeadFirst: drawBool(random, 0.5),
 			V1Only: drawBool(random, 0.3), OmitsDate: drawBool(random, 0.15),
-			MissingEndpoints: drawElement(random, nil, nil, nil, nil, nil, nil, []beacontest.Endpoint{beacontest.EndpointHeader}, []beacontest.Endpoint{beacontest.EndpointFinality}),
+			MissingEndpoints: drawElement(random, nil, nil, nil, nil, nil, nil, []beacontest.Endpoint{beacontest.EndpointHeader},
+				[]beacontest.Endpoint{beacontest.EndpointFinality}),
 		})
 	}
 }
 
 func (s *Scenario) drawOperators(random *rand.Rand) {
 	slotDuration := s.Chain.SlotDuration
-	s.Clocks.MaxRatePPM, s.Clocks.EarlyWakeup, s.Clocks.EarlyWakeupProbability = drawElement[float64](random, 0, 100), 2*time.Millisecond, 0.1
+	s.Clocks.MaxRatePPM, s.Clocks.EarlyWakeup, s.Clocks.EarlyWakeupProbability = drawElement[float64](random, 0,
+		100), 2*time.Millisecond, 0.1
 	for range SeatCount {
-		s.Clocks.OperatorErrors = append(s.Clocks.OperatorErrors, drawExtremeDuration(random, -s.Clocks.MaxError, s.Clocks.MaxError).Truncate(time.Millisecond))
+		s.Clocks.OperatorErrors = append(s.Clocks.OperatorErrors,
+			drawExtremeDuration(random, -s.Clocks.MaxError, s.Clocks.MaxError).Truncate(time.Millisecond))
 	}
 	for range drawElement(random, 0, 0, 0, 1, 3, 4) {
 		drawDelay := func() time.Duration { return drawLogDuration(random, time.Millisecond, 20*time.Millisecond) }
-		s.TimeServers = append(s.TimeServers, TimeServer{RequestDelay: drawDelay(), ResponseDelay: drawDelay(), LossProbability: drawElement(random, 0, 0.1)})
+		s.TimeServers = append(s.TimeServers,
+			TimeServer{RequestDelay: drawDelay(), ResponseDelay: drawDelay(), LossProbability: drawElement(random, 0, 0.1)})
 	}
 	s.Daemon.Retention = 100 * slotDuration
 	drawBool(random, 0.15) // Without this unused draw, every seed would differ from that of experiments/seedbaseline.
@@ -111,7 +122,8 @@ func (s *Scenario) drawOperators(random *rand.Rand) {
 	s.Queries.Rate = 4 * SeatCount / slotDuration.Seconds()
 	s.Subscribers.Groups = []SubscriberGroup{{
 		Behavior: drawElement(random, BehaviorStalling, BehaviorReconnecting), Count: 1,
-		Period: drawLogDuration(random, 100*time.Millisecond, 10*slotDuration), Delay: drawLogDuration(random, slotDuration/2, 3*s.Daemon.Retention/2),
+		Period: drawLogDuration(random, 100*time.Millisecond, 10*slotDuration),
+		Delay:  drawLogDuration(random, slotDuration/2, 3*s.Daemon.Retention/2),
 	}}
 }
 
@@ -128,14 +140,20 @@ type episodeGenerator struct {
 
 func newEpisodeGenerator(p *Plan, random *rand.Rand) *episodeGenerator {
 	listKinds := func(class TargetClass) []FaultKind {
-		return slices.DeleteFunc(ListFaultKinds(), func(kind FaultKind) bool { return kind.GetTargetClass() != class || !kind.isDrawable() })
+		return slices.DeleteFunc(ListFaultKinds(), func(kind FaultKind) bool {
+			return kind.GetTargetClass() != class || !kind.isDrawable()
+		})
 	}
 	g := &episodeGenerator{Plan: p, random: random}
 	voteModes := []beacontest.FaultKind{
-		beacontest.FaultMinorityFork, beacontest.FaultMinorityFork, beacontest.FaultRestarted, beacontest.FaultFrozen, beacontest.FaultLagging, beacontest.FaultStreamStalled,
+		beacontest.FaultMinorityFork, beacontest.FaultMinorityFork, beacontest.FaultRestarted, beacontest.FaultFrozen,
+		beacontest.FaultLagging, beacontest.FaultStreamStalled,
 	}
 	g.modes = [][]beacontest.FaultKind{drawSubset(random, listPrimaryModes()), drawSubset(random, voteModes)}
-	g.kinds = [][]FaultKind{drawSubset(random, listKinds(TargetOperator)), append(listKinds(TargetChain), FaultReorg), {FaultUpstream}, listKinds(TargetUpstream)[:1+random.IntN(2)]}
+	g.kinds = [][]FaultKind{
+		drawSubset(random, listKinds(TargetOperator)), append(listKinds(TargetChain), FaultReorg), {FaultUpstream},
+		listKinds(TargetUpstream)[:1+random.IntN(2)],
+	}
 	if len(p.Scenario.TimeServers) > 0 {
 		g.kinds = append(g.kinds, listKinds(TargetTimeServer))
 	}
@@ -144,21 +162,28 @@ func newEpisodeGenerator(p *Plan, random *rand.Rand) *episodeGenerator {
 
 // addPermanentFault gives a quarter of the seeds upstreams that have a tolerable fault from before the first start.
 func (g *episodeGenerator) addPermanentFault() {
-	mode := drawElement(g.random, beacontest.FaultWrongClock, beacontest.FaultWrongClock, beacontest.FaultSlow, beacontest.FaultRateLimited,
-		beacontest.FaultStreamDropped, beacontest.FaultStreamBuffered, beacontest.FaultSyncingFlag, beacontest.FaultBriefOptimistic, beacontest.FaultRejectsExited)
+	mode := drawElement(g.random, beacontest.FaultWrongClock, beacontest.FaultWrongClock, beacontest.FaultSlow,
+		beacontest.FaultRateLimited,
+		beacontest.FaultStreamDropped, beacontest.FaultStreamBuffered, beacontest.FaultSyncingFlag,
+		beacontest.FaultBriefOptimistic, beacontest.FaultRejectsExited)
 	if drawBool(g.random, 0.25) {
-		g.addDrawnFault(&Fault{Kind: FaultUpstream, End: g.Scenario.GetEndTime() + permanentFaultMargin, Targets: g.drawTargets(TargetUpstream), Parameters: Parameters{Mode: mode}})
+		g.addDrawnFault(&Fault{
+			Kind: FaultUpstream, End: g.Scenario.GetEndTime() + permanentFaultMargin, Targets: g.drawTargets(TargetUpstream),
+			Parameters: Parameters{Mode: mode},
+		})
 	}
 }
 
 func (g *episodeGenerator) addEpisodes() {
 	s := g.Scenario
-	start := s.GetLaunchTime() + drawElement(g.random, -s.Chain.SlotDuration, drawDuration(g.random, 0, s.getEpochDuration()), s.getEpochDuration())
+	start := s.GetLaunchTime() + drawElement(g.random, -s.Chain.SlotDuration,
+		drawDuration(g.random, 0, s.getEpochDuration()), s.getEpochDuration())
 	for start < s.GetEndTime() {
 		end := start
 		for range 1 + g.random.IntN(5) {
 			fault := Fault{Kind: drawElement(g.random, drawElement(g.random, g.kinds...)...), Start: g.drawStart(start)}
-			fault.End = fault.Start + drawLogDuration(g.random, drawElement(g.random, 50*time.Millisecond, 2*s.Chain.SlotDuration), 3*s.getEpochDuration())
+			fault.End = fault.Start + drawLogDuration(g.random,
+				drawElement(g.random, 50*time.Millisecond, 2*s.Chain.SlotDuration), 3*s.getEpochDuration())
 			end = max(end, fault.End)
 			g.addFaultGroup(fault)
 		}
@@ -169,9 +194,11 @@ func (g *episodeGenerator) addEpisodes() {
 // drawStart returns a time shortly after episodeStart, later in its epoch, or near the next epoch boundary.
 func (g *episodeGenerator) drawStart(episodeStart time.Duration) time.Duration {
 	epochDuration := g.Scenario.getEpochDuration()
-	soon := episodeStart + drawDuration(g.random, 0, drawElement[time.Duration](g.random, 1, 4)*g.Scenario.Chain.SlotDuration)
+	soon := episodeStart + drawDuration(g.random, 0,
+		drawElement[time.Duration](g.random, 1, 4)*g.Scenario.Chain.SlotDuration)
 	later := episodeStart + drawDuration(g.random, 0, epochDuration)
-	nearBoundary := (episodeStart/epochDuration+1)*epochDuration + drawDuration(g.random, -1500*time.Millisecond, 1500*time.Millisecond)
+	nearBoundary := (episodeStart/epochDuration+1)*epochDuration + drawDuration(g.random, -1500*time.Millisecond,
+		1500*time.Millisecond)
 	return max(0, drawElement(g.random, soon, soon, soon, soon, later, nearBoundary).Truncate(time.Millisecond))
 }
 
@@ -184,8 +211,12 @@ func (g *episodeGenerator) drawTargets(class TargetClass) []int {
 // addFaultGroup adds fault on random targets. Independent draws rarely overlap closely, so half of the faults of an
 // upstream or of block production get a companion: a fault that changes the roots or restarts operators meanwhile.
 func (g *episodeGenerator) addFaultGroup(fault Fault) {
-	companion := Fault{Kind: drawElement(g.random, FaultReorg, FaultReorg, FaultReorg, FaultSparseBlocks, FaultKill, FaultReboot), End: fault.End}
-	companion.Start = drawDuration(g.random, fault.Start, drawElement(g.random, fault.End, fault.Start+g.Scenario.Chain.SlotDuration/2)).Truncate(time.Millisecond)
+	companion := Fault{
+		Kind: drawElement(g.random, FaultReorg, FaultReorg, FaultReorg, FaultSparseBlocks, FaultKill, FaultReboot),
+		End:  fault.End,
+	}
+	companion.Start = drawDuration(g.random, fault.Start,
+		drawElement(g.random, fault.End, fault.Start+g.Scenario.Chain.SlotDuration/2)).Truncate(time.Millisecond)
 	if companion.Kind != FaultSparseBlocks || companion.End <= companion.Start {
 		companion.End = companion.Start + drawLogDuration(g.random, 10*time.Millisecond, g.Scenario.Chain.SlotDuration)
 	}
@@ -229,19 +260,30 @@ func (g *episodeGenerator) addWrongClockCompanion(step Fault) {
 	}
 	if drawBool(g.random, 0.15) {
 		parameters := Parameters{Mode: beacontest.FaultWrongClock, Step: step.Step}
-		g.addFault(Fault{Kind: FaultUpstream, Start: step.Start, End: step.End, Targets: g.drawTargets(TargetUpstream), Parameters: parameters})
+		g.addFault(Fault{
+			Kind: FaultUpstream, Start: step.Start, End: step.End, Targets: g.drawTargets(TargetUpstream),
+			Parameters: parameters,
+		})
 	}
 	if step.End < g.Scenario.GetEndTime() && step.Step.Abs() <= 5*time.Second && drawBool(g.random, 0.5) {
 		// At step.End, a permanent step takes over from the one that ends, so the wall clock is continuous.
-		g.addFault(Fault{Kind: FaultClockStep, Start: step.End, End: g.Scenario.GetEndTime() + permanentFaultMargin, Targets: step.Targets, Parameters: step.Parameters})
-		g.addFault(Fault{Kind: FaultClockSlew, Start: step.End, End: step.End + maxSlewDivisor*step.Step.Abs(), Targets: step.Targets, Parameters: Parameters{Step: -step.Step}})
+		g.addFault(Fault{
+			Kind: FaultClockStep, Start: step.End, End: g.Scenario.GetEndTime() + permanentFaultMargin, Targets: step.Targets,
+			Parameters: step.Parameters,
+		})
+		g.addFault(Fault{
+			Kind: FaultClockSlew, Start: step.End, End: step.End + maxSlewDivisor*step.Step.Abs(), Targets: step.Targets,
+			Parameters: Parameters{Step: -step.Step},
+		})
 	}
 }
 
-// addDrawnFault draws the parameters of fault and adds it. It reports false if the fault cannot occur at its start time.
+// addDrawnFault draws the parameters of fault and adds it. It reports false if the fault cannot occur at its start
+// time.
 func (g *episodeGenerator) addDrawnFault(fault *Fault) bool {
 	s := g.Scenario
-	if fault.Start >= s.GetEndTime() || fault.Kind == FaultRestore && fault.Start < s.GetLaunchTime()+time.Millisecond || fault.Kind == FaultReorg && s.GetSlotAt(fault.Start) < 2 {
+	if fault.Start >= s.GetEndTime() || fault.Kind == FaultRestore && fault.Start < s.GetLaunchTime()+time.Millisecond ||
+		fault.Kind == FaultReorg && s.GetSlotAt(fault.Start) < 2 {
 		return false
 	}
 	if fault.Kind.GetTraits().IsInstant {

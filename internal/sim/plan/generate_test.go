@@ -26,7 +26,9 @@ func expandThroughFile(t *testing.T, scenario *Scenario) *Plan {
 }
 
 func TestGeneratedScenariosAreValidFilesWithEveryKindAndMode(t *testing.T) {
-	kinds, modes, upstreamCounts := map[FaultKind]bool{FaultPartition: true}, map[beacontest.FaultKind]bool{}, map[int]int{}
+	kinds, modes, upstreamCounts := map[FaultKind]bool{
+		FaultPartition: true,
+	}, map[beacontest.FaultKind]bool{}, map[int]int{}
 	for seed := range uint64(400) {
 		scenario, err := GenerateScenario(seed, 200)
 		require.NoError(t, err)

@@ -44,7 +44,8 @@ func TestLoadMergesBaseFileAndOverrides(t *testing.T) {
 	loaded, err := Load(path, "warmup=4s", "faults=[]", "upstreams.count=5")
 	require.NoError(t, err)
 	if loaded.Name != "custom" || loaded.Topology.OperatorCount != 8 || loaded.Topology.ValidatorCount != 40_000 ||
-		len(loaded.TimeServers) != 4 || loaded.Warmup != 4*time.Second || len(loaded.Faults) != 0 || loaded.Upstreams.Count != 5 {
+		len(loaded.TimeServers) != 4 || loaded.Warmup != 4*time.Second || len(loaded.Faults) != 0 ||
+		loaded.Upstreams.Count != 5 {
 		t.Fatalf("unexpected scenario %+v", loaded)
 	}
 	for _, override := range []string{"warmup", "topology.unknown=1", "slot_count=0"} {

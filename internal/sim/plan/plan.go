@@ -75,7 +75,9 @@ func Expand(scenario *Scenario) (*Plan, error) {
 	}
 	// Each stage has its own stream, so that editing one section of a scenario leaves the others unchanged.
 	newRandom := func(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(scenario.Seed, stream)) }
-	plan := &Plan{Scenario: scenario, RequestBound: cmp.Or(scenario.RequestBound, max(scenario.Upstreams.LatencyP99, minRequestBound))}
+	plan := &Plan{
+		Scenario: scenario, RequestBound: cmp.Or(scenario.RequestBound, max(scenario.Upstreams.LatencyP99, minRequestBound)),
+	}
 	plan.expandTopology(newRandom(1))
 	plan.expandClocks(newRandom(2))
 	plan.expandSubscribers(newRandom(3))
@@ -119,7 +121,9 @@ func (p *Plan) ListValidators(operator int, removed []duty.ValidatorIndex) (vali
 			validators = append(validators, duty.Validator{Index: cluster.FirstValidator + offset, Cluster: cluster.Name})
 		}
 	}
-	return slices.DeleteFunc(validators, func(validator duty.Validator) bool { return slices.Contains(removed, validator.Index) })
+	return slices.DeleteFunc(validators, func(validator duty.Validator) bool {
+		return slices.Contains(removed, validator.Index)
+	})
 }
 
 // ListFaults returns the faults of one component, ordered by Start. For TargetChain, index is ignored.

@@ -56,7 +56,8 @@ func TestBifrostTopologyIsSkewedWithOneSeatPerSite(t *testing.T) {
 		maxClusterSize = max(maxClusterSize, cluster.ValidatorCount)
 	}
 	if largest := len(plan.Operators[0].Clusters); validatorCount != 40_000 || maxClusterSize < 100 || largest <= 5000 {
-		t.Errorf("%d validators, largest cluster %d, largest operator in %d clusters", validatorCount, maxClusterSize, largest)
+		t.Errorf("%d validators, largest cluster %d, largest operator in %d clusters",
+			validatorCount, maxClusterSize, largest)
 	}
 }
 
@@ -86,7 +87,8 @@ func TestTriggersFollowTheTargetClock(t *testing.T) {
 		"firing": 251167 * time.Millisecond, "epoch_boundary": 257 * time.Second, "refetch": 260 * time.Second,
 	} {
 		plan := expandBuiltIn(t, "demo", 1, "clocks.max_rate_ppm=0", "upstreams={latency_p50: 0s, latency_p99: 0s}",
-			"faults=[{kind: kill, targets: [0], slot: 125, offset: 1100ms, trigger: "+trigger+"}, {kind: reorg, slot: 130, depth: 1}]")
+			"faults=[{kind: kill, targets: [0], slot: 125, offset: 1100ms, trigger: "+trigger+
+				"}, {kind: reorg, slot: 130, depth: 1}]")
 		if delay := plan.ListFaults(TargetOperator, 0)[0].Start - expected; delay < 0 || delay > maxTriggerJitter {
 			t.Errorf("trigger %s is %v after %v", trigger, delay, expected)
 		}
@@ -136,7 +138,8 @@ func TestDemoReorgChangesTheCurrentDuties(t *testing.T) {
 		require.NoError(t, err)
 		reorgTime := config.Reorgs[0].At
 		epoch := groundTruth.GetEpoch(groundTruth.GetSlot(reorgTime))
-		if groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime-1) == groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime) {
+		if groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime-1) == groundTruth.GetCanonicalRoot(duty.Attester,
+			epoch, reorgTime) {
 			t.Errorf("seed %d: the attester root of epoch %d is unchanged", seed, epoch)
 		}
 	}

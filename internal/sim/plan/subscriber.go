@@ -38,7 +38,8 @@ type Subscriber struct {
 func (p *Plan) expandSubscribers(random *rand.Rand) {
 	for index := range p.Operators {
 		p.Subscribers = append(p.Subscribers, Subscriber{
-			Name: fmt.Sprintf("primary-%d", index), Operator: index, Cluster: AllClusters, Primary: true, Behavior: BehaviorNormal,
+			Name: fmt.Sprintf("primary-%d", index), Operator: index, Cluster: AllClusters, Primary: true,
+			Behavior: BehaviorNormal,
 		})
 	}
 	p.addSubscriberGroups(random, p.Scenario.Subscribers.Groups)

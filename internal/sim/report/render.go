@@ -33,7 +33,8 @@ var templateFiles embed.FS
 // WriteFiles writes both report files into outputDirectory, which it creates if necessary.
 func (r *Report) WriteFiles(outputDirectory string) error {
 	var page bytes.Buffer
-	pageTemplate := htmltemplate.Must(htmltemplate.New("page.html").Funcs(r.listFunctions()).ParseFS(templateFiles, "page.*"))
+	pageTemplate := htmltemplate.Must(htmltemplate.New("page.html").Funcs(r.listFunctions()).ParseFS(templateFiles,
+		"page.*"))
 	document, err := json.MarshalIndent(r, "", "  ")
 	if err := errors.Join(err, pageTemplate.Execute(&page, r), os.MkdirAll(outputDirectory, 0o755)); err != nil {
 		return err
@@ -45,7 +46,9 @@ func (r *Report) WriteFiles(outputDirectory string) error {
 // FormatSummary returns the verdict and the main figures as text for a terminal.
 func (r *Report) FormatSummary() string {
 	var text strings.Builder
-	if err := template.Must(template.New("summary.txt").Funcs(r.listFunctions()).ParseFS(templateFiles, "summary.txt")).Execute(&text, r); err != nil {
+	err := template.Must(template.New("summary.txt").Funcs(r.listFunctions()).ParseFS(templateFiles,
+		"summary.txt")).Execute(&text, r)
+	if err != nil {
 		fmt.Fprintf(&text, "\nrender the summary: %v\n", err)
 	}
 	return text.String()
@@ -55,7 +58,9 @@ func (r *Report) listFunctions() template.FuncMap {
 	return template.FuncMap{
 		"formatNumber": formatNumber, "formatCount": formatCount, "sumCounts": sumCounts,
 		"listVerdicts": r.listVerdicts, "listSlowestRecoveries": r.listSlowestRecoveries, "listExamples": r.listExamples,
-		"newLinearAxis": newLinearAxis, "newTimeAxis": func() axis { return newLinearAxis(float64(r.SlotCount) * r.SlotDurationMS / 1e3) }, "plotSeries": plotSeries, "plotDistributions": plotDistributions,
+		"newLinearAxis": newLinearAxis, "newTimeAxis": func() axis {
+			return newLinearAxis(float64(r.SlotCount) * r.SlotDurationMS / 1e3)
+		}, "plotSeries": plotSeries, "plotDistributions": plotDistributions,
 		"groupFaults": r.groupFaults, "computePercent": computePercent[int],
 		"getRemainder":   func(percent float64) float64 { return 100 - percent },
 		"getDutyType":    func(index int) duty.Type { return duty.Type(index) },
@@ -80,7 +85,9 @@ func (r *Report) listSlowestRecoveries() []Fault {
 
 // listExamples returns the first three violations of rule.
 func (r *Report) listExamples(rule string) []Violation {
-	examples := slices.DeleteFunc(slices.Clone(r.Violations), func(violation Violation) bool { return violation.Rule != rule })
+	examples := slices.DeleteFunc(slices.Clone(r.Violations), func(violation Violation) bool {
+		return violation.Rule != rule
+	})
 	return examples[:min(len(examples), 3)]
 }
 
@@ -118,9 +125,12 @@ func (r *Report) listVerdicts() []verdict {
 	return []verdict{
 		newVerdict(P1, "Every slot once, in order", "%s slot events", formatCount(sumCounts(r.SlotEvents))),
 		newVerdict(P2, "Durable, once, in time", "%s firings", formatCount(r.FiringCount)),
-		newVerdict(P3, "Fresh answers in 50 ms", "%s queries, max %s ms", formatCount(r.QueryLatencyMS.Count), formatNumber(r.QueryLatencyMS.Max)),
-		newVerdict(P4, "Exit in 100 ms", "%s exits, max %s ms", formatCount(r.ExitTimeMS.Count), formatNumber(r.ExitTimeMS.Max)),
+		newVerdict(P3, "Fresh answers in 50 ms", "%s queries, max %s ms",
+			formatCount(r.QueryLatencyMS.Count), formatNumber(r.QueryLatencyMS.Max)),
+		newVerdict(P4, "Exit in 100 ms", "%s exits, max %s ms",
+			formatCount(r.ExitTimeMS.Count), formatNumber(r.ExitTimeMS.Max)),
 		newVerdict(P5, "Quorum inside the slot", "%s quorums", formatCount(r.DutyCount-r.DutiesWithoutQuorumIncludingExempt)),
-		newVerdict(RunValidity, "No crash, complete history", "runner late by at most %s ms", formatNumber(r.Harness.LatenessMS.Max)),
+		newVerdict(RunValidity, "No crash, complete history", "runner late by at most %s ms",
+			formatNumber(r.Harness.LatenessMS.Max)),
 	}
 }

@@ -14,12 +14,22 @@ import (
 const markup = `<script>alert("x")</script>`
 
 func newSampleReport() *Report {
-	lags := ByType{duty.Attester: {Count: 3, Min: -4, P50: 1.5, P99: 1234.5, Max: 1234.5, Curve: []Point{{-4, 0}, {1.5, 50}, {1234.5, 100}}}}
+	lags := ByType{
+		duty.Attester: {
+			Count: 3,
+			Min:   -4,
+			P50:   1.5,
+			P99:   1234.5,
+			Max:   1234.5,
+			Curve: []Point{{-4, 0}, {1.5, 50}, {1234.5, 100}},
+		},
+	}
 	row := FiringRow{Operator: markup}
 	row.Bins[duty.Attester][FiringBinCount/2] = 1
 	return &Report{
 		Scenario: markup, Description: markup, SlotCount: 2, SlotsPerEpoch: 32, SlotDurationMS: 2000, ValidatorCount: 40000,
-		AvoidableLossCount: 5, AvoidableLossBudget: 9, AvoidableLoss: map[string]int{"late": 5}, MissedFirings: map[string]int{markup: 3},
+		AvoidableLossCount: 5, AvoidableLossBudget: 9, AvoidableLoss: map[string]int{"late": 5},
+		MissedFirings:   map[string]int{markup: 3},
 		AvoidableLosses: []Violation{{Message: markup}},
 		ViolationCount:  7, ViolationCounts: map[Promise]map[string]int{P2: {"fired_twice": 7}},
 		Violations:  []Violation{{Promise: P2, Rule: "fired_twice", Operator: "operator-3", Slot: 9, Message: markup}},
@@ -63,7 +73,8 @@ func TestSummaryAndPageHaveTheLossesAndTheLagOfTheGateway(t *testing.T) {
 }
 
 func TestFiringIsPlottedAtItsTime(t *testing.T) {
-	if expected := `<rect class="attester" x="50%"`; !strings.Contains(readWrittenFile(t, newSampleReport(), HTMLFileName), expected) {
+	expected := `<rect class="attester" x="50%"`
+	if !strings.Contains(readWrittenFile(t, newSampleReport(), HTMLFileName), expected) {
 		t.Errorf("the page lacks %q", expected)
 	}
 }
@@ -81,7 +92,9 @@ func TestJSONHasNumbersByDutyType(t *testing.T) {
 
 func TestSummaryNamesTheViolatedPromise(t *testing.T) {
 	summary := newSampleReport().FormatSummary()
-	for _, expected := range []string{"40,000 validators", "ok   P1", "FAIL P2", "P2 fired_twice: 7", "slot 9, operator-3"} {
+	for _, expected := range []string{
+		"40,000 validators", "ok   P1", "FAIL P2", "P2 fired_twice: 7", "slot 9, operator-3",
+	} {
 		if !strings.Contains(summary, expected) {
 			t.Errorf("summary lacks %q:\n%s", expected, summary)
 		}
@@ -91,9 +104,16 @@ func TestSummaryNamesTheViolatedPromise(t *testing.T) {
 func TestEveryFormatLeadsWithAvoidableLoss(t *testing.T) {
 	r := newSampleReport()
 	for text, expectedOrder := range map[string][]string{
-		readWrittenFile(t, r, JSONFileName): {"{\n  \"avoidable_loss_count\": 5,", "missed_firings", "with_three_processes", "full_firing_ms", "violation_count", "excess_lag_ms"},
-		readWrittenFile(t, r, HTMLFileName): {"avoidable loss", "missed firings", "three processes", "full firing", "Promises", "within the budget", "Excess lag"},
-		r.FormatSummary():                   {"avoidable loss: 5 ", "late 5", "missed firings", "three processes", "full firing", "lag in ms", "FAIL P2"},
+		readWrittenFile(t, r, JSONFileName): {
+			"{\n  \"avoidable_loss_count\": 5,", "missed_firings", "with_three_processes", "full_firing_ms", "violation_count",
+			"excess_lag_ms",
+		},
+		readWrittenFile(t, r, HTMLFileName): {
+			"avoidable loss", "missed firings", "three processes", "full firing", "Promises", "within the budget", "Excess lag",
+		},
+		r.FormatSummary(): {
+			"avoidable loss: 5 ", "late 5", "missed firings", "three processes", "full firing", "lag in ms", "FAIL P2",
+		},
 	} {
 		for _, expected := range expectedOrder {
 			var isFound bool
@@ -105,7 +125,9 @@ func TestEveryFormatLeadsWithAvoidableLoss(t *testing.T) {
 }
 
 func TestNumbersHaveSeparatorsAndThreeDigits(t *testing.T) {
-	for value, expected := range map[float64]string{0: "0", 0.256: "0.26", -12.34: "-12.3", 999.9: "1,000", -123456: "-123,456", 1234567: "1,234,567"} {
+	for value, expected := range map[float64]string{
+		0: "0", 0.256: "0.26", -12.34: "-12.3", 999.9: "1,000", -123456: "-123,456", 1234567: "1,234,567",
+	} {
 		if actual := formatNumber(value); actual != expected {
 			t.Errorf("formatNumber(%g) is %q, expected %q", value, actual, expected)
 		}

@@ -35,14 +35,19 @@ func (r *runner) synchronizeClock(ctx context.Context) (err error) {
 // It keeps the last offset while the source is unreachable.
 func (r *runner) relayClock(ctx context.Context) {
 	getBehavior := func() ntpserver.Behavior { return ntpserver.Behavior{RootDispersion: r.Clock.GetUncertainty()} }
-	server, err := ntpserver.Start(ntpserver.Config{ListenAddress: r.Address.GetListenAddress(), Now: r.Clock.GetTime, Behavior: getBehavior()})
+	server, err := ntpserver.Start(ntpserver.Config{
+		ListenAddress: r.Address.GetListenAddress(), Now: r.Clock.GetTime, Behavior: getBehavior(),
+	})
 	if r.AbortRun(err); err != nil {
 		return
 	}
 	defer server.Close()
 	for r.Clock.WaitUntil(ctx, r.Clock.Now()+clockTrackingInterval) {
-		if source, hasSource := r.Placement.ClockSources[r.Address]; hasSource && r.Clock.TrackSource(source.String()) == nil {
-			r.Recorder.Append(&history.ClockOffset{At: r.Clock.Now(), Offset: r.Clock.GetHostOffset(), Uncertainty: r.Clock.GetUncertainty()})
+		source, hasSource := r.Placement.ClockSources[r.Address]
+		if hasSource && r.Clock.TrackSource(source.String()) == nil {
+			r.Recorder.Append(&history.ClockOffset{
+				At: r.Clock.Now(), Offset: r.Clock.GetHostOffset(), Uncertainty: r.Clock.GetUncertainty(),
+			})
 			server.SetBehavior(getBehavior())
 		}
 	}

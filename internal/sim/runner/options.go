@@ -52,16 +52,21 @@ func (o *Options) getShardName() string {
 func (o *Options) validate() error {
 	faults, sharding, config := o.Plan.Faults, o.Sharding, o.Plan.Scenario
 	switch {
-	case slices.ContainsFunc(faults, func(fault plan.Fault) bool { return fault.Kind == plan.FaultSuspend && !fault.External }):
+	case slices.ContainsFunc(faults, func(fault plan.Fault) bool {
+		return fault.Kind == plan.FaultSuspend && !fault.External
+	}):
 		return errors.New("a suspend fault must be external: no signal stops the monotonic clock of a process")
 	case o.PreviousDaemonPath != "" && !faults.HasKind(plan.FaultTerminate):
 		return errors.New("--upgrade-from requires a scenario with a terminate fault")
 	case sharding == nil:
 	case time.Since(sharding.LaunchTime) > config.GetEndTime()-config.GetLaunchTime():
-		return fmt.Errorf("the start time was %v ago, so the run has ended", time.Since(sharding.LaunchTime).Round(time.Second))
-	case o.AuthTokenPath == "" && slices.ContainsFunc(sharding.Shards.Operators, func(a placement.Address) bool { return !a.IsLoopback() }):
+		return fmt.Errorf("the start time was %v ago, so the run has ended",
+			time.Since(sharding.LaunchTime).Round(time.Second))
+	case o.AuthTokenPath == "" &&
+		slices.ContainsFunc(sharding.Shards.Operators, func(a placement.Address) bool { return !a.IsLoopback() }):
 		return errors.New("a non-loopback operator shard requires --auth-token-file")
-	case !slices.Contains(slices.Concat(sharding.Shards.Operators, sharding.Shards.Observers, sharding.Shards.Upstreams), sharding.Local):
+	case !slices.Contains(slices.Concat(sharding.Shards.Operators, sharding.Shards.Observers, sharding.Shards.Upstreams),
+		sharding.Local):
 		return fmt.Errorf("shard %s is in none of the shard lists", sharding.Local)
 	}
 	return nil
@@ -69,12 +74,14 @@ func (o *Options) validate() error {
 
 // resolvePaths applies the defaults of Paths, and reads the token.
 func (r *runner) resolvePaths() (err error) {
-	r.StateDirectory = filepath.Join(cmp.Or(r.StateDirectory, filepath.Join(r.options.OutputDirectory, "state")), r.options.getShardName())
+	r.StateDirectory = filepath.Join(cmp.Or(r.StateDirectory, filepath.Join(r.options.OutputDirectory, "state")),
+		r.options.getShardName())
 	besideSimulator, _ := exec.LookPath(filepath.Join(filepath.Dir(r.SimulatorPath), "dutyd"))
 	if r.DaemonPath, err = exec.LookPath(cmp.Or(r.DaemonPath, besideSimulator, "dutyd")); err != nil {
 		return fmt.Errorf("%w; run `make build` or pass --dutyd", err)
 	}
-	if r.PreviousDaemonPath, err = exec.LookPath(cmp.Or(r.PreviousDaemonPath, r.DaemonPath)); err != nil || r.AuthTokenPath == "" {
+	r.PreviousDaemonPath, err = exec.LookPath(cmp.Or(r.PreviousDaemonPath, r.DaemonPath))
+	if err != nil || r.AuthTokenPath == "" {
 		return err
 	}
 	token, err := os.ReadFile(r.AuthTokenPath)

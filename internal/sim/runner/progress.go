@@ -77,7 +77,8 @@ func (p *progressPrinter) printHeader() {
 	config := p.Plan.Scenario
 	fmt.Fprintf(p.output, "Scenario %s, seed %d. %s\n", config.Name, config.Seed, config.Description)
 	fmt.Fprintf(p.output, "%d validators, %d clusters, %d operator processes, %d upstreams, %d slots of %v. Logs: %s\n",
-		config.Topology.ValidatorCount, len(p.Plan.Clusters), len(p.Plan.Operators), len(p.Plan.Upstreams), config.SlotCount, config.Chain.SlotDuration, p.StateDirectory)
+		config.Topology.ValidatorCount, len(p.Plan.Clusters), len(p.Plan.Operators), len(p.Plan.Upstreams), config.SlotCount,
+		config.Chain.SlotDuration, p.StateDirectory)
 	if p.StartedAt > config.GetLaunchTime() {
 		fmt.Fprintln(p.output, "The start time has passed: this shard resumes the run as after a reboot.")
 		return
@@ -88,7 +89,8 @@ func (p *progressPrinter) printHeader() {
 
 func (p *progressPrinter) printSlots(ctx context.Context) {
 	config := p.Plan.Scenario
-	p.printRow("slot", "epoch", "operators", "proposer", "attester", "aggregator", "other", "missed", "queries", "query max", "faults")
+	p.printRow("slot", "epoch", "operators", "proposer", "attester", "aggregator", "other", "missed", "queries",
+		"query max", "faults")
 	for slot := config.GetSlotAt(max(p.StartedAt, config.GetStartTime())); slot <= config.GetLastSlot(); slot++ {
 		if !p.Clock.WaitUntil(ctx, config.GetSlotStart(slot+1)+progressDelay) {
 			return
@@ -103,7 +105,8 @@ func (p *progressPrinter) printSlots(ctx context.Context) {
 			}
 		}
 		fired := progress.firedCounts
-		p.printRow(slot, p.Chain.GetEpoch(slot), progress.operatorCount, fired[0], fired[1], fired[2], fired[3], progress.notFiredCount,
+		p.printRow(slot, p.Chain.GetEpoch(slot), progress.operatorCount, fired[0], fired[1], fired[2], fired[3],
+			progress.notFiredCount,
 			progress.queryCount, fmt.Sprintf("%.1f ms", progress.maxQueryLatency.Seconds()*1000), strings.Join(faults, "; "))
 	}
 }

@@ -45,11 +45,12 @@ type runner struct {
 func Run(ctx context.Context, options *Options) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	r := &runner{options: options, Shard: &shard.Shard{Plan: options.Plan, Paths: options.Paths, AbortRun: func(err error) {
-		if err != nil {
-			cancel(err)
-		}
-	}}}
+	r := &runner{options: options, Shard: &shard.Shard{Plan: options.Plan, Paths: options.Paths,
+		AbortRun: func(err error) {
+			if err != nil {
+				cancel(err)
+			}
+		}}}
 	if err := cmp.Or(options.validate(), r.resolvePaths()); err != nil {
 		return err
 	}
@@ -99,7 +100,9 @@ func (r *runner) prepareFiles(ctx context.Context, isFirstStart bool) (err error
 		}
 	}
 	r.prepareGateways()
-	return r.visitSupervisors(ctx, func(supervisor *operator.Supervisor) error { return supervisor.PrepareFiles(isFirstStart) })
+	return r.visitSupervisors(ctx, func(supervisor *operator.Supervisor) error {
+		return supervisor.PrepareFiles(isFirstStart)
+	})
 }
 
 // visitSupervisors calls visit for each supervisor, with one call per CPU at a time, until the run is aborted.
@@ -131,7 +134,10 @@ func (r *runner) recordRun(ctx context.Context) (err error) {
 	if r.Chain, err = beacontest.NewChain(r.Plan.NewChainConfig(genesisTime)); err != nil {
 		return err
 	}
-	manifest := history.Manifest{Scenario: string(document), Seed: r.Plan.Scenario.Seed, GenesisTime: genesisTime, Shard: r.options.getShardName(), StartedAt: r.StartedAt}
+	manifest := history.Manifest{
+		Scenario: string(document), Seed: r.Plan.Scenario.Seed, GenesisTime: genesisTime, Shard: r.options.getShardName(),
+		StartedAt: r.StartedAt,
+	}
 	manifest.IsUpgrade = r.PreviousDaemonPath != r.DaemonPath
 	writer, err := history.Create(r.options.GetHistoryDirectory(), manifest)
 	if err != nil {
@@ -148,7 +154,9 @@ func (r *runner) recordRun(ctx context.Context) (err error) {
 		r.gateways.Clock, r.gateways.Chain, r.gateways.StartedAt = r.Clock, r.Chain, r.StartedAt
 		r.gateways.Recorder = gatewayWriter
 	}
-	progress := &progressPrinter{Shard: r.Shard, history: writer, output: r.options.Progress, slots: map[duty.Slot]*slotProgress{}}
+	progress := &progressPrinter{
+		Shard: r.Shard, history: writer, output: r.options.Progress, slots: map[duty.Slot]*slotProgress{},
+	}
 	r.Recorder = progress
 	progress.printHeader()
 	if r.AbortRun(r.synchronizeClock(ctx)); ctx.Err() == nil {

@@ -26,10 +26,16 @@ const adminTimeout = 5 * time.Second
 func (r *runner) runTimeServer(ctx context.Context, index int) {
 	getBehavior := func(at time.Duration) ntpserver.Behavior {
 		config := r.Plan.GetTimeServer(index, at)
-		return ntpserver.Behavior{Error: config.Error, RequestDelay: config.RequestDelay, ResponseDelay: config.ResponseDelay, LossProbability: config.LossProbability}
+		return ntpserver.Behavior{
+			Error: config.Error, RequestDelay: config.RequestDelay, ResponseDelay: config.ResponseDelay,
+			LossProbability: config.LossProbability,
+		}
 	}
 	address := r.Placement.TimeServers[index].Address.GetListenAddress()
-	server, err := ntpserver.Start(ntpserver.Config{ListenAddress: address, Now: r.Clock.GetTime, Seed: r.Plan.Scenario.Seed + uint64(index), Behavior: getBehavior(r.StartedAt)})
+	server, err := ntpserver.Start(ntpserver.Config{
+		ListenAddress: address, Now: r.Clock.GetTime, Seed: r.Plan.Scenario.Seed + uint64(index),
+		Behavior: getBehavior(r.StartedAt),
+	})
 	if r.AbortRun(err); err == nil {
 		defer server.Close()
 		r.RunTransitions(ctx, plan.TargetTimeServer, index, func(transition shard.Transition) error {
@@ -50,7 +56,8 @@ func (r *runner) runBeaconNode(ctx context.Context, index int) {
 	}
 	var node *process.Process
 	reconcileNode := func(transition shard.Transition) (err error) {
-		isDown := ctx.Err() != nil || r.ListActiveFaults(plan.TargetUpstream, index, transition.At).HasKind(plan.FaultUpstreamDown)
+		isDown := ctx.Err() != nil ||
+			r.ListActiveFaults(plan.TargetUpstream, index, transition.At).HasKind(plan.FaultUpstreamDown)
 		if node == nil && !isDown {
 			node, err = r.startBeaconNode(index, listenAddress)
 		} else if node != nil && isDown {
@@ -74,7 +81,8 @@ func (r *runner) startBeaconNode(index int, listenAddress placement.Address) (*p
 	if err := cmp.Or(err, os.WriteFile(pathPrefix+".json", document, 0o644)); err != nil {
 		return nil, err
 	}
-	command := r.Processes.NewLowPriorityCommand(r.SimulatorPath, "beacon", "--config", pathPrefix+".json", "--listen", listenAddress.String())
+	command := r.Processes.NewLowPriorityCommand(r.SimulatorPath, "beacon", "--config", pathPrefix+".json", "--listen",
+		listenAddress.String())
 	return process.Start(command, pathPrefix+".log", func(_ int, unexpectedExit error) { r.AbortRun(unexpectedExit) })
 }
 

@@ -38,9 +38,12 @@ func main() {
 	}
 	debug.SetGCPercent(-1)
 	var s source
-	root := &cobra.Command{Use: "seeds", Short: "Run plans in virtual time. A PLAN is a seed or a scenario file.", SilenceUsage: true}
+	root := &cobra.Command{
+		Use: "seeds", Short: "Run plans in virtual time. A PLAN is a seed or a scenario file.", SilenceUsage: true,
+	}
 	root.PersistentFlags().Uint64Var(&s.slotCount, "slots", 200, "number of slots of a seed")
-	root.PersistentFlags().StringArrayVar(&s.overrides, "set", nil, "override a key of the scenario, as in daemon.commit_lead=50ms")
+	root.PersistentFlags().StringArrayVar(&s.overrides, "set", nil,
+		"override a key of the scenario, as in daemon.commit_lead=50ms")
 	root.PersistentFlags().BoolVar(&s.hasWrongClocks, "wrong-clocks", false,
 		"add a large clock step to each operator of a seed")
 	root.PersistentFlags().BoolVar(&s.hasReplicas, "replicas", false,
@@ -72,18 +75,19 @@ func (s *source) loadScenario(name string) (*plan.Scenario, error) {
 }
 
 func (s *source) newPlanCommand(name, summary string, run func(io.Writer, *plan.Scenario) error) *cobra.Command {
-	return &cobra.Command{Use: name + " PLAN", Short: summary, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
-		scenario, err := s.loadScenario(arguments[0])
-		if err != nil {
-			return err
-		}
-		expanded, err := plan.Expand(scenario)
-		if err != nil {
-			return err
-		}
-		output := bufio.NewWriter(command.OutOrStdout())
-		return errors.Join(run(output, expanded.GetFixedScenario()), output.Flush())
-	}}
+	return &cobra.Command{Use: name + " PLAN", Short: summary, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			scenario, err := s.loadScenario(arguments[0])
+			if err != nil {
+				return err
+			}
+			expanded, err := plan.Expand(scenario)
+			if err != nil {
+				return err
+			}
+			output := bufio.NewWriter(command.OutOrStdout())
+			return errors.Join(run(output, expanded.GetFixedScenario()), output.Flush())
+		}}
 }
 
 func writeScenario(output io.Writer, scenario *plan.Scenario) error {
@@ -96,11 +100,12 @@ func writeScenario(output io.Writer, scenario *plan.Scenario) error {
 
 func (s *source) newTraceCommand() *cobra.Command {
 	var trace deterministic.Trace
-	command := s.newPlanCommand("trace", "Print one operator's inputs and outputs beside the ground truth", func(output io.Writer, scenario *plan.Scenario) error {
-		trace.Output = output
-		_, err := deterministic.Run(scenario, deterministic.Options{Trace: trace})
-		return err
-	})
+	command := s.newPlanCommand("trace", "Print one operator's inputs and outputs beside the ground truth",
+		func(output io.Writer, scenario *plan.Scenario) error {
+			trace.Output = output
+			_, err := deterministic.Run(scenario, deterministic.Options{Trace: trace})
+			return err
+		})
 	command.Flags().IntVar(&trace.Operator, "operator", 0, "index of the operator")
 	command.Flags().Uint64Var((*uint64)(&trace.FirstSlot), "from", 0, "first slot")
 	command.Flags().Uint64Var((*uint64)(&trace.LastSlot), "to", 0, "last slot")
@@ -110,16 +115,17 @@ func (s *source) newTraceCommand() *cobra.Command {
 
 func (s *source) newShrinkCommand() *cobra.Command {
 	var failure string
-	command := s.newPlanCommand("shrink", "Print a smaller plan with the same failure", func(output io.Writer, scenario *plan.Scenario) error {
-		outcome := deterministic.Outcome{Scenario: scenario}
-		outcome.Report, outcome.Err = deterministic.Run(scenario, deterministic.Options{})
-		failures := outcome.ListFailures()
-		if len(failures) == 0 || !slices.Contains(failures, cmp.Or(failure, failures[0])) {
-			return fmt.Errorf("the plan has the failures %q, expected at least one, and --failure among them", failures)
-		}
-		failure = cmp.Or(failure, failures[0])
-		return writeScenario(output, deterministic.Shrink(deterministic.CropToFailure(&outcome, failure), failure))
-	})
+	command := s.newPlanCommand("shrink", "Print a smaller plan with the same failure",
+		func(output io.Writer, scenario *plan.Scenario) error {
+			outcome := deterministic.Outcome{Scenario: scenario}
+			outcome.Report, outcome.Err = deterministic.Run(scenario, deterministic.Options{})
+			failures := outcome.ListFailures()
+			if len(failures) == 0 || !slices.Contains(failures, cmp.Or(failure, failures[0])) {
+				return fmt.Errorf("the plan has the failures %q, expected at least one, and --failure among them", failures)
+			}
+			failure = cmp.Or(failure, failures[0])
+			return writeScenario(output, deterministic.Shrink(deterministic.CropToFailure(&outcome, failure), failure))
+		})
 	command.Flags().StringVar(&failure, "failure", "", "the failure to keep, such as P5/not_fired (default: the first)")
 	return command
 }

@@ -25,10 +25,13 @@ func (s *source) newRunCommand() *cobra.Command {
 	var messageCount int
 	var stopsAtFailure bool
 	var totalsPath string
-	command := &cobra.Command{Use: "run [PLAN...]", Short: "Run the plans, or a range of seeds, on GOMAXPROCS cores and print totals"}
+	command := &cobra.Command{
+		Use: "run [PLAN...]", Short: "Run the plans, or a range of seeds, on GOMAXPROCS cores and print totals",
+	}
 	command.Flags().Uint64Var(&firstSeed, "first", 1, "first seed of the range")
 	command.Flags().Uint64Var(&seedCount, "count", 100, "number of seeds in the range")
-	command.Flags().IntVar(&messageCount, "messages", 0, "number of messages to print per plan and failure (default 3 for named plans)")
+	command.Flags().IntVar(&messageCount, "messages", 0,
+		"number of messages to print per plan and failure (default 3 for named plans)")
 	command.Flags().BoolVar(&stopsAtFailure, "fail-fast", false, "stop at the first plan that fails")
 	command.Flags().StringVar(&totalsPath, "totals-file", os.DevNull, "file for one CSV row of totals per plan")
 	command.RunE = func(command *cobra.Command, names []string) error {
@@ -49,7 +52,9 @@ func (s *source) newRunCommand() *cobra.Command {
 		writeErr := totalsWriter.WriteAll([][]string{formatHeader()})
 		sums := make([]int, len(figures))
 		output, counts, failedPlans := command.OutOrStdout(), map[string]int{}, map[string][]string{}
-		deterministic.RunBatch(len(names), func(index int) (*plan.Scenario, error) { return s.loadScenario(names[index]) }, func(index int, outcome *deterministic.Outcome) bool {
+		deterministic.RunBatch(len(names), func(index int) (*plan.Scenario, error) {
+			return s.loadScenario(names[index])
+		}, func(index int, outcome *deterministic.Outcome) bool {
 			addCounts(counts, outcome)
 			writeErr = cmp.Or(writeErr, totalsWriter.WriteAll([][]string{formatRow(names[index], outcome)}))
 			for column, value := range listFigures(outcome) {
@@ -85,7 +90,8 @@ func writeFailures(output io.Writer, name string, outcome *deterministic.Outcome
 	counts := map[string]int{}
 	for _, violation := range outcome.Report.Violations {
 		if counts[violation.Rule]++; counts[violation.Rule] <= limit {
-			fmt.Fprintf(output, "%s: %s/%s: %s, slot %d: %s\n", name, violation.Promise, violation.Rule, violation.Operator, violation.Slot, violation.Message)
+			fmt.Fprintf(output, "%s: %s/%s: %s, slot %d: %s\n",
+				name, violation.Promise, violation.Rule, violation.Operator, violation.Slot, violation.Message)
 		}
 	}
 }
@@ -98,9 +104,15 @@ func addCounts(totals map[string]int, outcome *deterministic.Outcome) {
 	}
 	add("", map[string]int{"plans": 1, "plans that failed": min(len(outcome.ListFailures()), 1)})
 	if result := outcome.Report; result != nil {
-		add("", map[string]int{"slots": int(outcome.Scenario.SlotCount), "firings": result.FiringCount, "firings required": result.RequiredFiringCount, "avoidable loss": result.AvoidableLossCount})
+		add("", map[string]int{
+			"slots": int(outcome.Scenario.SlotCount), "firings": result.FiringCount,
+			"firings required": result.RequiredFiringCount, "avoidable loss": result.AvoidableLossCount,
+		})
 		add("avoidable loss: ", result.AvoidableLoss)
-		add("", map[string]int{"plans with a known bug": min(len(result.KnownBugs), 1), "firings under another root while unsettled": result.UnsettledWrongFiringCount})
+		add("", map[string]int{
+			"plans with a known bug":                     min(len(result.KnownBugs), 1),
+			"firings under another root while unsettled": result.UnsettledWrongFiringCount,
+		})
 		add("", map[string]int{"repeats after an unannounced standby": result.UnannouncedStandbyRepeatCount})
 		add("known bug: ", result.KnownBugs)
 		if gateway := result.Gateway; gateway != nil {
@@ -120,7 +132,9 @@ func writeTotals(output io.Writer, counts map[string]int, failedPlans map[string
 	}
 	for _, failure := range slices.Sorted(maps.Keys(failedPlans)) {
 		names := failedPlans[failure]
-		slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }) // Seeds in numeric order.
+		slices.SortFunc(names, func(a, b string) int {
+			return cmp.Or(len(a)-len(b), cmp.Compare(a, b))
+		}) // Seeds in numeric order.
 		fmt.Fprintf(output, "%s in %d plans: %v\n", failure, len(names), names[:min(len(names), maxListedPlanCount)])
 	}
 }

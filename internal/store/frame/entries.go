@@ -66,11 +66,14 @@ func DecodeMetadata(block []byte) (metadata Metadata, err error) {
 }
 
 func encodeCheckpoint(c *Checkpoint) []byte {
-	body := binary.AppendVarint(append(codec.AppendUint64s(nil, c.StoreID), c.Chain.GenesisValidatorsRoot[:]...), c.Chain.GenesisUnixSeconds)
-	body = codec.AppendUvarints(body, codec.PackFlags(c.NeedsFence), c.FencedSegment, uint64(c.PrunedBefore), uint64(c.ListOrigin))
+	body := binary.AppendVarint(append(codec.AppendUint64s(nil, c.StoreID), c.Chain.GenesisValidatorsRoot[:]...),
+		c.Chain.GenesisUnixSeconds)
+	body = codec.AppendUvarints(body, codec.PackFlags(c.NeedsFence), c.FencedSegment, uint64(c.PrunedBefore),
+		uint64(c.ListOrigin))
 	var summary []byte
 	for _, s := range c.EarlierSegments {
-		summary = codec.AppendUvarints(codec.AppendUint64s(summary[:0], s.FileID), s.Number, uint64(s.DurableLength), uint64(s.Slots.First), uint64(s.Slots.Last))
+		summary = codec.AppendUvarints(codec.AppendUint64s(summary[:0], s.FileID), s.Number, uint64(s.DurableLength),
+			uint64(s.Slots.First), uint64(s.Slots.Last))
 		summary = appendContents(summary, &s.Contents)
 		body = codec.AppendEntry(body, segmentEntry, summary)
 	}
@@ -89,8 +92,10 @@ func readCheckpoint(d *codec.Decoder) *Checkpoint {
 			c.readEntry(kind, body)
 			continue
 		}
-		c.EarlierSegments = append(c.EarlierSegments, SegmentSummary{FileID: body.ReadUint64(), Number: body.ReadUvarint(), DurableLength: int64(body.ReadUvarint()),
-			Slots: SlotRange{duty.Slot(body.ReadUvarint()), duty.Slot(body.ReadUvarint())}, Contents: readContents(body)})
+		c.EarlierSegments = append(c.EarlierSegments, SegmentSummary{FileID: body.ReadUint64(), Number: body.ReadUvarint(),
+			DurableLength: int64(body.ReadUvarint()),
+			Slots:         SlotRange{duty.Slot(body.ReadUvarint()), duty.Slot(body.ReadUvarint())},
+			Contents:      readContents(body)})
 	}
 	return c
 }
@@ -181,7 +186,8 @@ func EncodeFence(fence *record.Fence) []byte {
 	hasRoot := !fence.PermittedRoot.IsZero()
 	flags := codec.PackFlags(fence.IsDueOnly, fence.PermitsAnyRoot, hasRoot, fence.IsHandover, fence.IgnoresDates)
 	body := codec.AppendTimes(nil, fence.DueBefore)
-	body = codec.AppendUvarints(body, uint64(fence.LastEpoch), flags, fence.Clock.BootID, uint64(fence.Clock.ClockID), uint64(fence.Clock.Counter))
+	body = codec.AppendUvarints(body, uint64(fence.LastEpoch), flags, fence.Clock.BootID, uint64(fence.Clock.ClockID),
+		uint64(fence.Clock.Counter))
 	body = appendPublicKeys(codec.AppendDeltas(appendLockID(body, fence.Exemption), fence.Indices), fence.PublicKeys)
 	body = codec.AppendUvarints(body, uint64(fence.FirstSlot))
 	if hasRoot {
@@ -196,8 +202,16 @@ func ReadFence(d *codec.Decoder) (fence record.Fence) {
 	fence.LastEpoch = duty.Epoch(d.ReadUvarint())
 	var hasRoot bool
 	d.ReadFlags(&fence.IsDueOnly, &fence.PermitsAnyRoot, &hasRoot, &fence.IsHandover, &fence.IgnoresDates)
-	fence.Clock = record.FenceClock{BootID: d.ReadUvarint(), ClockID: int64(d.ReadUvarint()), Counter: time.Duration(d.ReadUvarint())}
-	fence.Exemption, fence.Indices, fence.PublicKeys = readLockID(d), codec.ReadDeltas[duty.ValidatorIndex](d), readPublicKeys(d)
+	fence.Clock = record.FenceClock{
+		BootID: d.ReadUvarint(), ClockID: int64(d.ReadUvarint()), Counter: time.Duration(d.ReadUvarint()),
+	}
+	fence.Exemption, fence.Indices, fence.PublicKeys = readLockID(
+		d,
+	), codec.ReadDeltas[duty.ValidatorIndex](
+		d,
+	), readPublicKeys(
+		d,
+	)
 	if !d.IsAtEnd() {
 		fence.FirstSlot = duty.Slot(d.ReadUvarint())
 	}
@@ -223,12 +237,15 @@ func readPublicKeys(d *codec.Decoder) []duty.PublicKey {
 func appendEvent(buffer []byte, e *Event) []byte {
 	h := &e.Header
 	flags := codec.PackFlags(e.IsOutcome, e.IsAhead, h.Late, h.Verified, h.Voided, h.Kind == duty.SlotEvent)
-	buffer = codec.AppendUvarints(buffer, uint64(h.ID.Slot), h.ID.Incarnation, uint64(h.ID.Sequence), uint64(h.Epoch), uint64(h.Type), flags,
+	buffer = codec.AppendUvarints(buffer, uint64(h.ID.Slot), h.ID.Incarnation, uint64(h.ID.Sequence), uint64(h.Epoch),
+		uint64(h.Type), flags,
 		uint64(e.SavedAs.Slot), e.SavedAs.Incarnation, uint64(e.SavedAs.Sequence))
 	buffer = codec.AppendString(codec.AppendString(buffer, h.Status), h.Reason)
-	buffer = codec.AppendTimes(buffer, h.SlotStart, h.SlotEnd, h.Deadline, h.DueAt, h.FiredAt, h.ClockEarliest, h.ClockLatest)
+	buffer = codec.AppendTimes(buffer, h.SlotStart, h.SlotEnd, h.Deadline, h.DueAt, h.FiredAt, h.ClockEarliest,
+		h.ClockLatest)
 	buffer = append(binary.AppendVarint(buffer, int64(h.SyncDuration)), h.DependentRoot[:]...)
-	buffer = codec.AppendUvarints(codec.AppendUint64s(buffer, uint64(e.Rows.Offset)), uint64(e.Rows.ValidatorLength), uint64(e.Rows.DetailLength))
+	buffer = codec.AppendUvarints(codec.AppendUint64s(buffer, uint64(e.Rows.Offset)), uint64(e.Rows.ValidatorLength),
+		uint64(e.Rows.DetailLength))
 	if len(e.UnresolvedClusters) > 0 {
 		buffer = codec.AppendUvarints(buffer, uint64(len(e.UnresolvedClusters)))
 		for _, cluster := range e.UnresolvedClusters {
@@ -251,13 +268,21 @@ func readEvent(d *codec.Decoder) (e Event) {
 	if isSlotEvent {
 		h.Kind = duty.SlotEvent
 	}
-	h.Slot, e.SavedAs, h.Status, h.Reason = h.ID.Slot, readEventID(d), duty.Status(d.ReadString()), duty.Reason(d.ReadString())
+	h.Slot, e.SavedAs, h.Status, h.Reason = h.ID.Slot, readEventID(
+		d,
+	), duty.Status(
+		d.ReadString(),
+	), duty.Reason(
+		d.ReadString(),
+	)
 	d.ReadTimes(&h.SlotStart, &h.SlotEnd, &h.Deadline, &h.DueAt, &h.FiredAt, &h.ClockEarliest, &h.ClockLatest)
 	h.SyncDuration = time.Duration(d.ReadVarint())
 	d.ReadBytes(h.DependentRoot[:])
 	e.Rows = RowsLocation{int64(d.ReadUint64()), int64(d.ReadUvarint()), int64(d.ReadUvarint())}
 	if !d.IsAtEnd() {
-		e.UnresolvedClusters = codec.ReadList(d, 8, func(cluster *record.ClusterKey) { *cluster = record.ClusterKey(d.ReadUint64()) })
+		e.UnresolvedClusters = codec.ReadList(d, 8, func(cluster *record.ClusterKey) {
+			*cluster = record.ClusterKey(d.ReadUint64())
+		})
 	}
 	return e
 }

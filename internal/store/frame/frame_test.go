@@ -14,15 +14,23 @@ import (
 )
 
 func newSampleMetadata() Metadata {
-	changes := Changes{Fences: []record.Fence{{Indices: []duty.ValidatorIndex{2}}}, Locks: []record.Lock{{IsConfirmed: true}}, List: 3, Earliest: time.Unix(4, 0).UTC()}
-	return Metadata{Changes: changes, Events: []Event{{Header: duty.Event{Kind: duty.DutyEvent, Status: duty.Missed, Reason: "any text"}, IsOutcome: true}},
-		Checkpoint: &Checkpoint{State: State{Changes: changes}, EarlierSegments: []SegmentSummary{{Number: 1, Contents: Contents{KeyTables: []uint64{5}}}}}}
+	changes := Changes{
+		Fences: []record.Fence{{Indices: []duty.ValidatorIndex{2}}}, Locks: []record.Lock{{IsConfirmed: true}}, List: 3,
+		Earliest: time.Unix(4, 0).UTC(),
+	}
+	return Metadata{Changes: changes,
+		Events: []Event{{Header: duty.Event{Kind: duty.DutyEvent, Status: duty.Missed, Reason: "any text"}, IsOutcome: true}},
+		Checkpoint: &Checkpoint{
+			State:           State{Changes: changes},
+			EarlierSegments: []SegmentSummary{{Number: 1, Contents: Contents{KeyTables: []uint64{5}}}},
+		}}
 }
 
 func TestEntryOfAnUnknownKindIsSkipped(t *testing.T) {
 	expected := newSampleMetadata()
 	block := AppendMetadata(nil, &expected)
-	actual, err := DecodeMetadata(codec.AppendChecksum(codec.AppendEntry(block[:len(block)-codec.ChecksumSize], 200, []byte("later")), 0))
+	actual, err := DecodeMetadata(codec.AppendChecksum(codec.AppendEntry(block[:len(block)-codec.ChecksumSize], 200,
+		[]byte("later")), 0))
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("DecodeMetadata = %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -46,7 +54,10 @@ func decodeDetailRows(block []byte, validators []duty.ValidatorIndex) (*record.R
 	if err != nil {
 		return nil, err
 	}
-	rows := &record.Rows{Validators: validators, Clusters: make([]record.ClusterKey, len(validators)), Definitions: make([]duty.Definition, len(validators))}
+	rows := &record.Rows{
+		Validators: validators, Clusters: make([]record.ClusterKey, len(validators)),
+		Definitions: make([]duty.Definition, len(validators)),
+	}
 	for rowIndex := range validators {
 		rows.Clusters[rowIndex], rows.Definitions[rowIndex].PublicKey, _ = details.FindInlineName(rowIndex)
 		details.FillDefinition(&rows.Definitions[rowIndex], rowIndex)
@@ -71,7 +82,9 @@ func FuzzDecodeBlock(f *testing.F) {
 		}
 		validators, err := decodeIndices(block)
 		if err == nil {
-			encodedBlock, _ := EncodeRows(&record.Rows{Validators: validators, Clusters: make([]record.ClusterKey, len(validators))}, nil).GetBlocks()
+			encodedBlock, _ := EncodeRows(&record.Rows{
+				Validators: validators, Clusters: make([]record.ClusterKey, len(validators)),
+			}, nil).GetBlocks()
 			decoded, err := decodeIndices(encodedBlock)
 			if require.NoError(t, err); !slices.Equal(decoded, validators) {
 				t.Fatalf("validators %v became %v", validators, decoded)
@@ -80,7 +93,8 @@ func FuzzDecodeBlock(f *testing.F) {
 		if first, err := decodeDetailRows(block, rows.Validators); err == nil {
 			_, encodedBlock := EncodeRows(first, nil).GetBlocks()
 			second, err := decodeDetailRows(encodedBlock, rows.Validators)
-			if require.NoError(t, err); fmt.Sprint(first.Clusters, first.Definitions) != fmt.Sprint(second.Clusters, second.Definitions) {
+			require.NoError(t, err)
+			if fmt.Sprint(first.Clusters, first.Definitions) != fmt.Sprint(second.Clusters, second.Definitions) {
 				t.Fatalf("rows %+v became %+v", first, second)
 			}
 		}

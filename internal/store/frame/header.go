@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// Version is the format that this release writes. Version 2 has the same encoding, and package migration reads version 1.
+	// Version is the format that this release writes. Version 2 has the same encoding, and package migration reads version
+	// 1.
 	Version = 3
 	// Magic starts each header.
 	Magic = "DUTY"
@@ -80,7 +81,8 @@ func DecodeHeader(block []byte, offset int64) (Header, error) {
 	d.RequireCondition(string(d.ReadSlice(len(Magic))) == Magic)
 	header := Header{Version: d.ReadUint32()}
 	if header.Version > Version && offset == 0 {
-		return Header{}, fmt.Errorf("%w: its format version is %d, this release reads versions up to %d", ErrNewerFormat, header.Version, Version)
+		return Header{}, fmt.Errorf("%w: its format version is %d, this release reads versions up to %d",
+			ErrNewerFormat, header.Version, Version)
 	}
 	header.FileID, header.Offset = d.ReadUint64(), int64(d.ReadUint64())
 	header.Slots = SlotRange{duty.Slot(d.ReadUint64()), duty.Slot(d.ReadUint64())}

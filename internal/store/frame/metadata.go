@@ -101,12 +101,17 @@ type Event struct {
 
 // NewEvent returns the entry of r without its rows.
 func NewEvent(r *record.Record, isOutcome bool) Event {
-	return Event{Header: r.Header, IsOutcome: isOutcome, IsAhead: r.IsAhead, SavedAs: r.SavedAs, UnresolvedClusters: r.UnresolvedClusters}
+	return Event{
+		Header: r.Header, IsOutcome: isOutcome, IsAhead: r.IsAhead, SavedAs: r.SavedAs,
+		UnresolvedClusters: r.UnresolvedClusters,
+	}
 }
 
 // NewRecord is the inverse of NewEvent.
 func (e *Event) NewRecord(rows *record.Rows) record.Record {
-	return record.Record{Header: e.Header, Rows: rows, IsAhead: e.IsAhead, SavedAs: e.SavedAs, UnresolvedClusters: e.UnresolvedClusters}
+	return record.Record{
+		Header: e.Header, Rows: rows, IsAhead: e.IsAhead, SavedAs: e.SavedAs, UnresolvedClusters: e.UnresolvedClusters,
+	}
 }
 
 // GetSavedID returns the ID that a record shares with its outcome.

@@ -60,7 +60,8 @@ func EncodeRows(rows *record.Rows, tables keytable.Stack) EncodedRows {
 	binary.LittleEndian.PutUint32(buffer, uint32(boundary-rowsPrefixSize))
 
 	inlineRows := tables.ListUnnamedRows(rows)
-	buffer = codec.AppendDeltas(appendContents(buffer, &Contents{HasInlineNames: len(inlineRows) > 0, KeyTables: tables.ListIDs()}), inlineRows)
+	buffer = codec.AppendDeltas(appendContents(buffer,
+		&Contents{HasInlineNames: len(inlineRows) > 0, KeyTables: tables.ListIDs()}), inlineRows)
 	values := make([]uint64, len(rows.Validators))
 	for index, rowIndex := range inlineRows {
 		values[index] = uint64(rows.Clusters[rowIndex])

@@ -57,7 +57,8 @@ func Read(reader io.Reader, id uint64, known *Names) (*Table, error) {
 	s.ReadChecked(func() {
 		header := codec.ReadIntegers[uint64](s, 2, 8)
 		if count := int(header[1]); s.RequireCondition(header[0] == id && header[1] <= dutyset.MaxValidatorCount) {
-			t.Indices, t.Clusters = codec.ReadSharedIntegers(s, count, known.Indices), codec.ReadSharedIntegers(s, count, known.Clusters)
+			t.Indices, t.Clusters = codec.ReadSharedIntegers(s, count, known.Indices), codec.ReadSharedIntegers(s, count,
+				known.Clusters)
 			t.keyChecksums = codec.ReadIntegers[uint32](s, count, codec.ChecksumSize)
 		}
 	})

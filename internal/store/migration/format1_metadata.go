@@ -23,7 +23,9 @@ func DecodeFormat1Metadata(block []byte, isOutcomeFile bool) (frame.Metadata, er
 	metadata.Fences = readFences(d)
 	metadata.Events = codec.ReadList(d, len(duty.Root{}), func(event *frame.Event) {
 		readEvent(d, &event.Header)
-		event.Rows = frame.RowsLocation{Offset: int64(d.ReadUint64()), ValidatorLength: int64(d.ReadUvarint()), DetailLength: int64(d.ReadUvarint())}
+		event.Rows = frame.RowsLocation{
+			Offset: int64(d.ReadUint64()), ValidatorLength: int64(d.ReadUvarint()), DetailLength: int64(d.ReadUvarint()),
+		}
 		event.IsOutcome = isOutcomeFile
 		if earliest := event.Header.ClockEarliest; !earliest.IsZero() {
 			metadata.Earliest = earliest
@@ -40,8 +42,10 @@ func readCheckpoint(d *codec.Decoder) *frame.Checkpoint {
 	d.ReadUvarint() // The segment of the latest global fence, which can be an inherited one.
 	c.PrunedBefore, c.Fences = duty.Slot(d.ReadUvarint()), readFences(d)
 	c.EarlierSegments = codec.ReadList(d, minSummarySize, func(summary *frame.SegmentSummary) {
-		*summary = frame.SegmentSummary{FileID: d.ReadUint64(), Number: d.ReadUvarint(), DurableLength: int64(d.ReadUvarint()),
-			Slots: frame.SlotRange{First: duty.Slot(d.ReadUvarint()), Last: duty.Slot(d.ReadUvarint())}, Contents: frame.NewUnknownContents()}
+		*summary = frame.SegmentSummary{FileID: d.ReadUint64(), Number: d.ReadUvarint(),
+			DurableLength: int64(d.ReadUvarint()),
+			Slots:         frame.SlotRange{First: duty.Slot(d.ReadUvarint()), Last: duty.Slot(d.ReadUvarint())},
+			Contents:      frame.NewUnknownContents()}
 	})
 	return c
 }
@@ -50,12 +54,16 @@ func readFences(d *codec.Decoder) []record.Fence {
 	return codec.ReadList(d, minFenceSize, func(fence *record.Fence) {
 		d.ReadTimes(&fence.DueBefore)
 		fence.LastEpoch, fence.Indices = duty.Epoch(d.ReadUvarint()), codec.ReadDeltas[duty.ValidatorIndex](d)
-		fence.PublicKeys = codec.ReadList(d, len(duty.PublicKey{}), func(publicKey *duty.PublicKey) { d.ReadBytes(publicKey[:]) })
+		fence.PublicKeys = codec.ReadList(d, len(duty.PublicKey{}), func(publicKey *duty.PublicKey) {
+			d.ReadBytes(publicKey[:])
+		})
 	})
 }
 
 func readEvent(d *codec.Decoder, event *duty.Event) {
-	event.ID = duty.EventID{Slot: duty.Slot(d.ReadUvarint()), Incarnation: d.ReadUvarint(), Sequence: uint32(d.ReadUvarint())}
+	event.ID = duty.EventID{
+		Slot: duty.Slot(d.ReadUvarint()), Incarnation: d.ReadUvarint(), Sequence: uint32(d.ReadUvarint()),
+	}
 	event.Slot, event.Epoch, event.Type = event.ID.Slot, duty.Epoch(d.ReadUvarint()), duty.Type(d.ReadUvarint())
 	d.RequireCondition(event.Type <= duty.PayloadAttester)
 	var isSlotEvent bool
@@ -65,7 +73,8 @@ func readEvent(d *codec.Decoder, event *duty.Event) {
 		event.Kind = duty.SlotEvent
 	}
 	event.Status, event.Reason = duty.Status(d.ReadString()), duty.Reason(d.ReadString())
-	d.ReadTimes(&event.SlotStart, &event.SlotEnd, &event.Deadline, &event.DueAt, &event.FiredAt, &event.ClockEarliest, &event.ClockLatest)
+	d.ReadTimes(&event.SlotStart, &event.SlotEnd, &event.Deadline, &event.DueAt, &event.FiredAt, &event.ClockEarliest,
+		&event.ClockLatest)
 	event.SyncDuration = time.Duration(d.ReadVarint())
 	d.ReadBytes(event.DependentRoot[:])
 }

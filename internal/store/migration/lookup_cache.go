@@ -18,7 +18,8 @@ const lookupRowSize = 3*8 + len(duty.PublicKey{})
 // DecodeLookupCache decodes a line that names the chain, a 32-bit row count, the rows, and their CRC-32 (IEEE).
 func DecodeLookupCache(content []byte, chain record.ChainID) ([]dutyset.LookupRow, error) {
 	order := binary.LittleEndian
-	body, hasHeader := bytes.CutPrefix(content, fmt.Appendf(nil, "dutyd lookup cache 1 %s %d\n", chain.GenesisValidatorsRoot, chain.GenesisUnixSeconds))
+	body, hasHeader := bytes.CutPrefix(content,
+		fmt.Appendf(nil, "dutyd lookup cache 1 %s %d\n", chain.GenesisValidatorsRoot, chain.GenesisUnixSeconds))
 	if !hasHeader || len(body) < 8 {
 		return nil, codec.ErrCorrupt
 	}

@@ -42,7 +42,8 @@ func sliceBlock(content []byte, offset, length int64) []byte {
 }
 
 func decodeFrame(content []byte, header *frame.Header) (records []record.Record, err error) {
-	metadata, err := frame.DecodeMetadata(sliceBlock(content, header.Offset+frame.HeaderSize, int64(header.MetadataLength)))
+	metadata, err := frame.DecodeMetadata(sliceBlock(content, header.Offset+frame.HeaderSize,
+		int64(header.MetadataLength)))
 	for _, event := range metadata.Events {
 		var rows *record.Rows
 		if event.Rows != (frame.RowsLocation{}) && err == nil {

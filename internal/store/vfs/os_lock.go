@@ -50,7 +50,8 @@ func (d *osDirectory) acquireLocks() (err error) {
 		return err
 	}
 	err = d.lockFile(LockFileName, os.O_RDWR|os.O_CREATE)
-	if d.isReadOnly = errors.Is(err, syscall.EROFS); d.isReadOnly { // Slots and queries need no write, and the volume can become writable.
+	d.isReadOnly = errors.Is(err, syscall.EROFS)
+	if d.isReadOnly { // Slots and queries need no write, and the volume can become writable.
 		err = d.lockFile(LockFileName, os.O_RDONLY)
 	}
 	// The file is missing, so no other host holds its lock, and pruning must be able to free space.

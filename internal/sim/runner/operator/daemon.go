@@ -30,7 +30,8 @@ func (s *Supervisor) buildRunArguments() []string {
 	flags := map[string]any{
 		"beacon-nodes": strings.Join(upstreamURLs, ","), "time-sources": strings.Join(timeSources, ","),
 		"validators": s.validatorFile.path, "fault-file": s.faultFile.path, "auth-token-file": s.shard.AuthTokenPath,
-		"data-dir": s.getDataDirectory(s.host), "runtime-dir": s.getRuntimeDirectory(s.host), "listen": placement.Operators[s.index].Address.GetListenAddress(),
+		"data-dir": s.getDataDirectory(s.host), "runtime-dir": s.getRuntimeDirectory(s.host),
+		"listen":    placement.Operators[s.index].Address.GetListenAddress(),
 		"max-drift": config.MaxDrift, "retention": config.Retention, "commit-lead": config.CommitLead,
 	}
 	if config.KnowsNetwork {
@@ -63,7 +64,9 @@ func formatArguments(command string, flags map[string]any) []string {
 
 // buildEnvironment omits the user's DUTYD_ variables, which could name real time sources or credentials.
 func (s *Supervisor) buildEnvironment() []string {
-	variables := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "DUTYD_") })
+	variables := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "DUTYD_")
+	})
 	return append(variables, fmt.Sprintf("GOMAXPROCS=%d", s.shard.Plan.Scenario.Daemon.MaxProcs))
 }
 
@@ -97,7 +100,8 @@ func (s *Supervisor) startDaemon() error {
 	return err
 }
 
-// handleExit aborts the run if a daemon without a fault exits by itself during the warmup. Other exits are the checker's to judge.
+// handleExit aborts the run if a daemon without a fault exits by itself during the warmup. Other exits are the
+// checker's to judge.
 func (s *Supervisor) handleExit(exitCode int, unexpectedExit error) {
 	s.recordAction(history.ProcessExited, exitCode)
 	if now := s.shard.Clock.Now(); now < s.shard.Plan.Scenario.GetStartTime() && len(s.faults.ListStarted(now)) == 0 {
@@ -118,5 +122,7 @@ func (s *Supervisor) stopDaemon(action history.ProcessAction, signal syscall.Sig
 }
 
 func (s *Supervisor) recordAction(action history.ProcessAction, exitCode int) {
-	s.shard.Recorder.Append(&history.Process{Operator: s.index, At: s.shard.Clock.Now(), Action: action, ExitCode: exitCode})
+	s.shard.Recorder.Append(&history.Process{
+		Operator: s.index, At: s.shard.Clock.Now(), Action: action, ExitCode: exitCode,
+	})
 }

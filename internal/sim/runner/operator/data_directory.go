@@ -86,7 +86,8 @@ func ignoreMissingFile(err error) error {
 // delay the fault, which lists the directory anyway.
 const listingMargin = 15 * time.Second
 
-// ListRecords records the content of the operator's store, and of a standby's. There is none between a wipe and the restart.
+// ListRecords records the content of the operator's store, and of a standby's. There is none between a wipe and the
+// restart.
 func (s *Supervisor) ListRecords() error {
 	s.dataMutex.RLock()
 	defer s.dataMutex.RUnlock()
@@ -109,7 +110,8 @@ func (s *Supervisor) listRecordsPeriodically(ctx context.Context) {
 	for s.shard.Clock.WaitUntil(ctx, s.getNextPeriodicTime(interval)) {
 		if !slices.ContainsFunc(s.faults, func(fault plan.Fault) bool {
 			remaining := fault.Start - s.shard.Clock.Now()
-			return fault.Kind.GetTraits().LosesData && !fault.External && remaining > 0 && remaining < min(listingMargin, interval/2)
+			return fault.Kind.GetTraits().LosesData && !fault.External && remaining > 0 &&
+				remaining < min(listingMargin, interval/2)
 		}) {
 			s.shard.AbortRun(s.ListRecords())
 		}
@@ -117,7 +119,9 @@ func (s *Supervisor) listRecordsPeriodically(ctx context.Context) {
 }
 
 func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error {
-	listing := history.StoreRead{Operator: s.index, ReadAt: readAt, FirstSlot: s.shard.Plan.Scenario.GetFirstListedSlot(readAt)}
+	listing := history.StoreRead{
+		Operator: s.index, ReadAt: readAt, FirstSlot: s.shard.Plan.Scenario.GetFirstListedSlot(readAt),
+	}
 	var errorOutput bytes.Buffer
 	command := s.shard.Processes.NewLowPriorityCommand(s.shard.DaemonPath, "records", "--data-dir", directory)
 	command.Env, command.Stderr = s.buildEnvironment(), &errorOutput
@@ -125,7 +129,8 @@ func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error
 	if err := cmp.Or(err, command.Start()); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.recordStoredEvents(output, listing), output.Close(), command.Wait()); err != nil && !s.isListingErrorInjected(errorOutput.String(), readAt) {
+	if err := cmp.Or(s.recordStoredEvents(output, listing), output.Close(), command.Wait()); err != nil &&
+		!s.isListingErrorInjected(errorOutput.String(), readAt) {
 		return fmt.Errorf("dutyd records --data-dir %s: %w: %s", directory, err, errorOutput.Bytes())
 	}
 	s.shard.Recorder.Append(&listing)
@@ -136,7 +141,8 @@ func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error
 // starts on an empty disk can be killed before it creates its store, and injected corruption can outlast a start.
 func (s *Supervisor) isListingErrorInjected(message string, readAt time.Duration) bool {
 	faults := s.faults.ListStarted(readAt)
-	return faults.CanLoseStore() && strings.Contains(message, "has no store") || faults.HasKind(plan.FaultCorrupt) && strings.Contains(message, "corrupt")
+	return faults.CanLoseStore() && strings.Contains(message, "has no store") ||
+		faults.HasKind(plan.FaultCorrupt) && strings.Contains(message, "corrupt")
 }
 
 func (s *Supervisor) recordStoredEvents(output io.Reader, listing history.StoreRead) error {

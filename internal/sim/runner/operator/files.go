@@ -49,7 +49,8 @@ func (s *Supervisor) initStore() error {
 	if !s.isFirstStart {
 		return nil
 	}
-	command := s.shard.Processes.NewCommand(s.shard.PreviousDaemonPath, "init", "--data-dir", s.getDataDirectory(primaryHost), "--runtime-dir", s.getRuntimeDirectory(primaryHost))
+	command := s.shard.Processes.NewCommand(s.shard.PreviousDaemonPath, "init", "--data-dir",
+		s.getDataDirectory(primaryHost), "--runtime-dir", s.getRuntimeDirectory(primaryHost))
 	command.Env = s.buildEnvironment()
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: dutyd init: %w: %s", s.operator.Name, err, output)
@@ -89,7 +90,8 @@ func (s *Supervisor) writeValidatorFile() (isChanged bool, err error) {
 
 // faultFileFlags holds the key of dutyd's fault file that is true during each kind.
 var faultFileFlags = map[plan.FaultKind]string{
-	plan.FaultStalledDisk: "sync_stalled", plan.FaultFullDisk: "disk_full", plan.FaultReadError: "read_error", plan.FaultFailingSync: "sync_error",
+	plan.FaultStalledDisk: "sync_stalled", plan.FaultFullDisk: "disk_full", plan.FaultReadError: "read_error",
+	plan.FaultFailingSync: "sync_error",
 }
 
 // writeFaultFile folds the drift and the slew before the daemon's start into the offset, because the daemon applies

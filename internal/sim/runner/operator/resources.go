@@ -28,7 +28,11 @@ func (s *Supervisor) sampleResources(ctx context.Context) {
 		if daemon := s.getDaemon(); daemon != nil {
 			sample := history.Resources{Operator: s.index, At: s.shard.Clock.Now()}
 			readProcessUsage(daemon.GetID(), &sample)
-			sample.DiskBytes, sample.GoroutineCount = measureDirectorySize(s.getDataDirectory(primaryHost)), s.scrapeGoroutineCount(ctx)
+			sample.DiskBytes, sample.GoroutineCount = measureDirectorySize(
+				s.getDataDirectory(primaryHost),
+			), s.scrapeGoroutineCount(
+				ctx,
+			)
 			s.shard.Recorder.Append(&sample)
 		}
 	}

@@ -52,8 +52,12 @@ type Supervisor struct {
 
 // NewSupervisor returns the supervisor of the plan's operator at index.
 func NewSupervisor(shard *shard.Shard, index int) *Supervisor {
-	s := &Supervisor{shard: shard, index: index, operator: &shard.Plan.Operators[index], faults: shard.Plan.ListFaults(plan.TargetOperator, index)}
-	s.faultFile.path, s.validatorFile.path = s.getRuntimeDirectory(primaryHost)+".faults.json", s.getStatePath("validators.txt")
+	s := &Supervisor{
+		shard: shard, index: index, operator: &shard.Plan.Operators[index],
+		faults: shard.Plan.ListFaults(plan.TargetOperator, index),
+	}
+	s.faultFile.path, s.validatorFile.path = s.getRuntimeDirectory(primaryHost)+
+		".faults.json", s.getStatePath("validators.txt")
 	return s
 }
 
@@ -77,7 +81,8 @@ func (s *Supervisor) Run(ctx context.Context) {
 	s.tasks.Wait()
 }
 
-// applyTransition stops the daemon and changes the primary host's directories, as far as the start of a fault does either.
+// applyTransition stops the daemon and changes the primary host's directories, as far as the start of a fault does
+// either.
 func (s *Supervisor) applyTransition(transition shard.Transition) (err error) {
 	kind, replacement := s.shard.Plan.Faults[transition.FaultIndex].Kind, s.getBackupPath(transition.FaultIndex)
 	if transition.IsEnd {
@@ -92,7 +97,8 @@ func (s *Supervisor) applyTransition(transition shard.Transition) (err error) {
 	case kind.GetTraits().LosesMarker:
 		err = os.RemoveAll(s.getRuntimeDirectory(primaryHost))
 	case kind == plan.FaultCorrupt:
-		err = s.writeCorruptCopy(replacement, rand.New(rand.NewPCG(s.shard.Plan.Scenario.Seed, uint64(transition.FaultIndex))))
+		err = s.writeCorruptCopy(replacement,
+			rand.New(rand.NewPCG(s.shard.Plan.Scenario.Seed, uint64(transition.FaultIndex))))
 		fallthrough
 	case kind.GetTraits().LosesData:
 		err = cmp.Or(err, s.replaceDataDirectory(primaryHost, replacement))
@@ -140,9 +146,12 @@ func (s *Supervisor) switchHost(next host) error {
 	return s.replaceDataDirectory(previous, "")
 }
 
-// writeInputFiles updates the fault file and the validator file, and signals a running daemon to read each that has changed.
+// writeInputFiles updates the fault file and the validator file, and signals a running daemon to read each that has
+// changed.
 func (s *Supervisor) writeInputFiles() error {
-	for signal, write := range map[syscall.Signal]func() (bool, error){syscall.SIGUSR1: s.writeFaultFile, syscall.SIGHUP: s.writeValidatorFile} {
+	for signal, write := range map[syscall.Signal]func() (bool, error){
+		syscall.SIGUSR1: s.writeFaultFile, syscall.SIGHUP: s.writeValidatorFile,
+	} {
 		if isChanged, err := write(); err != nil {
 			return err
 		} else if daemon := s.getDaemon(); isChanged && daemon != nil {

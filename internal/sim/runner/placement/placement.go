@@ -43,8 +43,8 @@ type Placement struct {
 	// ClockSources maps every other shard to the shard whose clock it measures: the first observer of its
 	// site, which in turn measures Reference. An operator and its observer so differ by one local measurement.
 	ClockSources map[Address]Address
-	// Gateways locates the plan's Gateways and their clients, each on the observer of its first replica. Links[i] is where they
-	// reach node i: at a proxy if that link has a fault, and otherwise at Operators[i].
+	// Gateways locates the plan's Gateways and their clients, each on the observer of its first replica. Links[i] is where
+	// they reach node i: at a proxy if that link has a fault, and otherwise at Operators[i].
 	Gateways *Placement
 	Links    []Service
 
@@ -55,10 +55,12 @@ type Placement struct {
 func New(runPlan *plan.Plan, shards Shards) (*Placement, error) {
 	topology := runPlan.Scenario.Topology
 	if len(shards.Operators) != topology.MachineCount {
-		return nil, fmt.Errorf("there are %d operator shards, expected topology.machine_count %d", len(shards.Operators), topology.MachineCount)
+		return nil, fmt.Errorf("there are %d operator shards, expected topology.machine_count %d",
+			len(shards.Operators), topology.MachineCount)
 	}
 	if len(shards.Observers) > 1 && len(shards.Observers)%topology.SiteCount != 0 {
-		return nil, fmt.Errorf("there are %d observer shards, expected 1 or a multiple of topology.site_count %d", len(shards.Observers), topology.SiteCount)
+		return nil, fmt.Errorf("there are %d observer shards, expected 1 or a multiple of topology.site_count %d",
+			len(shards.Observers), topology.SiteCount)
 	}
 	if len(shards.Observers) == 0 {
 		shards.Observers = slices.Concat(shards.Operators[topology.SiteCount:], shards.Operators[:topology.SiteCount])
@@ -140,7 +142,8 @@ func (p *Placement) validatePorts() error {
 	for shard, portCount := range p.portCounts {
 		lastPort := shard.Port + portCount - 1
 		if portCount-1 > maxServicesPerShard {
-			return fmt.Errorf("shard %s would run %d servers, expected at most %d; use more shards", shard, portCount-1, maxServicesPerShard)
+			return fmt.Errorf("shard %s would run %d servers, expected at most %d; use more shards",
+				shard, portCount-1, maxServicesPerShard)
 		}
 		if lastPort > math.MaxUint16 {
 			return fmt.Errorf("shard %s needs %d ports, which exceeds port %d", shard, portCount, math.MaxUint16)

@@ -76,7 +76,8 @@ func FuzzParseAddress(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if address, err := ParseAddress(text); err == nil && (address.Host == "" || address.Port < 1 || address.Port > 65535) {
+		address, err := ParseAddress(text)
+		if err == nil && (address.Host == "" || address.Port < 1 || address.Port > 65535) {
 			t.Fatalf("ParseAddress(%q) returned %+v", text, address)
 		}
 	})

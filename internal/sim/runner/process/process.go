@@ -43,7 +43,8 @@ func Start(command *exec.Cmd, logPath string, handleExit ExitHandler) (*Process,
 		var unexpectedExit error
 		if _ = command.Wait(); !p.isStopping.Load() { // ProcessState has the outcome.
 			log, _ := os.ReadFile(logPath)
-			unexpectedExit = fmt.Errorf("unexpected exit (%v); %s ends with:\n%s", command.ProcessState, logPath, bytes.TrimSpace(log[max(0, len(log)-maxLogTailSize):]))
+			unexpectedExit = fmt.Errorf("unexpected exit (%v); %s ends with:\n%s",
+				command.ProcessState, logPath, bytes.TrimSpace(log[max(0, len(log)-maxLogTailSize):]))
 		}
 		handleExit(command.ProcessState.ExitCode(), unexpectedExit)
 	}()

@@ -70,7 +70,9 @@ func TestCloseKillsChildren(t *testing.T) {
 	group, err := NewGroup()
 	require.NoError(t, err)
 	exits := make(chan error)
-	_, err = Start(group.NewCommand("sleep", "120"), filepath.Join(t.TempDir(), "log"), func(_ int, err error) { exits <- err })
+	_, err = Start(group.NewCommand("sleep", "120"), filepath.Join(t.TempDir(), "log"), func(_ int, err error) {
+		exits <- err
+	})
 	require.NoError(t, err)
 	group.Close()
 	if err := <-exits; err == nil || !strings.Contains(err.Error(), "signal: killed") {

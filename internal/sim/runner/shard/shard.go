@@ -66,7 +66,9 @@ func (e StatusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e
 func (s *Shard) IsGateway() bool { return len(s.ReplicaURLs) > 0 }
 
 // OpenURL sends a GET request with header and the bearer token, and returns the body of a 200 response.
-func (s *Shard) OpenURL(ctx context.Context, transport http.RoundTripper, url string, header http.Header) (io.ReadCloser, error) {
+func (s *Shard) OpenURL(
+	ctx context.Context, transport http.RoundTripper, url string, header http.Header,
+) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -117,7 +119,8 @@ func (s *Shard) RunTransitions(ctx context.Context, class plan.TargetClass, targ
 	launchTime := s.Plan.Scenario.GetLaunchTime()
 	for index, fault := range s.Plan.Faults {
 		if fault.Kind.GetTargetClass() == class && fault.HasTarget(target) && !fault.External {
-			transitions = append(transitions, Transition{max(fault.Start, launchTime), index, false}, Transition{max(fault.End, launchTime), index, true})
+			transitions = append(transitions, Transition{max(fault.Start, launchTime), index, false},
+				Transition{max(fault.End, launchTime), index, true})
 		}
 	}
 	slices.SortStableFunc(transitions, func(a, b Transition) int { return cmp.Compare(a.At, b.At) })
@@ -126,7 +129,9 @@ func (s *Shard) RunTransitions(ctx context.Context, class plan.TargetClass, targ
 			if err := apply(transition); err != nil {
 				s.AbortRun(fmt.Errorf("apply %v: %w", s.Plan.Faults[transition.FaultIndex], err))
 			}
-			s.Recorder.Append(&history.Fault{Index: transition.FaultIndex, Target: target, At: s.Clock.Now(), IsEnd: transition.IsEnd})
+			s.Recorder.Append(&history.Fault{
+				Index: transition.FaultIndex, Target: target, At: s.Clock.Now(), IsEnd: transition.IsEnd,
+			})
 		}
 	}
 }

@@ -13,7 +13,9 @@ import (
 
 func TestClockFollowsItsSourceWithinTheReportedUncertainty(t *testing.T) {
 	defer goleak.VerifyNone(t)
-	server, err := ntpserver.Start(ntpserver.Config{Behavior: ntpserver.Behavior{Error: time.Minute, RootDispersion: time.Millisecond}})
+	server, err := ntpserver.Start(
+		ntpserver.Config{Behavior: ntpserver.Behavior{Error: time.Minute, RootDispersion: time.Millisecond}},
+	)
 	require.NoError(t, err)
 	defer server.Close()
 	address := strings.TrimPrefix(server.GetURL(), "ntp://")

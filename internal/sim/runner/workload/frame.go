@@ -57,7 +57,8 @@ func (r *frameReader) splitFrame(buffered []byte, _ bool) (int, []byte, error) {
 	return length + len(terminator), buffered[:length], nil
 }
 
-// readFrame returns the next frame that has data and is no notice. Only a read_error has no ID. It reports false when the stream ends or fails.
+// readFrame returns the next frame that has data and is no notice. Only a read_error has no ID. It reports false when
+// the stream ends or fails.
 func (r *frameReader) readFrame() (frame, bool) {
 	for r.scanner.Scan() {
 		next, isNotice := frame{receivedAt: r.readAt}, false

@@ -25,7 +25,8 @@ const (
 func RunQueries(ctx context.Context, localShard *shard.Shard) {
 	generator := newQueryGenerator(localShard.Plan, localShard.Chain)
 	transport := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: queryTimeout}).DialContext, MaxIdleConnsPerHost: maxIdleConnectionsPerOperator, DisableCompression: true,
+		DialContext: (&net.Dialer{Timeout: queryTimeout}).DialContext, MaxIdleConnsPerHost: maxIdleConnectionsPerOperator,
+		DisableCompression: true,
 	}
 	defer transport.CloseIdleConnections()
 	var pending sync.WaitGroup
@@ -81,7 +82,8 @@ func buildQueryURL(localShard *shard.Shard, query *history.Query) string {
 		return fmt.Sprintf("%s/v1/duties/%s/%d", baseURL, query.Type, query.Slot)
 	}
 	if query.IsClusterQuery {
-		return fmt.Sprintf("%s/v1/duties/%s/%d?cluster=%s", baseURL, query.Type, query.Slot, plan.Clusters[plan.GetClusterIndex(query.Validator)].Name)
+		return fmt.Sprintf("%s/v1/duties/%s/%d?cluster=%s",
+			baseURL, query.Type, query.Slot, plan.Clusters[plan.GetClusterIndex(query.Validator)].Name)
 	}
 	return fmt.Sprintf("%s/v1/duties/%s/%d/%d", baseURL, query.Type, query.Slot, query.Validator)
 }

@@ -28,7 +28,8 @@ func TestQueriesHaveTheConfiguredRateAndHotKeys(t *testing.T) {
 		}
 		maxCount := slices.Max(slices.Collect(maps.Values(countByValidator)))
 		if queryCount < expectedCount*95/100 || queryCount > expectedCount*105/100 || maxCount < queryCount/10 {
-			t.Errorf("%s: %d queries, %d of them for the hottest key; expected %d and at least 10%%", override, queryCount, maxCount, expectedCount)
+			t.Errorf("%s: %d queries, %d of them for the hottest key; expected %d and at least 10%%",
+				override, queryCount, maxCount, expectedCount)
 		}
 	}
 }

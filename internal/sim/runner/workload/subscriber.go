@@ -58,7 +58,9 @@ func RunSubscriber(ctx context.Context, localShard *shard.Shard, index int) {
 
 func (s *subscriber) recordFrame(received frame) {
 	if received.id == "" {
-		s.shard.Recorder.Append(&history.Event{Subscriber: s.index, ReceivedAt: received.receivedAt, Kind: history.ReadErrorKind})
+		s.shard.Recorder.Append(&history.Event{
+			Subscriber: s.index, ReceivedAt: received.receivedAt, Kind: history.ReadErrorKind,
+		})
 		return
 	}
 	var event duty.Event

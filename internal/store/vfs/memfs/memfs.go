@@ -27,7 +27,10 @@ type FileSystem struct {
 
 // New returns an empty file system whose random choices follow from seed.
 func New(seed uint64) *FileSystem {
-	return &FileSystem{random: rand.New(rand.NewPCG(seed, 0)), bootID: "first boot", directories: map[string]*directory{"/": {entries: map[string]*inode{}}}}
+	return &FileSystem{
+		random: rand.New(rand.NewPCG(seed, 0)), bootID: "first boot",
+		directories: map[string]*directory{"/": {entries: map[string]*inode{}}},
+	}
 }
 
 func (f *FileSystem) findDirectory(path string) (*directory, error) {

@@ -16,7 +16,8 @@ func collectResults(t *testing.T, finish func(*FileSystem, vfs.Writer) error) ma
 		disk.RestoreSnapshot("/data", nil)
 		writer, err := disk.OpenWriter("/data/file")
 		if err == nil {
-			err = errors.Join(writer.WriteBuffers(0, []byte("...")), writer.Sync(), writer.WriteBuffers(0, []byte("abc")), finish(disk, writer))
+			err = errors.Join(writer.WriteBuffers(0, []byte("...")), writer.Sync(), writer.WriteBuffers(0, []byte("abc")),
+				finish(disk, writer))
 		}
 		require.NoError(t, err)
 		disk.LosePower()

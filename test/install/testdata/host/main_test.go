@@ -27,12 +27,15 @@ func TestValidatorAttestsOncePerEpochBesideAHungNode(t *testing.T) {
 		for index, faults := range [][]beacontest.Fault{{{Kind: beacontest.FaultHang, Start: time.Hour + time.Minute}}, nil} {
 			node, err := beacontest.NewNode(chain, beacontest.NodeConfig{LatencyP50: 50 * time.Millisecond, Faults: faults})
 			requireNoError(t, err)
-			config.Upstreams = append(config.Upstreams, scheduler.Upstream{Name: fmt.Sprint("node", index), Client: node.NewClient()})
+			config.Upstreams = append(config.Upstreams,
+				scheduler.Upstream{Name: fmt.Sprint("node", index), Client: node.NewClient()})
 		}
 		requireNoError(t, scheduler.InitStore(config))
 		s, err := scheduler.New(config)
 		requireNoError(t, err)
-		subscription, err := s.Subscribe(scheduler.SubscribeOptions{FromSlot: new(chain.GetFirstSlot(10)), Types: []duty.Type{duty.Attester}})
+		subscription, err := s.Subscribe(scheduler.SubscribeOptions{
+			FromSlot: new(chain.GetFirstSlot(10)), Types: []duty.Type{duty.Attester},
+		})
 		requireNoError(t, err)
 		defer subscription.Close()
 		ctx, cancel := context.WithDeadline(t.Context(), chain.GetSpec().SlotStart(chain.GetFirstSlot(13)))
