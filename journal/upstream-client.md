@@ -72,3 +72,15 @@ rows and a limit of 50. It was removed, and put back. It needs no access to the 
 ## Failed on the way
 
 The adapter first quoted an invalid spec value in its error. The credentials test caught that: only the client knows what to redact.
+
+## Why `adapter`, `beaconhttp` and `exchange` stay three packages
+
+Three packages lie between the state machine and a beacon node, so each merge was examined for a layer that it would
+remove. This is a reading of the imports and types; no merge was built.
+
+| Merge | What it would remove | Verdict |
+|-|-|-|
+| `adapter` (1,390 lines) and `beaconhttp` (1,720) | Nothing. The public `upstream.Client` lies between them, and a host's own client or the simulated node needs the adapter's validation without HTTP. `beaconapi` uses `beaconhttp` without the adapter. | Rejected |
+| `exchange` (580) into `adapter` | One import, and no conversion. Five packages of the core would then import a package that starts goroutines and performs I/O, and the lint could no longer show that the core is pure. | Rejected |
+| `exchange` into the core | One package name. The adapter would import the core, and the lines would only move. | Rejected |
+| `exchange.Event` replaced by `upstream.Event` | One conversion of 20 lines. That conversion also rejects a zero root, and adds the upstream's index and the stream's opening and closing, which the public type lacks. | Rejected |
