@@ -66,7 +66,7 @@ func measureDutyRoutes(w *worker) {
 		content := fatal.RequireValue(json.Marshal(indices))
 		var response, first bytes.Buffer
 		postIndices(url, content, &first)
-		w.checkAttesterResponse(indices, first.Bytes())
+		w.checkAttesterResponse(beaconEpoch, indices, first.Bytes(), time.Now())
 		floorURL := "http://" + w.startFloorServer(floorConfig{Body: first.Bytes()})
 		postIndices(floorURL, content, &response)
 		for range 100 / w.Divisor {
@@ -79,21 +79,25 @@ func measureDutyRoutes(w *worker) {
 	}
 }
 
-func (w *worker) checkAttesterResponse(indices []duty.ValidatorIndex, body []byte) {
+// checkAttesterResponse returns the dependent root of the response to a request that was sent at sentAt.
+func (w *worker) checkAttesterResponse(
+	epoch duty.Epoch, indices []duty.ValidatorIndex, body []byte, sentAt time.Time,
+) duty.Root {
 	var response struct {
 		DependentRoot duty.Root `json:"dependent_root"`
 		Data          []duty.Definition
 	}
 	fatal.ExitOnError(json.Unmarshal(body, &response))
-	slot := w.chain.GetFirstSlot(beaconEpoch)
-	fatal.ExitOnError(checkRoot(w.chain, duty.Attester, slot, response.DependentRoot, time.Now(), time.Now()))
-	duties := w.chain.GetDuties(duty.Attester, beaconEpoch, response.DependentRoot)
+	slot := w.chain.GetFirstSlot(epoch)
+	fatal.ExitOnError(checkRoot(w.chain, duty.Attester, slot, response.DependentRoot, sentAt, time.Now()))
+	duties := w.chain.GetDuties(duty.Attester, epoch, response.DependentRoot)
 	if !slices.EqualFunc(indices, response.Data, func(index duty.ValidatorIndex, actual duty.Definition) bool {
 		expected, _ := duties.GetCommittee(index)
 		return isSameDefinition(actual, expected)
 	}) {
 		fatal.ExitOnError(fmt.Errorf("%d rows differ from the duties of %d indices", len(response.Data), len(indices)))
 	}
+	return response.DependentRoot
 }
 
 // measureBeaconAPILoad measures firings and queries while clients saturate the Beacon API in closed loops.

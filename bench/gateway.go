@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -156,24 +155,18 @@ func (w *worker) startGatewayFloor(options duty.SubscribeOptions) (wait func()) 
 func measureGateway(w *worker, read slotReader) {
 	w.startUpstream(noLatency)
 	var nodes []*daemon
-	var urls []string
-	for index := range 4 {
+	for index := range replicaCount + 1 {
 		nodes = append(nodes, w.newNodeWorker(fmt.Sprint("node-", index)).initDaemon(indexList))
 		nodes[index].startUntilReady()
-		urls = append(urls, nodes[index].getURL())
 	}
-	gateway := &daemon{instance: &w.newNodeWorker("gateway").instance, arguments: []string{
-		"gateway", "--replicas", strings.Join(urls[:3], ","), "--listen", "127.0.0.1:0",
-		"--max-drift", w.getMaxDrift().String(),
-	}}
-	gateway.startUntilReady()
+	gateway := w.startGateway(nodes[:replicaCount])
 	options := w.selectMeasuredSlots()
 	defer w.startGatewayFloor(options)()
 	killAt := w.getDueTime(duty.Attester, *options.FromSlot+duty.Slot(w.SlotCount/2))
 	time.AfterFunc(time.Until(killAt), nodes[0].killProcess)
 	initialCPUSeconds := gateway.readCPUSeconds()
 	nodeLags := make(chan []time.Duration)
-	go func() { nodeLags <- w.collectLags(read(nodes[3], options), options) }()
+	go func() { nodeLags <- w.collectLags(read(nodes[replicaCount], options), options) }()
 	gatewayLags := w.collectLags(read(gateway, options), options)
 	for index, nodeLag := range <-nodeLags {
 		w.addDuration("node_lag", nodeLag)

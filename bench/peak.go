@@ -29,6 +29,15 @@ const (
 	peakReorgSlot = peakFirstSlot + 3
 )
 
+// peakServer is the API that the streams and the queries of the peak load use.
+type peakServer int
+
+const (
+	nodeServer peakServer = iota
+	gatewayServer
+	beaconAPIServer
+)
+
 // getConnectionLead returns how long before the measured slots the streams connect.
 func (i *instance) getConnectionLead() time.Duration {
 	if i.Certificate != nil && i.Divisor == 1 {
@@ -59,7 +68,7 @@ func measurePeak(w *worker) {
 	if pattern.MatchString("floor") {
 		w.measurePeakFloor()
 	}
-	for _, name := range []string{"query", "slot", "attester", "aggregator"} {
+	for _, name := range []string{"query", "slot", "attester", "aggregator", "head"} {
 		w.addRatio("ratio/"+name+"_p99", "node/"+name+"_ms", "floor/"+name+"_ms", 99)
 	}
 }
@@ -79,9 +88,13 @@ func (w *worker) restartChain(startDuration time.Duration) {
 	w.chain = fatal.RequireValue(beacontest.NewChain(config))
 }
 
+func (w *worker) getPeakReorgTime() time.Time {
+	return w.chain.GetSpec().SlotStart(peakReorgSlot).Add(slotDuration / 8)
+}
+
 func (w *worker) measurePeakNode() {
 	w.restartChain(12*time.Second + time.Duration(w.ValidatorCount)*20*time.Microsecond)
-	instant := w.chain.GetSlotStart(peakReorgSlot) + slotDuration/8
+	instant := w.chain.GetElapsed(w.getPeakReorgTime())
 	depth := w.chain.GetReorgDepth(duty.Attester, w.chain.GetEpoch(peakReorgSlot), instant)
 	w.chain = fatal.RequireValue(w.chain.AddReorg(beacontest.Reorg{At: instant, Depth: depth}))
 	var urls []string
@@ -93,18 +106,33 @@ func (w *worker) measurePeakNode() {
 		urls = append(urls, "http://"+startServer(newRoleCommand(upstreamRole, config)))
 	}
 	w.upstreamAddress = strings.TrimPrefix(strings.Join(urls, ","), "http://")
-	d := w.initDaemon(indexList)
-	w.addDuration("node/ready", d.startUntilReady())
+	d, address := w.startPeakServer()
 	if slot := w.getCurrentSlot(); slot >= peakFirstSlot-1 {
 		log.Fatalf("the daemon was ready in slot %d, expected it before slot %d", slot, peakFirstSlot-1)
 	}
-	config := peakConfig{w.instance, w.chain.GetConfig(), d.address}
+	config := peakConfig{w.instance, w.chain.GetConfig(), address}
 	var scraper sync.WaitGroup
 	scraper.Go(func() { w.repeatScrapes(d, &config) })
 	w.applyPeak("node/", &config, d.process.GetID())
 	scraper.Wait()
 	w.addValues("node/peak_rss_mib", d.getPeakResidentMiB())
 	d.terminateProcess()
+}
+
+// startPeakServer returns a ready process, and the address for the streams and the queries.
+func (w *worker) startPeakServer() (d *daemon, address string) {
+	if w.PeakServer == gatewayServer {
+		d = w.startReplicatedGateway()
+		return d, d.address
+	}
+	d = w.initDaemon(indexList)
+	if w.PeakServer == nodeServer {
+		w.addDuration("node/ready", d.startUntilReady())
+		return d, d.address
+	}
+	d.arguments = append(d.arguments, "--beacon-api-listen", "127.0.0.1:0")
+	d.startUntilReady()
+	return d, strings.TrimPrefix(d.readBeaconAPIURL(), "http://")
 }
 
 func (w *worker) measurePeakFloor() {
@@ -128,7 +156,7 @@ func (w *worker) applyPeak(prefix string, config *peakConfig, processID int) {
 	}
 	group.Go(func() {
 		fatal.ExitOnError(w.collectSamples(prefix, queryRole, queries))
-		w.addCountAbove(prefix+"queries_over_50_ms", prefix+"query_ms", 50)
+		w.addCountAbove(prefix+"queries_over_50_ms", prefix+queryMetric, 50)
 	})
 	server := fatal.RequireValue(procfs.NewProc(processID))
 	initial := fatal.RequireValue(server.Stat())

@@ -49,15 +49,20 @@ func (w *worker) checkPeakStreams(config *peakConfig, streams []recordedStream) 
 		w.addValues("events/"+name, count)
 	}
 	for key, lags := range c.lags {
-		slices.Sort(lags)
-		w.addValues(key.kind+"_ms", lags...)
-		if len(lags) > syncCommitteeSize {
-			w.addValues(key.kind+"/stream_count", float64(len(lags)))
-			w.addValues(key.kind+"/first_ms", lags[0])
-			w.addValues(key.kind+"/half_ms", getPercentile(lags, 50))
-			w.addValues(key.kind+"/ninety_ms", getPercentile(lags, 90))
-			w.addValues(key.kind+"/last_ms", getPercentile(lags, 100))
-		}
+		w.addBroadcastLags(key.kind, lags)
+	}
+}
+
+// addBroadcastLags sorts lags, which are those of one instant's events.
+func (w *worker) addBroadcastLags(kind string, lags []float64) {
+	slices.Sort(lags)
+	w.addValues(kind+"_ms", lags...)
+	if len(lags) > syncCommitteeSize {
+		w.addValues(kind+"/event_count", float64(len(lags)))
+		w.addValues(kind+"/first_ms", lags[0])
+		w.addValues(kind+"/half_ms", getPercentile(lags, 50))
+		w.addValues(kind+"/ninety_ms", getPercentile(lags, 90))
+		w.addValues(kind+"/last_ms", getPercentile(lags, 100))
 	}
 }
 
@@ -79,19 +84,41 @@ func (c *peakChecker) checkStream(stream *recordedStream) error {
 		}
 		return listExpected(dutyType, slot, root)
 	}
-	for event, receivedAt := range stream.listEvents {
+	var unchecked []duty.Event
+	for data, receivedAt := range stream.listDataLines {
+		event := decodeEvent(data)
 		c.addEvent(event, receivedAt)
 		err := error(nil)
-		if event.Kind == duty.DutyEvent && c.isAfterReorg(event.Slot) {
+		switch {
+		case event.Kind == duty.SlotEvent:
+			err = c.checkEvents(checker, unchecked)
+			unchecked = append(unchecked[:0], *event)
+		case c.isAfterReorg(event.Slot):
 			err = c.checkAfterReorg(event, listExpected(event.Type, event.Slot, event.DependentRoot), receivedAt)
-		} else {
-			err = checker.checkEvent(event)
+		default:
+			unchecked = append(unchecked, *event)
 		}
 		if err := errors.Join(err, c.checkNoRepeat(event)); err != nil {
 			return err
 		}
 	}
+	if err := c.checkEvents(checker, unchecked); err != nil {
+		return err
+	}
 	return checker.checkEnd()
+}
+
+// checkEvents checks the events of one slot.
+func (c *peakChecker) checkEvents(checker *streamChecker, events []duty.Event) error {
+	if c.PeakServer == gatewayServer {
+		events = mergeEvents(events)
+	}
+	for index := range events {
+		if err := checker.checkEvent(&events[index]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *peakChecker) checkNoRepeat(event *duty.Event) error {

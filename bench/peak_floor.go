@@ -49,6 +49,8 @@ type peakFloor struct {
 	streams map[string]*net.Conn
 	// opened counts the streams that are not connected yet.
 	opened sync.WaitGroup
+	// headStreamCount counts the connected streams that name no cluster.
+	headStreamCount atomic.Int64
 }
 
 func runPeakFloor(config peakConfig) {
@@ -60,12 +62,17 @@ func runPeakFloor(config peakConfig) {
 	mux := http.NewServeMux()
 	mux.Handle("/", newConstantHandler(nil))
 	mux.HandleFunc("/v1/events", f.acceptStream)
+	mux.HandleFunc(headStreamPath, f.acceptStream)
 	server := &http.Server{Handler: mux, ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 		selectReno(connection)
 		return ctx
 	}}
 	go func() { fatal.ExitOnError(server.Serve(f.wrapListener(openInheritedListener()))) }()
-	f.sendBroadcasts(f.listBroadcasts(config.getLastSlot()))
+	if f.PeakServer == beaconAPIServer {
+		f.sendBroadcasts(f.listHeadBroadcasts(config.getLastSlot()))
+	} else {
+		f.sendBroadcasts(f.listBroadcasts(config.getLastSlot()))
+	}
 	select {}
 }
 
@@ -82,7 +89,11 @@ func selectReno(connection net.Conn) {
 func (f *peakFloor) acceptStream(writer http.ResponseWriter, request *http.Request) {
 	connection, _, err := http.NewResponseController(writer).Hijack()
 	fatal.ExitOnError(err)
-	*f.streams[request.FormValue("cluster")] = connection
+	cluster := request.FormValue("cluster")
+	if request.URL.Path == headStreamPath {
+		cluster = f.clusters[f.headStreamCount.Add(1)-1]
+	}
+	*f.streams[cluster] = connection
 	fatal.RequireValue(io.WriteString(connection, "HTTP/1.0 200 OK\r\n\r\n"))
 	f.opened.Done()
 }
@@ -137,7 +148,11 @@ func (f *peakFloor) newFiring(header duty.Event, dutyTypes []duty.Type, validato
 			}
 		}
 		for cluster, event := range events {
-			texts[cluster] = appendEvent(texts[cluster], event)
+			if f.PeakServer == gatewayServer {
+				texts[cluster] = appendValidatorEvents(texts[cluster], event)
+			} else {
+				texts[cluster] = appendEvent(texts[cluster], event)
+			}
 		}
 	}
 	for cluster, text := range texts {

@@ -38,7 +38,11 @@ func (w *worker) listPeakStreams() []recordedStream {
 	for _, validator := range w.listValidators() {
 		members[validator.Cluster] = append(members[validator.Cluster], validator.Index)
 	}
-	streams := make([]recordedStream, min(maxClusterStreamCount/w.Divisor, len(members)))
+	streamCount := maxClusterStreamCount
+	if w.PeakServer == beaconAPIServer {
+		streamCount = headStreamCount
+	}
+	streams := make([]recordedStream, min(streamCount/w.Divisor, len(members)))
 	for index := range streams {
 		streams[index] = recordedStream{
 			cluster: getClusterID(index), token: getTenantToken(index), members: members[getClusterID(index)],
@@ -51,7 +55,7 @@ func runPeakStreams(config peakConfig) {
 	w := newLoadWorker(config.Instance, config.Chain)
 	streams := w.listPeakStreams()
 	for index := range streams {
-		streams[index].reserveMemory(w.SlotCount)
+		streams[index].reserveMemory(w.SlotCount, w.PeakServer)
 	}
 	gcPercent := debug.SetGCPercent(-1)
 	start := w.chain.GetSpec().SlotStart(peakFirstSlot)
@@ -61,9 +65,7 @@ func runPeakStreams(config peakConfig) {
 	dialers.SetLimit(queryConnectionCount)
 	for index := range streams {
 		dialers.Go(func() error {
-			connection := streams[index].openConnection(w, config.Address,
-				fmt.Sprintf("&from_slot=%d&to_slot=%d", peakFirstSlot, config.getLastSlot()))
-			readers.Go(func() { streams[index].recordResponse(connection) })
+			streams[index].startRecording(w, &config, &readers)
 			return nil
 		})
 	}
@@ -72,24 +74,42 @@ func runPeakStreams(config peakConfig) {
 	}
 	readers.Wait()
 	debug.SetGCPercent(gcPercent)
-	w.checkPeakStreams(&config, streams)
+	if w.PeakServer == beaconAPIServer {
+		w.checkHeadStreams(&config, streams)
+	} else {
+		w.checkPeakStreams(&config, streams)
+	}
 	w.printSamples()
 }
 
 // reserveMemory touches the pages, because a page fault in a virtual machine can take longer than a delivery.
-func (s *recordedStream) reserveMemory(slotCount int) {
+func (s *recordedStream) reserveMemory(slotCount int, server peakServer) {
 	rowCount := 2 * (len(s.members)*slotCount/slotsPerEpoch + 1)
-	s.data = bytes.Repeat([]byte{1},
-		smallBufferSize+(slotCount+min(rowCount, 2*slotCount))*streamHeaderSize+rowCount*streamRowSize)[:0]
+	eventCount := slotCount + min(rowCount, 2*slotCount)
+	if server == gatewayServer {
+		eventCount = slotCount + rowCount
+	}
+	s.data = bytes.Repeat([]byte{1}, smallBufferSize+eventCount*streamHeaderSize+rowCount*streamRowSize)[:0]
 	s.receipts = slices.Repeat([]receipt{{offset: 1}}, 4*slotCount)[:0]
 }
 
+// startRecording returns once the response has begun, and adds its reader to readers.
+func (s *recordedStream) startRecording(w *worker, config *peakConfig, readers *sync.WaitGroup) {
+	if w.PeakServer == beaconAPIServer {
+		connection := s.openConnection(w, config.Address, headStreamPath+"?topics=head")
+		readers.Go(func() { s.recordUntil(connection, w.chain.GetSpec().SlotStart(config.getLastSlot()+2)) })
+		return
+	}
+	target := fmt.Sprintf("/v1/events?cluster=%s&from_slot=%d&to_slot=%d", s.cluster, peakFirstSlot, config.getLastSlot())
+	connection := s.openConnection(w, config.Address, target)
+	readers.Go(func() { s.recordResponse(connection) })
+}
+
 // openConnection returns once the response has begun. HTTP/1.0 has no chunk framing.
-func (s *recordedStream) openConnection(w *worker, address, parameters string) net.Conn {
+func (s *recordedStream) openConnection(w *worker, address, target string) net.Conn {
 	connection := w.dialServer(address)
 	fatal.ExitOnError(connection.SetDeadline(time.Now().Add(w.getMeasuredDuration() + waitTimeout)))
-	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/events?cluster=%s%s HTTP/1.0\r\n%s\r\n",
-		s.cluster, parameters, w.formatAuthorization(s.token)))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET %s HTTP/1.0\r\n%s\r\n", target, w.formatAuthorization(s.token)))
 	fatal.ExitOnError(s.recordRead(connection))
 	if !bytes.HasPrefix(s.data[min(len(s.data), len("HTTP/1.0")):], []byte(" 200 ")) {
 		log.Fatalf("the stream of %s begins with %.200q, expected status 200", s.cluster, s.data)
@@ -117,16 +137,15 @@ func (s *recordedStream) recordRead(connection net.Conn) error {
 	return nil
 }
 
-// listEvents yields each event with the arrival time of its last byte.
-func (s *recordedStream) listEvents(yield func(*duty.Event, time.Time) bool) {
+// listDataLines yields the data of each event with the arrival time of its last byte.
+func (s *recordedStream) listDataLines(yield func([]byte, time.Time) bool) {
 	offset, receipts := 0, s.receipts
 	for line := range bytes.Lines(s.data) {
 		offset += len(line)
 		for receipts[0].offset < offset {
 			receipts = receipts[1:]
 		}
-		data, isData := bytes.CutPrefix(line, []byte("data: "))
-		if isData && !yield(decodeEvent(data), receipts[0].receivedAt) {
+		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData && !yield(data, receipts[0].receivedAt) {
 			return
 		}
 	}

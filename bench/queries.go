@@ -19,7 +19,10 @@ import (
 	"bifrost.internal/dutyd/internal/fatal"
 )
 
-const queryConnectionCount = 64
+const (
+	queryConnectionCount = 64
+	queryMetric          = "query_ms"
+)
 
 // newHotKeys returns a distribution of validator indices in which ten of 40,000 receive 40% of the queries.
 func (w *worker) newHotKeys() *rand.Zipf {
@@ -70,18 +73,27 @@ func (q *queryLoad) sendQueries(ctx context.Context) float64 {
 func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, start time.Time, connectionIndex int) {
 	defer connection.Close()
 	reader, keys := bufio.NewReader(connection), q.newHotKeys()
-	var latencies []float64
+	latencies, wait := map[string][]float64{}, reorgWait{reorgAt: q.getPeakReorgTime()}
 	for sequence := connectionIndex; ctx.Err() == nil; sequence += queryConnectionCount {
-		sendAt := time.Now()
+		sendAt, isOnSchedule := time.Now(), true
 		if q.queriesPerSecond > 0 {
 			sendAt = start.Add(time.Duration(sequence) * time.Second / time.Duration(q.queriesPerSecond))
+			isOnSchedule = time.Now().Before(sendAt)
 			time.Sleep(time.Until(sendAt))
 		}
-		if latency := q.sendQuery(connection, reader, duty.ValidatorIndex(keys.Uint64()), sendAt); q.queriesPerSecond > 0 {
-			latencies = append(latencies, float64(latency.Microseconds())/1000)
+		latency, metric, index := time.Duration(0), queryMetric, duty.ValidatorIndex(keys.Uint64())
+		if q.PeakServer == beaconAPIServer {
+			var hasCanonicalRoot bool
+			latency, hasCanonicalRoot = q.sendDutyRequest(connection, reader, index, sendAt)
+			metric = wait.selectMetric(hasCanonicalRoot, isOnSchedule)
+		} else {
+			latency = q.sendQuery(connection, reader, index, sendAt)
+		}
+		if q.queriesPerSecond > 0 {
+			latencies[metric] = append(latencies[metric], float64(latency.Microseconds())/1000)
 		}
 	}
-	q.addValues("query_ms", latencies...)
+	q.addSeries("", latencies)
 }
 
 // sendQuery checks the answer, and returns the time from scheduledAt until it arrived.

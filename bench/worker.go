@@ -48,6 +48,8 @@ type instance struct {
 	// empty.
 	CommitLead                       time.Duration
 	NeighborCgroup, RuntimeDirectory string
+	// PeakServer receives the load of a peak case.
+	PeakServer peakServer
 	// Certificate is nil unless the case has TLS and tokens.
 	Certificate *harness.Certificate
 }
