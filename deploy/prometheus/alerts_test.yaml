@@ -11,7 +11,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydDown {summary: "Prometheus cannot scrape dutyd.", runbook_url: "docs/operations.md#dutyddown"}
+            exp_annotations: &DutydDown {summary: "Prometheus cannot scrape dutyd.", runbook_url: "docs/alerts.md#dutyddown"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_ready{job="dutyd",instance="bad"}', values: "0x10"}
@@ -21,7 +21,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydNotReady {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/operations.md#dutydnotready"}
+            exp_annotations: &DutydNotReady {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/alerts.md#dutydnotready"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_duties_missed_total{job="dutyd",instance="bad",type="proposer",reason="deadline"}', values: "0x8 1 1"}
@@ -32,7 +32,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical, type: proposer, reason: deadline}
-            exp_annotations: &DutydMissedProposal {summary: "A proposal did not fire.", runbook_url: "docs/operations.md#dutydmissedproposal"}
+            exp_annotations: &DutydMissedProposal {summary: "A proposal did not fire.", runbook_url: "docs/alerts.md#dutydmissedproposal"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_duties_missed_total{job="dutyd",instance="bad",type="attester",reason="store_error"}', values: "0x8 9 9"}
@@ -43,7 +43,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, reason: store_error}
-            exp_annotations: &DutydMissedDuty {summary: "Duties did not fire.", runbook_url: "docs/operations.md#dutydmissedduty"}
+            exp_annotations: &DutydMissedDuty {summary: "Duties did not fire.", runbook_url: "docs/alerts.md#dutydmissedduty"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_duties_late_total{job="dutyd",instance="bad",type="proposer"}', values: "0x8 1 1"}
@@ -54,7 +54,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, type: proposer}
-            exp_annotations: &DutydLateProposal {summary: "A proposal fired late.", runbook_url: "docs/operations.md#dutydlateproposal"}
+            exp_annotations: &DutydLateProposal {summary: "A proposal fired late.", runbook_url: "docs/alerts.md#dutydlateproposal"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_epoch_resolved{job="dutyd",instance="bad",type="attester",epoch="next"}', values: "0x10"}
@@ -67,7 +67,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydNextEpochUnresolved {summary: "The next epoch's duties are still unresolved.", runbook_url: "docs/operations.md#dutydnextepochunresolved"}
+            exp_annotations: &DutydNextEpochUnresolved {summary: "The next epoch's duties are still unresolved.", runbook_url: "docs/alerts.md#dutydnextepochunresolved"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_clock_problem{job="dutyd",instance="bad"}', values: "1x10"}
@@ -80,7 +80,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydClock {summary: "The upstreams or the time sources contradict the wall clock.", runbook_url: "docs/operations.md#dutydclock"}
+            exp_annotations: &DutydClock {summary: "The upstreams or the time sources contradict the wall clock.", runbook_url: "docs/alerts.md#dutydclock"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_store_failing{job="dutyd",instance="bad"}', values: "0x9 1"}
@@ -90,7 +90,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydStoreFailing {summary: "Writes fail or stall. No duty fires, or a restart would lose duties.", runbook_url: "docs/operations.md#dutydstorefailing"}
+            exp_annotations: &DutydStoreFailing {summary: "Writes fail or stall. No duty fires, or a restart would lose duties.", runbook_url: "docs/alerts.md#dutydstorefailing"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_upstream_state{job="dutyd",instance="bad",upstream="a",state="voting"}', values: "0x10"}
@@ -102,7 +102,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydNoVotingUpstream {summary: "No upstream confirms the chain.", runbook_url: "docs/operations.md#dutydnovotingupstream"}
+            exp_annotations: &DutydNoVotingUpstream {summary: "No upstream confirms the chain.", runbook_url: "docs/alerts.md#dutydnovotingupstream"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_upstream_state{job="dutyd",instance="bad",upstream="a",state="voting"}', values: "0x10"}
@@ -112,7 +112,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, upstream: a}
-            exp_annotations: &DutydUpstreamNotVoting {summary: "An upstream has no vote.", runbook_url: "docs/operations.md#dutydupstreamnotvoting"}
+            exp_annotations: &DutydUpstreamNotVoting {summary: "An upstream has no vote.", runbook_url: "docs/alerts.md#dutydupstreamnotvoting"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_subscriber_max_lag_slots{job="dutyd",instance="bad"}', values: "0+5x10"}
@@ -122,7 +122,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: &DutydSubscriberLagging {summary: "A subscriber receives its duties after their deadline.", runbook_url: "docs/operations.md#dutydsubscriberlagging"}
+            exp_annotations: &DutydSubscriberLagging {summary: "A subscriber receives its duties after their deadline.", runbook_url: "docs/alerts.md#dutydsubscriberlagging"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_subscribers{job="dutyd",instance="bad"}', values: "0x10"}
@@ -136,7 +136,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydNoSubscriber {summary: "No subscriber receives the fired duties.", runbook_url: "docs/operations.md#dutydnosubscriber"}
+            exp_annotations: &DutydNoSubscriber {summary: "No subscriber receives the fired duties.", runbook_url: "docs/alerts.md#dutydnosubscriber"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_fault_injection{job="dutyd",instance="bad"}', values: "1x10"}
@@ -146,7 +146,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: &DutydFaultInjection {summary: "dutyd runs with a fault file.", runbook_url: "docs/operations.md#dutydfaultinjection"}
+            exp_annotations: &DutydFaultInjection {summary: "dutyd runs with a fault file.", runbook_url: "docs/alerts.md#dutydfaultinjection"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_proposals_lost_unresolved_total{job="dutyd",instance="bad"}', values: "0x8 1 1"}
@@ -168,7 +168,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: &DutydTimeSourcesFailing {summary: "The time sources fail, so proposals wait for max-drift.", runbook_url: "docs/operations.md#dutydtimesourcesfailing"}
+            exp_annotations: &DutydTimeSourcesFailing {summary: "The time sources fail, so proposals wait for max-drift.", runbook_url: "docs/alerts.md#dutydtimesourcesfailing"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_store_sync_duration_seconds_bucket{job="dutyd",instance="bad",le="0.05"}', values: "0+8x10"}
@@ -182,7 +182,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: &DutydSlowSync {summary: "Over 10% of the syncs take more than 50 ms.", runbook_url: "docs/operations.md#dutydslowsync"}
+            exp_annotations: &DutydSlowSync {summary: "Over 10% of the syncs take more than 50 ms.", runbook_url: "docs/alerts.md#dutydslowsync"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="old_head"}', values: "0x9 1"}
@@ -196,17 +196,17 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, kind: old_head}
-            exp_annotations: &DutydOldHead {summary: "The newest known block is 8 or more slots old.", runbook_url: "docs/operations.md#dutydoldhead"}
+            exp_annotations: &DutydOldHead {summary: "The newest known block is 8 or more slots old.", runbook_url: "docs/alerts.md#dutydoldhead"}
       - alertname: DutydUpstreamSplit
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, kind: split}
-            exp_annotations: &DutydUpstreamSplit {summary: "The upstreams follow different forks.", runbook_url: "docs/operations.md#dutydupstreamsplit"}
+            exp_annotations: &DutydUpstreamSplit {summary: "The upstreams follow different forks.", runbook_url: "docs/alerts.md#dutydupstreamsplit"}
       - alertname: DutydUpstreamStreamClosed
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, kind: stream_closed}
-            exp_annotations: &DutydUpstreamStreamClosed {summary: "An upstream answers but sends no events.", runbook_url: "docs/operations.md#dutydupstreamstreamclosed"}
+            exp_annotations: &DutydUpstreamStreamClosed {summary: "An upstream answers but sends no events.", runbook_url: "docs/alerts.md#dutydupstreamstreamclosed"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_duties_unverified_total{job="dutyd",instance="bad",type="attester"}', values: "0x8 5 5"}
@@ -216,7 +216,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: &DutydUnverifiedFirings {summary: "Duties fired under a root that no upstream confirmed.", runbook_url: "docs/operations.md#dutydunverifiedfirings"}
+            exp_annotations: &DutydUnverifiedFirings {summary: "Duties fired under a root that no upstream confirmed.", runbook_url: "docs/alerts.md#dutydunverifiedfirings"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_validators{job="dutyd",instance="bad",state="unknown"}', values: "1x70"}
@@ -227,7 +227,7 @@ tests:
         eval_time: 70m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: info, state: unknown}
-            exp_annotations: &DutydUnknownValidator {summary: "The chain does not know a listed validator.", runbook_url: "docs/operations.md#dutydunknownvalidator"}
+            exp_annotations: &DutydUnknownValidator {summary: "The chain does not know a listed validator.", runbook_url: "docs/alerts.md#dutydunknownvalidator"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="unlisted_validators"}', values: "1x12"}
@@ -237,7 +237,7 @@ tests:
         eval_time: 12m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, kind: unlisted_validators, severity: warning}
-            exp_annotations: {summary: "A reload or a restart would remove validators of a handover.", runbook_url: "docs/operations.md#dutydunlistedvalidators"}
+            exp_annotations: {summary: "A reload or a restart would remove validators of a handover.", runbook_url: "docs/alerts.md#dutydunlistedvalidators"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_reload_failed{job="dutyd",instance="bad"}', values: "0x9 1"}
@@ -247,7 +247,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: &DutydReloadFailed {summary: "The last reload failed, so the files are not in use.", runbook_url: "docs/operations.md#dutydreloadfailed"}
+            exp_annotations: &DutydReloadFailed {summary: "The last reload failed, so the files are not in use.", runbook_url: "docs/alerts.md#dutydreloadfailed"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_validator_poll_failed{job="dutyd",instance="bad"}', values: "0x6 1x3"}
@@ -261,12 +261,12 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: {summary: "The validator list is unreadable, empty or partial, so the previous one is in use.", runbook_url: "docs/operations.md#dutydvalidatorpollfailed"}
+            exp_annotations: {summary: "The validator list is unreadable, empty or partial, so the previous one is in use.", runbook_url: "docs/alerts.md#dutydvalidatorpollfailed"}
       - alertname: DutydCertificateExpiring
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: {summary: "The TLS certificate expires within a week.", runbook_url: "docs/operations.md#dutydcertificateexpiring"}
+            exp_annotations: {summary: "The TLS certificate expires within a week.", runbook_url: "docs/alerts.md#dutydcertificateexpiring"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_store_free_bytes{job="dutyd",instance="bad"}', values: "1000000000x10"}
@@ -276,7 +276,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: {summary: "The data directory has less than 1 GiB of free space.", runbook_url: "docs/operations.md#dutydlowdiskspace"}
+            exp_annotations: {summary: "The data directory has less than 1 GiB of free space.", runbook_url: "docs/alerts.md#dutydlowdiskspace"}
   # Prometheus was down for longer than its lookback of 5 minutes.
   - interval: 1m
     input_series:
@@ -286,7 +286,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {cluster_id: x, severity: critical}
-            exp_annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
+            exp_annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/alerts.md#dutydquorumlost"}
   # Cluster x has lost its quorum, y its margin, and z has an operator on a fork. The others are healthy but for one sample.
   - interval: 1m
     input_series:
@@ -300,19 +300,19 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {cluster_id: x, severity: warning}
-            exp_annotations: &DutydMarginLost {summary: "The cluster cannot lose another operator.", runbook_url: "docs/operations.md#dutydmarginlost"}
+            exp_annotations: &DutydMarginLost {summary: "The cluster cannot lose another operator.", runbook_url: "docs/alerts.md#dutydmarginlost"}
           - exp_labels: {cluster_id: y, severity: warning}
             exp_annotations: *DutydMarginLost
       - alertname: DutydQuorumLost
         eval_time: 10m
         exp_alerts:
           - exp_labels: {cluster_id: x, severity: critical}
-            exp_annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
+            exp_annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/alerts.md#dutydquorumlost"}
       - alertname: DutydOperatorSplit
         eval_time: 10m
         exp_alerts:
           - exp_labels: {cluster_id: z, severity: critical}
-            exp_annotations: {summary: "The cluster's operators follow different forks.", runbook_url: "docs/operations.md#dutydoperatorsplit"}
+            exp_annotations: {summary: "The cluster's operators follow different forks.", runbook_url: "docs/alerts.md#dutydoperatorsplit"}
   - interval: 6s
     input_series:
       - {series: 'up{job="dutyd-quorum",instance="down"}', values: "0x100"}
@@ -326,7 +326,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd-quorum, instance: down, severity: critical}
-            exp_annotations: &DutydQuorumUnknown {summary: "A lost quorum would raise its alert late or never.", runbook_url: "docs/operations.md#dutydquorumunknown"}
+            exp_annotations: &DutydQuorumUnknown {summary: "A lost quorum would raise its alert late or never.", runbook_url: "docs/alerts.md#dutydquorumunknown"}
           - exp_labels: {job: dutyd-quorum, instance: incomplete, severity: critical}
             exp_annotations: *DutydQuorumUnknown
           - exp_labels: {job: dutyd-quorum, instance: late, severity: critical}
@@ -358,7 +358,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: fast, severity: critical}
-            exp_annotations: {summary: "dutyd has restarted three times in 10 minutes.", runbook_url: "docs/operations.md#dutydcrashloop"}
+            exp_annotations: {summary: "dutyd has restarted three times in 10 minutes.", runbook_url: "docs/alerts.md#dutydcrashloop"}
   # The process "gap" counts its downtime's slots before its first scrape.
   - interval: 1m
     input_series:
@@ -372,7 +372,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: outage, severity: warning}
-            exp_annotations: &DutydUnknownProposer {summary: "A slot ended with an unknown proposer, so a proposal can be lost.", runbook_url: "docs/operations.md#dutydunknownproposer"}
+            exp_annotations: &DutydUnknownProposer {summary: "A slot ended with an unknown proposer, so a proposal can be lost.", runbook_url: "docs/alerts.md#dutydunknownproposer"}
           - exp_labels: {job: dutyd, instance: gap, severity: warning}
             exp_annotations: *DutydUnknownProposer
   # Two consecutive processes each count one miss before their first scrape. A crash hides the outcome of a proposal.
@@ -405,7 +405,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: {summary: "The gateway cannot lose another replica.", runbook_url: "docs/operations.md#dutydnosparereplica"}
+            exp_annotations: {summary: "The gateway cannot lose another replica.", runbook_url: "docs/alerts.md#dutydnosparereplica"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_ready{job="dutyd",instance="bad"}', values: "1x7 0x2"}
@@ -419,4 +419,4 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "Fewer than two replicas of the gateway are voting.", runbook_url: "docs/operations.md#dutydnoreplicaquorum"}
+            exp_annotations: {summary: "Fewer than two replicas of the gateway are voting.", runbook_url: "docs/alerts.md#dutydnoreplicaquorum"}
