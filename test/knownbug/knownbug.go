@@ -8,12 +8,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 )
 
 // testVariable holds the name of the test that a child process runs unmarked.
 const testVariable = "DUTYD_KNOWN_BUG_TEST"
+
+var listedNamePattern = regexp.MustCompile("\\(test\\s+`([^`]+)`\\)")
 
 // ExpectFailure must be the first statement of a test or subtest that shows an open bug, outside any synctest bubble.
 // It runs the test in a child process, and skips it if it fails there with output that matches the regular expression
@@ -58,12 +61,21 @@ func requireKnownIssue(t *testing.T, bugName string) {
 }
 
 func checkKnownIssue(bugName string) error {
-	_, sourcePath, _, _ := runtime.Caller(0)
-	page, err := os.ReadFile(filepath.Join(filepath.Dir(sourcePath), "../../docs/known-issues.md"))
-	if err == nil && !strings.Contains(string(page), "`"+bugName+"`") {
-		return fmt.Errorf("docs/known-issues.md does not list %s", bugName)
+	names, err := ReadListedNames()
+	if err == nil && !slices.Contains(names, bugName) {
+		return fmt.Errorf("docs/known-issues.md does not list %s, expected an entry with (test `%[1]s`)", bugName)
 	}
 	return err
+}
+
+// ReadListedNames returns each name that docs/known-issues.md has in the form (test `name`).
+func ReadListedNames() (names []string, err error) {
+	_, sourcePath, _, _ := runtime.Caller(0)
+	page, err := os.ReadFile(filepath.Join(filepath.Dir(sourcePath), "../../docs/known-issues.md"))
+	for _, match := range listedNamePattern.FindAllSubmatch(page, -1) {
+		names = append(names, string(match[1]))
+	}
+	return names, err
 }
 
 // getChildArguments keeps the package's own flags, and replaces those of the testing package by a selection of

@@ -3,15 +3,13 @@ package lint
 import (
 	"io/fs"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
-
-var bugNamePattern = regexp.MustCompile("`([a-z0-9-]+)`")
 
 // Package knownbug checks the reverse: that docs/known-issues.md lists each marked test.
 func TestEachKnownIssueHasAMarkedTest(t *testing.T) {
@@ -27,18 +25,14 @@ func TestEachKnownIssueHasAMarkedTest(t *testing.T) {
 		}
 		return err
 	}))
-	section := harness.ReadFile(t, "../../docs/known-issues.md")
-	nameCount := 0
-	for line := range strings.Lines(section) {
-		if cells := strings.Split(line, "|"); len(cells) > 2 {
-			for _, match := range bugNamePattern.FindAllStringSubmatch(cells[len(cells)-2], -1) {
-				if nameCount++; !strings.Contains(sources.String(), `"`+match[1]+`"`) {
-					t.Errorf("no marked test names the known issue %s", match[1])
-				}
-			}
+	names, err := knownbug.ReadListedNames()
+	require.NoError(t, err)
+	for _, name := range names {
+		if !strings.Contains(sources.String(), `"`+name+`"`) {
+			t.Errorf("no marked test names the known issue %s", name)
 		}
 	}
-	if nameCount == 0 {
+	if len(names) == 0 {
 		t.Error("docs/known-issues.md names no known issue")
 	}
 }
