@@ -65,7 +65,7 @@ scheduler must use neither root, so such a case is a bug and is not listed here.
 - **Input:** A query arrives, and then a `chain_reorg`. No step is 500 ms overdue.
 - **A:** The reorg follows the query, which must be answered within 50 ms from the set in use.
 - **B:** The event had waited in the socket during a pause.
-- **Decided by** the brief's third promise. A network delay of the same length gives the same input.
+- **Decided by** the third promise. A network delay of the same length gives the same input.
 
 ## `first-start-binds-a-wrong-chain`
 

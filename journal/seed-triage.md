@@ -18,7 +18,7 @@ Seeds 13001 to 13500 ran after `f43d8c25`, where 32 fail. Many have been [fixed 
 | 10096, 10172 | stored_not_delivered | Known issue corruption-revives-an-aborted-record (10096). |
 | 10146 | wrong_miss, wrong_answer | Both upstreams name each root an epoch early; reboot, first upstream lacks the header route. The miss only reports the wrong set that also answers queries. |
 | 10031 | not_fired | Checker error: it required a boot to accept a head up to two epochs and two slots old. |
-| 10233, 10257, 10271, 10387 (with 10160: 1% of all seeds) | slot_withheld | Same class as 10160: Date headers +4 h ahead stop a right clock that has no current head. 10271: reboot of 30 ms, one of four upstreams is healthy without Date, 7 empty slots. Principle 1 of the design decides: the other situation (a clock 4 h slow, with heads that happen to lag 4 h) is outside the brief. |
+| 10233, 10257, 10271, 10387 (with 10160: 1% of all seeds) | slot_withheld | Same class as 10160: Date headers +4 h ahead stop a right clock that has no current head. 10271: reboot of 30 ms, one of four upstreams is healthy without Date, 7 empty slots. Principle 1 of the design decides: the other situation (a clock 4 h slow, with heads that happen to lag 4 h) is outside the assumptions. |
 | 10244, 10320, 10441 (with 10146: 0.7%), and 297 of 200 slots | wrong_definition, wrong_answer | All upstreams that answer name each root an epoch early. In each plan one of them serves headers by root, so a scheduler can pass: the named root's slot precedes the previous boundary. 10441 is 2 slots with one fault: the upstream lacks only the `header` (head) route. |
 | 10228, 10391, and 294 of 200 slots | stale_answer, wrong_root | No outcome applies, and a root is elected anyway. 10228: first down, second frozen on an orphan, third healthy: the tie goes to the second. 10391: two of four on a fork, a third optimistic on it, one healthy: the plurality wins. The design wants neither root. |
 | 10309 | stale_answer | One upstream lags 28 slots, one has a backend 6 slots behind, the healthy one has no stream: the orphan stays in use for 4 slots. |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Of 2,000 unseen seeds, 38 had a wrong firing or answer, after two rounds of one rule per seed. This round classified the wrong seeds first. A model
+Of 2,000 unseen seeds, 38 had a wrong firing or answer, after two rounds of one rule per seed. This pass classified the wrong seeds first. A model
 did that and made the changes, so the kinds are model-labelled. No other model or person has reviewed them.
 
 | Sample | Plans | Failing | Wrong |
@@ -98,7 +98,7 @@ against 2. That build let a returning upstream oppose, and had the unbounded che
 - The known bugs `empty-committee-after-few-seats` and `final-root-outlives-an-unseen-reorg` are ordinary scripts now, with the same assertions.
 - Three expected failures stopped failing within their 40 seeds when the order of requests changed, although their bugs remain. `rate_limited_upstream_without_a_stream_leaves_a_fork` starts
   at another seed, and `first_sync_committee_waits_for_a_retry` has more queries. The plan of `unresolved-without-headers` failed with 1 of 200 seeds, and is a script now.
-- The fixes for seeds 10707, 11156 and 10632 of [the last round](vote-seeds.md) have scripts now. A mutant of each fails them.
+- The fixes for seeds 10707, 11156 and 10632 of [the previous pass](vote-seeds.md) have scripts now. A mutant of each fails them.
 
 ## Open
 
