@@ -113,7 +113,7 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 	if !slices.Equal(sets, m.savedSets) {
 		m.savedSets, effects.State = sets, &stored.State{Spec: &m.spec, IsSpecConfirmed: true, Sets: sets}
 	}
-	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed),
+	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.GetNextDeadline().Sub(effects.Reading.Elapsed),
 		time.Second)
 	return effects
 }
@@ -206,7 +206,7 @@ func (m *scriptedMachine) GetVerifiedSet(endpoint dutyset.Endpoint, epoch duty.E
 	return nil
 }
 
-func (m *scriptedMachine) GetPendingSince(dutyType duty.Type, _ duty.Slot) clock.Instant {
+func (m *scriptedMachine) GetWaitingSince(dutyType duty.Type, _ duty.Slot) clock.Instant {
 	if dutyType == duty.Proposer && m.script.isProposerContested {
 		return clock.Never
 	}

@@ -115,7 +115,7 @@ func addFenceReasons(status *duty.NodeStatus, firingStatus *firing.Status, now, 
 		core.AddNotReadyReason(status, "history_unknown: added validators are fenced; all firing resumes at "+
 			formatTime(additionEnd))
 	}
-	if firingStatus.BarsMovedAttestations {
+	if firingStatus.BlocksMovedAttestations {
 		core.AddNotReadyReason(status, "history_unknown: a reorg has moved attestations out of a downtime in which a "+
 			"standby may have run; all firing resumes at "+formatTime(epochEnd), duty.Attester)
 	}

@@ -35,9 +35,9 @@ func TestExitIsDoubtedIfTheValidatorAttestsOrIsExcluded(t *testing.T) {
 	for _, isFallback := range []bool{false, true} {
 		request := newAttesterRequest(t)
 		request.Epoch, request.IsFallback = 1, isFallback
-		doubted := executeRequest(t, &stubClient{root: duty.Root{1}}, request).Set.ListDoubted()
-		if !slices.Equal(doubted, []duty.ValidatorIndex{0}) {
-			t.Errorf("IsFallback %t: the doubted validators are %v, expected [0]", isFallback, doubted)
+		unconfirmed := executeRequest(t, &stubClient{root: duty.Root{1}}, request).Set.ListUnconfirmed()
+		if !slices.Equal(unconfirmed, []duty.ValidatorIndex{0}) {
+			t.Errorf("IsFallback %t: the unconfirmed validators are %v, expected [0]", isFallback, unconfirmed)
 		}
 	}
 }

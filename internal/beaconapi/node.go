@@ -47,7 +47,7 @@ type upstreamRank int
 
 const (
 	rankAtHead    upstreamRank = iota // It is on the winning branch, answers, and has the winning head.
-	rankOnBranch                      // It is on the winning branch, and under quorum.LagLimit slots behind.
+	rankOnBranch                      // It is on the winning branch, and under quorum.OutOfSyncSlots slots behind.
 	rankSameChain                     // It has shown this chain.
 	rankUnusable
 )
@@ -56,7 +56,7 @@ func (v *View) getRank(upstream *Upstream) upstreamRank {
 	switch {
 	case upstream.State == duty.UpstreamOtherChain, upstream.DependentRoot.IsZero():
 		return rankUnusable
-	case !upstream.OnWinningBranch, upstream.HeadSlot+quorum.LagLimit <= v.Head.Slot:
+	case !upstream.OnWinningBranch, upstream.HeadSlot+quorum.OutOfSyncSlots <= v.Head.Slot:
 		return rankSameChain
 	case upstream.State != duty.UpstreamVoting, upstream.HeadSlot < v.Head.Slot:
 		return rankOnBranch

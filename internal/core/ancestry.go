@@ -17,8 +17,9 @@ import (
 // headerRequest is a header that the block tree lacks. It is sent only in steps that repeat requestHeader.
 type headerRequest struct {
 	block duty.Root
-	// holders are the upstreams that have named block or a descendant, and failed those whose request has failed.
-	holders, failed quorum.UpstreamSet
+	// knownSources are the upstreams that have reported block or a descendant, and failed those whose request has
+	// failed.
+	knownSources, failed quorum.UpstreamSet
 	// startedAt is the first step that needed the header, or the last addition to failed. renewedAt is the last step.
 	startedAt, renewedAt clock.Instant
 	// retryAt is when the failed upstreams are asked again.
@@ -28,7 +29,8 @@ type headerRequest struct {
 // headerRoute tells a refusal of headers by root from an unknown block, although both can have status 404.
 type headerRoute struct {
 	hasServed bool
-	// failingSince is the first failure since the last success, or zero. Only blocks that the upstream has named count.
+	// failingSince is the first failure since the last success, or zero. Only blocks that the upstream has reported
+	// count.
 	failingSince clock.Instant
 }
 
@@ -50,7 +52,7 @@ func (m *Machine) requestHeader(upstream int, block duty.Root) (isPending bool) 
 		m.headerRequests = append(m.headerRequests, headerRequest{block: block, startedAt: m.now.Elapsed})
 		r = &m.headerRequests[len(m.headerRequests)-1]
 	}
-	r.holders |= 1 << upstream
+	r.knownSources |= 1 << upstream
 	r.renewedAt = m.now.Elapsed
 	if m.now.Elapsed >= r.startedAt.Add(chainview.AnswerTimeout) {
 		route := &m.upstreams[upstream].headerRoute
@@ -62,16 +64,16 @@ func (m *Machine) requestHeader(upstream int, block duty.Root) (isPending bool) 
 
 // listHeaderSources returns holder, unless it has failed at r or refuses the route, or else the other upstreams that
 // answer and have done neither.
-func (m *Machine) listHeaderSources(r *headerRequest, holder int) (sources quorum.UpstreamSet) {
+func (m *Machine) listHeaderSources(r *headerRequest, source int) (sources quorum.UpstreamSet) {
 	for upstream := range m.upstreams {
 		u := &m.upstreams[upstream]
 		isAnswering := !u.isDisconnected && !u.hasFailedHead && m.identity.GetState(upstream) != identity.Foreign
-		if (upstream == holder || isAnswering) && !r.failed.Contains(upstream) && !m.refusesHeaders(upstream) {
+		if (upstream == source || isAnswering) && !r.failed.Contains(upstream) && !m.refusesHeaders(upstream) {
 			sources |= 1 << upstream
 		}
 	}
-	if sources.Contains(holder) {
-		return 1 << holder
+	if sources.Contains(source) {
+		return 1 << source
 	}
 	return sources
 }
@@ -85,8 +87,8 @@ func (m *Machine) findHeaderRequest(block duty.Root) *headerRequest {
 	return nil
 }
 
-// resolveAncestor returns R(boundary) on the branch of descendant, which upstream has named, by the headers and by the
-// skip links of linkSources. While that root is zero it requests the next header, as requestHeader does.
+// resolveAncestor returns R(boundary) on the branch of descendant, which upstream has reported, by the headers and by
+// the skip links of linkSources. While that root is zero it requests the next header, as requestHeader does.
 func (m *Machine) resolveAncestor(
 	upstream int, descendant duty.Root, boundary duty.Epoch, linkSources quorum.UpstreamSet,
 ) (root duty.Root, isPending bool) {
@@ -94,17 +96,17 @@ func (m *Machine) resolveAncestor(
 	return root, m.requestHeader(upstream, missing)
 }
 
-func (m *Machine) addHeaderNeeds() {
+func (m *Machine) addHeaderTasks() {
 	m.headerRequests = slices.DeleteFunc(m.headerRequests, func(r headerRequest) bool {
 		_, isKnown := m.blocks.FindHeader(r.block)
 		return isKnown || m.now.Elapsed > r.renewedAt.Add(chainview.AnswerTimeout)
 	})
 	for _, r := range m.headerRequests {
 		timeoutAt := r.startedAt.Add(chainview.AnswerTimeout)
-		sources := r.holders
-		for holder := range m.upstreams {
-			if r.holders.Contains(holder) {
-				sources |= m.listHeaderSources(&r, holder)
+		sources := r.knownSources
+		for source := range m.upstreams {
+			if r.knownSources.Contains(source) {
+				sources |= m.listHeaderSources(&r, source)
 			}
 		}
 		if m.now.Elapsed >= timeoutAt {
@@ -116,14 +118,14 @@ func (m *Machine) addHeaderNeeds() {
 		if r.renewedAt != m.now.Elapsed {
 			sources = 0 // An attempt in flight still fills the tree.
 		}
-		need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: r.block}}
+		task := dispatch.Task{Request: exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: r.block}}
 		for upstream := range m.upstreams {
 			if sources.Contains(upstream) && m.identity.GetState(upstream) != identity.Foreign {
-				need.Sources = append(need.Sources, upstream)
+				task.Sources = append(task.Sources, upstream)
 			}
 		}
-		m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, timeoutAt, r.retryAt)
-		m.addNeed(need)
+		m.tasks.deadline = m.tasks.deadline.GetNext(m.now.Elapsed, timeoutAt, r.retryAt)
+		m.addTask(task)
 	}
 }
 
@@ -143,7 +145,7 @@ func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *excha
 	r := m.findHeaderRequest(attempt.BlockRoot)
 	isInvalidBody := response.StatusCode == exchange.StatusInvalidResponse // The route exists, so the request is repeated.
 	if r != nil && response.StatusCode != exchange.StatusTooManyRequests && !isInvalidBody {
-		if route := &m.upstreams[attempt.Upstream].headerRoute; r.holders.Contains(attempt.Upstream) {
+		if route := &m.upstreams[attempt.Upstream].headerRoute; r.knownSources.Contains(attempt.Upstream) {
 			route.failingSince = cmp.Or(route.failingSince, m.now.Elapsed)
 		}
 		if !r.failed.Contains(attempt.Upstream) {

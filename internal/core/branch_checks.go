@@ -25,7 +25,7 @@ const (
 // own root. Two single responses can come from two backends, or from both sides of a reorg.
 type branchCheck struct {
 	since     clock.Instant
-	questions [2]checkQuestion
+	queries   [2]checkQuery
 	hasFailed bool
 	// dueAt is zero unless the requests yield to those for duties.
 	dueAt clock.Instant
@@ -34,27 +34,27 @@ type branchCheck struct {
 }
 
 func (c *branchCheck) hasPassed() bool {
-	return c.questions[0].unanswered|c.questions[1].unanswered == 0
+	return c.queries[0].unanswered|c.queries[1].unanswered == 0
 }
 
-// checkQuestion is a request that must always give the same answer.
-type checkQuestion struct {
+// checkQuery is a request that must always give the same answer.
+type checkQuery struct {
 	request    exchange.Request
 	isExpected func(response *exchange.Response) bool
 	// unanswered has a bit for each repetition that is outstanding.
 	unanswered uint64
 }
 
-func (m *Machine) newRootQuestion(boundary duty.Epoch, expected duty.Root) checkQuestion {
-	return checkQuestion{
+func (m *Machine) newRootQuery(boundary duty.Epoch, expected duty.Root) checkQuery {
+	return checkQuery{
 		request:    exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1},
 		isExpected: func(response *exchange.Response) bool { return response.Root == expected },
 	}
 }
 
-// newHeadQuestion expects block or its child as the head, in minSlot or later.
-func newHeadQuestion(block duty.Root, minSlot duty.Slot) checkQuestion {
-	return checkQuestion{
+// newHeadQuery expects block or its child as the head, in minSlot or later.
+func newHeadQuery(block duty.Root, minSlot duty.Slot) checkQuery {
+	return checkQuery{
 		request: exchange.Request{Kind: exchange.FetchHead},
 		isExpected: func(response *exchange.Response) bool {
 			return (response.Head.Block == block || response.Head.Parent == block) && response.Head.Slot >= minSlot
@@ -62,34 +62,34 @@ func newHeadQuestion(block duty.Root, minSlot duty.Slot) checkQuestion {
 	}
 }
 
-// admitV1ProposerSet admits v1 proposers of an epoch e that depend on R(e-1). The response names R(e), the head or
+// receiveV1ProposerSet accepts v1 proposers of an epoch e that depend on R(e-1). The response names R(e), the head or
 // R(e-1) itself, and the schedule keys it by that block's ancestry.
-func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) {
+func (m *Machine) receiveV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	upstream, boundary, named := attempt.Upstream, attempt.Epoch-1, set.DependentRoot
-	if held := m.views.GetUpstreamRoot(upstream, attempt.Epoch); held.IsFinal && !m.isRootKnown(named) {
-		m.views.ApplyHeldRoot(upstream, attempt.Epoch, named, attempt.SentAt) // It is none of the three.
+	if viewRoot := m.views.GetUpstreamRoot(upstream, attempt.Epoch); viewRoot.IsFinal && !m.isRootKnown(named) {
+		m.views.ApplyBufferedRoot(upstream, attempt.Epoch, named, attempt.SentAt) // It is none of the three.
 	}
 	link := rootLink{boundary, cmp.Or(attempt.Root, m.views.GetUpstreamRoot(upstream, boundary).Root), named}
-	question, isAhead := m.newRootQuestion(attempt.Epoch, named), attempt.Epoch > m.getEpoch()
+	query, isAhead := m.newRootQuery(attempt.Epoch, named), attempt.Epoch > m.getEpoch()
 	if isAhead {
 		// A head before the boundary is its own R(boundary), so it is not of the branch of link.ancestor.
-		question = newHeadQuestion(named, m.spec.FirstSlot(boundary))
+		query = newHeadQuery(named, m.spec.FirstSlot(boundary))
 	}
 	if named == link.ancestor || m.findAncestor(boundary, named) == named {
 		// For the current epoch, the response names R(e), and so claims that the previous epoch is empty.
 		claim := m.newClaim(attempt, min(attempt.Epoch, m.getEpoch()), named)
-		m.admitClaimedSet(claim, set, m.spec.FirstSlot(boundary))
+		m.receiveClaimedSet(claim, set, m.spec.FirstSlot(boundary))
 		return
 	}
-	getQuestion := func() (_ checkQuestion, canCheck bool) {
+	getQuery := func() (_ checkQuery, canCheck bool) {
 		for other := 0; isAhead && other < len(m.upstreams); other++ {
 			if other != upstream && m.views.GetHead(other).Block != named {
 				m.views.RequestProbe(other)
 			}
 		}
-		return question, !link.ancestor.IsZero() && (!isAhead || !m.views.GetHead(upstream).Block.IsZero())
+		return query, !link.ancestor.IsZero() && (!isAhead || !m.views.GetHead(upstream).Block.IsZero())
 	}
-	m.resolveLink(upstream, attempt, link, getQuestion, func(hasPassedCheck bool) {
+	m.resolveLink(upstream, attempt, link, getQuery, func(hasPassedCheck bool) {
 		isKeyed := hasPassedCheck && m.isBlockElected(upstream, attempt.Epoch, named)
 		if isKeyed {
 			set = set.ReplaceDependentRoot(link.ancestor)
@@ -99,10 +99,10 @@ func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set
 }
 
 // resolveLink fetches the headers from link.descendant to its boundary, and then calls apply. Only if upstream refuses
-// them does a branch check test link instead, with the question that getQuestion returns for the descendant.
+// them does a branch check test link instead, with the query that getQuery returns for the descendant.
 func (m *Machine) resolveLink(
 	upstream int, attempt *dispatch.Attempt, link rootLink,
-	getQuestion func() (_ checkQuestion, canCheck bool), apply func(hasPassedCheck bool),
+	getQuery func() (_ checkQuery, canCheck bool), apply func(hasPassedCheck bool),
 ) {
 	check := &branchCheck{}
 	isReady := func() bool {
@@ -116,22 +116,22 @@ func (m *Machine) resolveLink(
 		case isPending || !m.refusesHeaders(upstream):
 			return !isPending
 		}
-		question, canCheck := getQuestion()
+		query, canCheck := getQuery()
 		if canCheck {
-			*check = m.newBranchCheck(upstream, m.newRootQuestion(link.boundary, link.ancestor), question)
+			*check = m.newBranchCheck(upstream, m.newRootQuery(link.boundary, link.ancestor), query)
 		}
 		return !canCheck
 	}
-	m.admitInput(heldInput{
+	m.applyOrBufferInput(bufferedInput{
 		upstream: upstream, attempt: attempt, check: check, isReady: isReady,
 		apply: func() { apply(check.since != 0 && m.endBranchCheck(upstream, check)) },
 	})
 }
 
-// isBlockElected reports whether block, which upstream has named as R(boundary), wins the vote. A balancer that routes
-// by request passes every branch check, so only other upstreams can contradict it. Before the boundary, the heads of
-// the voters that hold the previous root vote, also while a rival has ended their leases, and a tie goes to the
-// earliest.
+// isBlockElected reports whether block, which upstream has reported as R(boundary), wins the vote. A balancer that
+// routes by request passes every branch check, so only other upstreams can contradict it. Before the boundary, the
+// heads of the voters that hold the previous root vote, also while a candidate root has ended their leases, and a tie
+// goes to the earliest.
 func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.Root) bool {
 	if v := m.findVote(boundary); v != nil {
 		return v.choice.Root == block || (v.choice.Root.IsZero() && len(m.upstreams) == 1)
@@ -151,20 +151,20 @@ func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.R
 	return cmp.Or(balance, firstVote) > 0
 }
 
-// admitForkPTCSet admits the PTC set of the Gloas fork epoch e, which depends on R(e). Where the server has named
+// receiveForkPTCSet accepts the PTC set of the Gloas fork epoch e, which depends on R(e). Where the server has reported
 // R(e-1), a branch check must show that it has the R(e) for which the request was sent while it repeats the set. The
 // set alone can be of a branch on which epoch e-1 is empty.
-func (m *Machine) admitForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) {
+func (m *Machine) receiveForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	earlierRoot := m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1).Root
 	switch {
 	case set.DependentRoot != earlierRoot:
 		m.addSet(attempt, set)
 	case !attempt.Root.IsZero():
-		repetition := checkQuestion{request: attempt.Request, isExpected: func(response *exchange.Response) bool {
+		repetition := checkQuery{request: attempt.Request, isExpected: func(response *exchange.Response) bool {
 			return slices.Equal(response.Set.Encode(), set.Encode())
 		}}
-		check := new(m.newBranchCheck(attempt.Upstream, m.newRootQuestion(attempt.Epoch, attempt.Root), repetition))
-		m.admitInput(heldInput{
+		check := new(m.newBranchCheck(attempt.Upstream, m.newRootQuery(attempt.Epoch, attempt.Root), repetition))
+		m.applyOrBufferInput(bufferedInput{
 			upstream: attempt.Upstream, attempt: attempt, check: check,
 			isReady: func() bool { return check.hasPassed() || check.hasFailed },
 			apply: func() {
@@ -193,24 +193,24 @@ func (m *Machine) linkRootsInUse(upstream int) {
 	}
 	earlier, later := &m.votes[0], &m.votes[1]
 	link := rootLink{earlier.boundary, earlier.choice.Root, later.choice.Root}
-	isChecking := slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.check != nil })
-	isSupporter := (earlier.choice.Supporters & later.choice.Supporters).Contains(upstream)
-	if !isSupporter || isChecking || !m.findAncestor(link.boundary, link.descendant).IsZero() {
+	isChecking := slices.ContainsFunc(m.bufferedInputs, func(h bufferedInput) bool { return h.check != nil })
+	isVoteFor := (earlier.choice.VotesFor & later.choice.VotesFor).Contains(upstream)
+	if !isVoteFor || isChecking || !m.findAncestor(link.boundary, link.descendant).IsZero() {
 		return
 	}
-	question := m.newRootQuestion(later.boundary, link.descendant)
-	m.resolveLink(upstream, nil, link, func() (checkQuestion, bool) { return question, true }, func(hasPassedCheck bool) {
+	query := m.newRootQuery(later.boundary, link.descendant)
+	m.resolveLink(upstream, nil, link, func() (checkQuery, bool) { return query, true }, func(hasPassedCheck bool) {
 		if hasPassedCheck {
 			m.rootLink = link
 		}
 	})
 }
 
-func (m *Machine) newBranchCheck(upstream int, first, second checkQuestion) branchCheck {
+func (m *Machine) newBranchCheck(upstream int, first, second checkQuery) branchCheck {
 	roundCount := min(m.upstreams[upstream].failedCheckCount+1, maxCheckRoundCount)
 	first.unanswered = 1<<(checkWidth*roundCount) - 1
 	second.unanswered = first.unanswered
-	return branchCheck{since: m.now.Elapsed, questions: [2]checkQuestion{first, second}}
+	return branchCheck{since: m.now.Elapsed, queries: [2]checkQuery{first, second}}
 }
 
 // endBranchCheck records the outcome of a check that has passed or failed, and reports whether it has passed.
@@ -223,28 +223,28 @@ func (m *Machine) endBranchCheck(upstream int, check *branchCheck) bool {
 	return check.hasPassed()
 }
 
-// listNeeds yields the needs of the next outstanding repetitions of each question, with the question and the bit.
-func (c *branchCheck) listNeeds(upstream int, yield func(need dispatch.Need, question *checkQuestion, bit uint64)) {
-	for index := range c.questions {
-		question := &c.questions[index]
-		for remaining, count := question.unanswered, 0; remaining != 0 &&
+// listTasks yields the needs of the next outstanding repetitions of each query, with the query and the bit.
+func (c *branchCheck) listTasks(upstream int, yield func(task dispatch.Task, query *checkQuery, bit uint64)) {
+	for index := range c.queries {
+		query := &c.queries[index]
+		for remaining, count := query.unanswered, 0; remaining != 0 &&
 			count < checkWidth; remaining, count = remaining&(remaining-1), count+1 {
 			repetition := bits.TrailingZeros64(remaining)
 			// Each repetition has its own scope, so that the dispatcher sends them together.
-			need := newUpstreamNeed(upstream, question.request, c.since+clock.Instant(2*repetition+index), c.dueAt, true)
+			task := newUpstreamTask(upstream, query.request, c.since+clock.Instant(2*repetition+index), c.dueAt, true)
 			if c.dueAt != 0 {
-				need.YieldsUntil = c.since.Add(c.dueAt.Sub(c.since) / 2)
+				task.YieldsUntil = c.since.Add(c.dueAt.Sub(c.since) / 2)
 			}
-			yield(need, question, 1<<repetition)
+			yield(task, query, 1<<repetition)
 		}
 	}
 }
 
-func (m *Machine) addBranchCheckNeeds() {
-	for _, h := range m.heldInputs {
+func (m *Machine) addBranchCheckTasks() {
+	for _, h := range m.bufferedInputs {
 		if h.check != nil {
-			m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, h.check.dueAt)
-			h.check.listNeeds(h.upstream, func(need dispatch.Need, _ *checkQuestion, _ uint64) { m.addNeed(need) })
+			m.tasks.deadline = m.tasks.deadline.GetNext(m.now.Elapsed, h.check.dueAt)
+			h.check.listTasks(h.upstream, func(task dispatch.Task, _ *checkQuery, _ uint64) { m.addTask(task) })
 		}
 	}
 }
@@ -252,15 +252,15 @@ func (m *Machine) addBranchCheckNeeds() {
 // applyCheckResponse applies a response to the branch checks that it answers. It returns true if the response is a sync
 // committee, or was as they expected and so is no news for the views.
 func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchange.Response) (isConsumed bool) {
-	for _, h := range m.heldInputs {
+	for _, h := range m.bufferedInputs {
 		if h.check == nil || attempt.SentAt < h.check.since {
 			continue
 		}
-		h.check.listNeeds(h.upstream, func(need dispatch.Need, question *checkQuestion, bit uint64) {
+		h.check.listTasks(h.upstream, func(task dispatch.Task, query *checkQuery, bit uint64) {
 			switch {
-			case !attempt.Satisfies(&need):
-			case question.isExpected(response):
-				question.unanswered, isConsumed = question.unanswered&^bit, true
+			case !attempt.Satisfies(&task):
+			case query.isExpected(response):
+				query.unanswered, isConsumed = query.unanswered&^bit, true
 				h.check.headSlots = append(h.check.headSlots, response.Head.Slot)
 			default:
 				h.check.hasFailed = true
@@ -270,7 +270,7 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 	}
 	v := m.findVote(attempt.Epoch - 1)
 	if !isConsumed && attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root {
-		m.linkRootsInUse(attempt.Upstream) // A probe has a random phase, and shows that no event has named the head.
+		m.linkRootsInUse(attempt.Upstream) // A probe has a random phase, and shows that no event has reported the head.
 	}
 	return isConsumed
 }

@@ -63,7 +63,7 @@ func (m *Machine) updateChain() {
 	}
 	if m.views == nil {
 		m.views = chainview.New(m.spec, &m.blocks, len(m.upstreams), m.random)
-		m.views.RestoreStalledBranches(m.savedState.StalledBranches)
+		m.views.RestoreLaggingBranches(m.savedState.LaggingBranches)
 		m.restoreRefutedClaim()
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
@@ -97,10 +97,10 @@ func (m *Machine) observeEvent(event *exchange.Event) {
 		m.identity.ApplyHead(event.Upstream, event.Slot, &m.now)
 	case event.Kind == exchange.StreamClosed && m.upstreams[event.Upstream].stream.state == streamOpen:
 		m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
-		m.schedule.ForgetSyncVoters(event.Upstream)
-		m.noteClosedStream(event.Upstream)
+		m.schedule.RemoveSyncVoters(event.Upstream)
+		m.recordClosedStream(event.Upstream)
 		m.dispatcher.ResetPacing(event.Upstream)
-		m.dropHeldEvents(event.Upstream)
+		m.dropBufferedEvents(event.Upstream)
 	case m.canChangeSyncCommittee(event):
 		m.schedule.RepeatSyncVotes(event.Upstream, m.now.Elapsed)
 	}
@@ -111,7 +111,7 @@ func (m *Machine) replaceChain(wasBound bool) {
 	m.savedState = stored.State{}
 	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())
 	m.schedule.ResetUpstreams(len(m.upstreams))
-	m.views, m.votes, m.heldInputs, m.justification = nil, nil, nil, justification{}
+	m.views, m.votes, m.bufferedInputs, m.justification = nil, nil, nil, justification{}
 	for index := range m.upstreams {
 		m.closeStream(index)
 		m.upstreams[index].head = reportedHead{}
@@ -182,13 +182,16 @@ func (m *Machine) isStoredRootSuperseded(set stored.Set) bool {
 
 // saveState emits what the next start needs, if that has changed.
 func (m *Machine) saveState() {
-	// The next start takes the spec of a bound store as bound. An unbound store needs the spec to name its lookups' chain.
+	// The next start takes the spec of a bound store as bound. An unbound store needs the spec to name its lookups'
+	// chain.
 	reported, isConfirmed := m.identity.GetReportedSpec()
 	if reported == nil || (!m.identity.IsBound() && m.wasStoreBound()) {
 		return
 	}
 	var buffer [16]stored.Set
-	next, sets := stored.State{HeadSlot: m.savedState.HeadSlot, LookupDate: m.schedule.GetLookupDate()}, m.savedState.Sets
+	next, sets := stored.State{
+		HeadSlot: m.savedState.HeadSlot, LookupTimestamp: m.schedule.GetLookupTimestamp(),
+	}, m.savedState.Sets
 	if len(m.votes) > 0 && m.identity.IsSlotDurationProven() {
 		next.HeadSlot, sets = max(next.HeadSlot, scheduleChain{m}.GetHeadSlot()), m.schedule.AppendStoredSets(buffer[:0])
 		m.firer.MarkSetsOfDowntime(sets)
@@ -199,10 +202,10 @@ func (m *Machine) saveState() {
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)
 	next.HasRefutedClaim = m.hasRefutedClaim()
 	hasNewEvidence := next.HasRefutedClaim != m.savedState.HasRefutedClaim ||
-		!slices.Equal(m.views.GetStalledBranches(), m.savedState.StalledBranches)
-	if hasNewSpec || hasNewHeadEpoch || hasNewEvidence || next.LookupDate != m.savedState.LookupDate ||
+		!slices.Equal(m.views.GetLaggingBranches(), m.savedState.LaggingBranches)
+	if hasNewSpec || hasNewHeadEpoch || hasNewEvidence || next.LookupTimestamp != m.savedState.LookupTimestamp ||
 		!slices.Equal(sets, m.savedState.Sets) {
-		next.Sets, next.StalledBranches = append([]stored.Set(nil), sets...), slices.Clone(m.views.GetStalledBranches())
+		next.Sets, next.LaggingBranches = append([]stored.Set(nil), sets...), slices.Clone(m.views.GetLaggingBranches())
 		m.savedState, m.effects.State = next, new(next)
 	}
 }
@@ -214,7 +217,8 @@ func (m *Machine) findFatalError() error {
 		return fmt.Errorf("data-dir %w: it has genesis validators root %s, but network is %s",
 			duty.ErrWrongChain, bound, m.config.Network)
 	}
-	// Only a declared first start has an operator who waits for the result. Any other waits for the upstreams' correction.
+	// Only a declared first start has an operator who waits for the result. Any other waits for the upstreams'
+	// correction.
 	if !m.wasStoreBound() && m.config.Start.HistoryLoss == "" {
 		if err := m.findChainConflict(); err != nil {
 			return err

@@ -7,14 +7,14 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// admitParameters admits a spec. One that differs from the upstream's last can be that of another chain's node.
-func (m *Machine) admitParameters(attempt *dispatch.Attempt, parameters *exchange.Parameters) {
+// receiveParameters accepts a spec. One that differs from the upstream's last can be that of another chain's node.
+func (m *Machine) receiveParameters(attempt *dispatch.Attempt, parameters *exchange.Parameters) {
 	upstream := attempt.Upstream
 	if !m.identity.ChangesMatchingSpec(upstream, parameters) {
 		m.identity.ApplyParameters(upstream, parameters, attempt.SentAt)
 		return
 	}
-	m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt,
+	m.applyOrBufferInput(bufferedInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt,
 		isReady: func() bool { return true }, apply: func() {
 			if !m.precedesSwitchProof(attempt) {
 				m.identity.ApplyParameters(upstream, parameters, attempt.SentAt)
@@ -22,16 +22,17 @@ func (m *Machine) admitParameters(attempt *dispatch.Attempt, parameters *exchang
 		}})
 }
 
-// admitHeader admits a probe's first response. Its block is used as a root only if it is known, so any proof will do.
-func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHeader) {
+// receiveHeader accepts a probe's first response. Its block is used as a root only if it is known, so any proof will
+// do.
+func (m *Machine) receiveHeader(attempt *dispatch.Attempt, header *exchange.HeadHeader) {
 	upstream, sentAt, receivedAt := attempt.Upstream, attempt.SentAt, m.now.Counter
 	isLinked := m.linkHeader(upstream, header)
 	isEarly := m.spec != nil && header.Slot > m.getSlot()
 	if !isLinked && isEarly && m.getGenesisRecheckTime(upstream) == 0 {
 		// An early head ends the probe, so no root will ask for the proof. The clock must not wait for it.
-		m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {}})
+		m.applyOrBufferInput(bufferedInput{upstream: upstream, since: m.now.Elapsed, apply: func() {}})
 	}
-	m.admitInput(heldInput{upstream: upstream, attempt: attempt, apply: func() {
+	m.applyOrBufferInput(bufferedInput{upstream: upstream, attempt: attempt, apply: func() {
 		if m.reportHeadToClock(clock.HeadReport{
 			Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date,
 			HoldDuration: m.now.Counter.Sub(receivedAt),
@@ -44,23 +45,23 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 	}})
 }
 
-// admitRoot admits the root that a duty response names, unless its upstream's headers refute it. An unknown root needs
-// a later proof of the chain. A known one needs a proof since the stream closed, so that one upstream's root of another
-// chain gains no second vote.
-func (m *Machine) admitRoot(c *rootClaim) {
+// receiveRoot accepts the root that a duty response names, unless its upstream's headers refute it. An unknown root
+// needs a later proof of the chain. A known one needs a proof since the stream closed, so that one upstream's root of
+// another chain gains no second vote.
+func (m *Machine) receiveRoot(c *rootClaim) {
 	attempt, boundary, root := c.attempt, c.boundary, c.root
 	upstream, sentAt, isProbe := attempt.Upstream, attempt.SentAt, attempt.Kind == exchange.ProbeRoot
 	// From a head before both boundaries, one response replaces a root, and no final root contradicts another chain's.
-	// So an unknown one is voided like a lookup, and also by each later close of the stream.
+	// So an unknown one is discarded like a lookup, and also by each later close of the stream.
 	isUnknown := !m.isRootKnown(root)
-	isVoidable := isUnknown && m.views.HasHead(upstream) &&
+	isDiscardable := isUnknown && m.views.HasHead(upstream) &&
 		m.views.GetHead(upstream).Slot < m.spec.FirstSlot(m.getAttesterBoundary())
 	isReplacement := isUnknown && m.views.GetUpstreamRoot(upstream, boundary).IsFinal
-	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
-		if c.verdict == blocktree.Refuted || (isReplacement && m.voidRoot(attempt)) {
+	input := bufferedInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
+		if c.verdict == blocktree.Refuted || (isReplacement && m.discardRoot(attempt)) {
 			return
 		}
-		if !isVoidable || (!m.precedesSwitchProof(attempt) && m.upstreams[upstream].streamClosedAt < sentAt) {
+		if !isDiscardable || (!m.precedesSwitchProof(attempt) && m.upstreams[upstream].streamClosedAt < sentAt) {
 			m.advanceHeadToClaim(c)
 			m.views.ApplyServedRoot(upstream, boundary, root, m.getFinalRoot(boundary), sentAt, isProbe)
 		}
@@ -77,20 +78,20 @@ func (m *Machine) admitRoot(c *rootClaim) {
 		input.since = u.switchedAt
 		u.head.probed = u.head.latest
 	}
-	isNews := isUnknown || root != m.views.GetUpstreamRoot(upstream, boundary).Root
-	if !m.admitInput(input) && isNews && !c.isSuspect {
-		m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)
+	isNewRoot := isUnknown || root != m.views.GetUpstreamRoot(upstream, boundary).Root
+	if !m.applyOrBufferInput(input) && isNewRoot && !c.isRefutedByLastHead {
+		m.views.ApplyBufferedRoot(upstream, boundary, root, sentAt)
 	}
 }
 
-// voidRoot reports whether the stream has closed since attempt was sent, so that its root and the proof can be of
+// discardRoot reports whether the stream has closed since attempt was sent, so that its root and the proof can be of
 // different nodes. One close per exchange.RequestTimeout counts, or a stream that keeps closing would starve a slow
 // probe.
-func (m *Machine) voidRoot(attempt *dispatch.Attempt) bool {
+func (m *Machine) discardRoot(attempt *dispatch.Attempt) bool {
 	u := &m.upstreams[attempt.Upstream]
 	if attempt.SentAt < u.streamClosedAt &&
-		(u.rootsVoidedAt == 0 || u.streamClosedAt >= u.rootsVoidedAt.Add(exchange.RequestTimeout)) {
-		u.rootsVoidedAt = u.streamClosedAt
+		(u.rootsDiscardedAt == 0 || u.streamClosedAt >= u.rootsDiscardedAt.Add(exchange.RequestTimeout)) {
+		u.rootsDiscardedAt = u.streamClosedAt
 	}
-	return attempt.SentAt < u.rootsVoidedAt
+	return attempt.SentAt < u.rootsDiscardedAt
 }

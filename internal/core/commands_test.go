@@ -55,14 +55,14 @@ func (h *host) runCommand(name string, arguments []string) {
 	case "import":
 		h.importBlocks(duty.Slot(parseInt(arguments[0])), arguments[1:])
 	case "hold":
-		h.held = arguments
+		h.blocked = arguments
 	case "release":
-		h.held = arguments
+		h.blocked = arguments
 		h.deliverInputs()
 	case "hold-commits":
-		h.holdsCommits = true
+		h.blocksCommits = true
 	case "finish-commit", "release-commits":
-		h.inputs, h.heldCommits, h.holdsCommits = append(h.inputs, h.heldCommits...), nil, name == "finish-commit"
+		h.inputs, h.blockedCommits, h.blocksCommits = append(h.inputs, h.blockedCommits...), nil, name == "finish-commit"
 		h.drainInputs()
 	case "delay":
 		h.latency, h.delayed = parseDuration(arguments[0]), arguments[1:]
@@ -94,7 +94,7 @@ func (h *host) runNodeCommand(name string, index int, arguments []string) {
 			n.setHead(head)
 		}
 		h.sendEvent(index, n.newHeadEvent(head))
-	case "send-misnamed-head":
+	case "send-incorrect-roots":
 		event, other := n.newHeadEvent(h.blocks.getBlock(arguments[0])), n.newHeadEvent(h.blocks.getBlock(arguments[1]))
 		event.PreviousRoot, event.CurrentRoot = other.PreviousRoot, other.CurrentRoot
 		h.sendEvent(index, event)

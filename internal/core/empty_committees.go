@@ -26,8 +26,8 @@ type emptyCommittee struct {
 	// headEpoch is that of the upstream's head. It is asked again once that changes, or at retryAt.
 	headEpoch duty.Epoch
 	retryAt   clock.Instant
-	// isPlausible is false if that head can lack the committee.
-	isPlausible bool
+	// canHaveCommittee is false if that head can lack the committee.
+	canHaveCommittee bool
 }
 
 func (m *Machine) getHeadEpoch(upstream int) duty.Epoch {
@@ -82,12 +82,12 @@ func (m *Machine) rejectEmptyCommittee(attempt *dispatch.Attempt, set *dutyset.S
 	}
 	added := emptyCommittee{
 		epoch: attempt.Epoch, root: set.DependentRoot, headEpoch: m.getAnsweringEpoch(attempt),
-		retryAt: m.now.Elapsed.Add(chainview.AnswerTimeout), isPlausible: !m.mayLackCommittee(attempt, set),
+		retryAt: m.now.Elapsed.Add(chainview.AnswerTimeout), canHaveCommittee: !m.mayLackCommittee(attempt, set),
 	}
-	if added.isPlausible && (!m.hasOtherSource(attempt) || m.confirmsEmptyCommittee(attempt, &added)) {
+	if added.canHaveCommittee && (!m.hasOtherSource(attempt) || m.confirmsEmptyCommittee(attempt, &added)) {
 		return false
 	}
-	if attempt.Epoch > m.getEpoch() && !added.isPlausible {
+	if attempt.Epoch > m.getEpoch() && !added.canHaveCommittee {
 		added.retryAt = m.now.GetInstant(m.now.Earliest, m.spec.EpochStart(attempt.Epoch))
 		previous := m.schedule.FindSet(dutyset.PTCEndpoint, attempt.Epoch-1)
 		if previous == nil || previous.GetDutyCount() >= minPredictiveSeatCount {
@@ -101,7 +101,7 @@ func (m *Machine) rejectEmptyCommittee(attempt *dispatch.Attempt, set *dutyset.S
 func (m *Machine) confirmsEmptyCommittee(attempt *dispatch.Attempt, added *emptyCommittee) bool {
 	for upstream := range m.upstreams {
 		c := &m.upstreams[upstream].emptyCommittees[added.epoch%2]
-		isEqual := c.isPlausible && c.epoch == added.epoch && c.root == added.root
+		isEqual := c.canHaveCommittee && c.epoch == added.epoch && c.root == added.root
 		if isEqual && (upstream != attempt.Upstream || attempt.SentAt >= c.retryAt) {
 			return true
 		}
@@ -116,8 +116,8 @@ func (m *Machine) hasOtherSource(attempt *dispatch.Attempt) bool {
 	}
 	v := m.findVote(m.getRequestBoundary(&attempt.Request))
 	for upstream := 0; v != nil && upstream < len(m.upstreams); upstream++ {
-		isSource := m.canFetchFrom(upstream, v) && v.election.Reports[upstream].LeaseState != chainview.Absent
-		if upstream != attempt.Upstream && (isSource || m.isFirstRootAwaited(upstream, v)) {
+		isSource := m.canFetchFrom(upstream, v) && v.election.Reports[upstream].LeaseState != chainview.Unreachable
+		if upstream != attempt.Upstream && (isSource || m.isFirstRootPending(upstream, v)) {
 			return true
 		}
 	}
@@ -133,7 +133,7 @@ func (m *Machine) listEmptyCommitteeSources(request *exchange.Request) (upstream
 		c := &m.upstreams[upstream].emptyCommittees[request.Epoch%2]
 		if c.epoch == request.Epoch && m.now.Elapsed < c.retryAt && c.headEpoch == m.getHeadEpoch(upstream) {
 			upstreams |= 1 << upstream
-			m.needs.deadline = min(m.needs.deadline, c.retryAt)
+			m.tasks.deadline = min(m.tasks.deadline, c.retryAt)
 		}
 	}
 	return upstreams

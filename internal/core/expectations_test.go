@@ -64,11 +64,11 @@ func (h *host) checkExpectation(name string, arguments []string) {
 		if regexp.MustCompile(strings.Join(arguments, " ")).MatchString(status) != (name == "expect-status") {
 			panic("the status is\n" + status)
 		}
-	case "expect-new-incarnation":
-		if len(h.published) == 0 || h.previousIncarnation == 0 ||
-			h.published[0].Header.ID.Incarnation <= h.previousIncarnation {
-			panic(fmt.Sprintf("the previous process had incarnation %d, and this one has published %+v",
-				h.previousIncarnation, h.published))
+	case "expect-new-process-generation":
+		if len(h.published) == 0 || h.previousProcessGeneration == 0 ||
+			h.published[0].Header.ID.Incarnation <= h.previousProcessGeneration {
+			panic(fmt.Sprintf("the previous process had generation %d, and this one has published %+v",
+				h.previousProcessGeneration, h.published))
 		}
 	case "expect-fatal":
 		if !strings.Contains(fmt.Sprint(h.fatal), strings.Join(arguments, " ")) {
@@ -215,7 +215,7 @@ func (h *host) formatStatus() string {
 	}
 	text += fmt.Sprintf("chain-head=%s\n", status.Head.Root)
 	text += fmt.Sprintf("stored head=%d confirmed=%t\n", h.state.HeadSlot, h.state.IsSpecConfirmed)
-	text += fmt.Sprintf("stalled-branches=%d\n", len(h.state.StalledBranches))
+	text += fmt.Sprintf("lagging-branches=%d\n", len(h.state.LaggingBranches))
 	return rootPattern.ReplaceAllStringFunc(text, func(hex string) string {
 		var root duty.Root
 		mustSucceed(root.UnmarshalText([]byte(hex)))

@@ -40,9 +40,9 @@ func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Dut
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
 	return firing.Duties{
 		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set),
-		IsVerified:  entry.Reason == "",
-		IsDisputed:  entry.Choice != nil && entry.Choice.State == quorum.Disputed,
-		IsSuspended: entry.Choice != nil && entry.Choice.State == quorum.Suspended,
+		IsVerified:          entry.Reason == "",
+		HasViewConflict:     entry.Choice != nil && entry.Choice.State == quorum.ViewConflict,
+		HasEvidenceConflict: entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict,
 	}
 }
 
@@ -51,15 +51,15 @@ func (m firingSchedule) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set 
 	return m.schedule.FindSet(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
 }
 
-func (m firingSchedule) GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant {
+func (m firingSchedule) GetWaitingSince(dutyType duty.Type, slot duty.Slot) clock.Instant {
 	endpoint := dutytable.GetEndpoint(dutyType)
 	switch choice := m.schedule.FindChoice(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot)); {
 	case choice == nil:
 		return 0
-	case choice.IsContested || choice.State == quorum.Suspended:
+	case choice.HasPendingConflict || choice.State == quorum.EvidenceConflict:
 		return clock.Never
 	default:
-		return choice.PendingSince
+		return choice.WaitingSince
 	}
 }
 
@@ -85,16 +85,17 @@ func (m firingSchedule) HasConflictingRoot(epoch duty.Epoch, root duty.Root) boo
 	boundary := dutytable.GetDependency(m.spec, dutyset.AttesterEndpoint, epoch).Boundary
 	// An upstream that names two roots of the next boundary has a second branch, which can differ at this one too.
 	hasTwoBranches := func(report chainview.UpstreamRoot) bool {
-		return report.IsFinal && !report.Rival.IsProvisional && cmp.Or(report.Rival.Root, report.Root) != report.Root
+		return report.IsFinal && !report.Candidate.IsProvisional && cmp.Or(report.Candidate.Root, report.Root) != report.Root
 	}
 	if next := m.findVote(boundary + 1); next != nil && slices.ContainsFunc(next.election.Reports, hasTwoBranches) {
 		return true
 	}
 	v := m.findVote(boundary)
 	return v != nil && slices.ContainsFunc(v.election.Reports, func(report chainview.UpstreamRoot) bool {
-		// A load balancer's other backend appears only as the rival.
+		// A load balancer's other backend appears only as the candidate root.
 		isConflicting := func(other duty.Root, isFinal bool) bool { return isFinal && !other.IsZero() && other != root }
-		return isConflicting(report.Root, report.IsFinal) || isConflicting(report.Rival.Root, !report.Rival.IsProvisional)
+		return isConflicting(report.Root, report.IsFinal) ||
+			isConflicting(report.Candidate.Root, !report.Candidate.IsProvisional)
 	})
 }
 

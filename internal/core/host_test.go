@@ -45,16 +45,16 @@ type host struct {
 	inputs   []core.Input
 	inFlight []*call
 
-	// held, rejected and delayed select the requests that are not answered at once from the node's current state.
-	held, rejected, delayed selector
-	rejection               exchange.Response
-	latency                 time.Duration
-	// heldCommits holds the store's results while holdsCommits is true.
-	heldCommits  []core.Input
-	holdsCommits bool
+	// blocked, rejected and delayed select the requests that are not answered at once from the node's current state.
+	blocked, rejected, delayed selector
+	rejection                  exchange.Response
+	latency                    time.Duration
+	// blockedCommits holds the store's results while blocksCommits is true.
+	blockedCommits []core.Input
+	blocksCommits  bool
 
-	previousIncarnation uint64
-	stepCount           int
+	previousProcessGeneration uint64
+	stepCount                 int
 	// trace lists the commands, requests and responses. A failure prints it with -v.
 	trace []string
 	// checks holds the standing expectations.
@@ -81,7 +81,7 @@ func (h *host) startMachine(config core.Config) {
 	config.UpstreamNames = h.resetStreams()
 	h.machine, h.snapshot, h.state = core.New(config), core.NewSnapshot(config.Registry), config.Start.State
 	if len(h.published) > 0 {
-		h.previousIncarnation = h.published[0].Header.ID.Incarnation
+		h.previousProcessGeneration = h.published[0].Header.ID.Incarnation
 	}
 	h.inFlight, h.observations = nil, observations{}
 	h.sendInput(core.Wakeup{})
@@ -129,8 +129,8 @@ func (h *host) applyEffects(effects *core.Effects) {
 			checkRows(r.Header.Type, r.Header.DependentRoot, r.Rows.Validators[0])
 		}
 	}
-	if effects.Store != nil && h.holdsCommits {
-		h.heldCommits = append(h.heldCommits, record.Result{})
+	if effects.Store != nil && h.blocksCommits {
+		h.blockedCommits = append(h.blockedCommits, record.Result{})
 	} else if effects.Store != nil {
 		h.inputs = append(h.inputs, record.Result{})
 	}
@@ -190,7 +190,7 @@ func (h *host) sendEvent(index int, event exchange.Event) {
 // answerRequests queues the responses that are due.
 func (h *host) answerRequests() {
 	h.inFlight = slices.DeleteFunc(h.inFlight, func(c *call) bool {
-		if c.response == nil && !h.held.matches(&c.Request) {
+		if c.response == nil && !h.blocked.matches(&c.Request) {
 			if c.response = new(h.rejection); h.rejected.matches(&c.Request) {
 				c.response.Progress = c.Progress // A failed attempt keeps the batches that it has resumed.
 			} else {

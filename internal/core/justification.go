@@ -21,7 +21,7 @@ type justification struct {
 type finalityRetry struct {
 	headSlot duty.Slot
 	backoff  dispatch.Backoff
-	// checkpoint is the block that a positive answer has named, until its ancestry is known. It is zero otherwise.
+	// checkpoint is the block that a positive answer has reported, until its ancestry is known. It is zero otherwise.
 	checkpoint duty.Root
 }
 
@@ -76,7 +76,7 @@ func (m *Machine) canShowJustification(upstream int) bool {
 		report.HeadSlot >= m.spec.FirstSlot(m.justification.epoch)
 }
 
-func (m *Machine) addFinalityNeed() {
+func (m *Machine) addFinalityTask() {
 	j := &m.justification
 	if len(m.votes) == 0 || j.isJustified || !m.firer.NeedsJustification(j.epoch) {
 		return
@@ -84,7 +84,7 @@ func (m *Machine) addFinalityNeed() {
 	if m.schedule.FindSet(dutyset.AttesterEndpoint, j.epoch) == nil {
 		return // There is no set to lock, and its request goes first.
 	}
-	need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}}
+	task := dispatch.Task{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}}
 	for upstream, retry := range j.retries {
 		if !retry.checkpoint.IsZero() {
 			return // Its header decides whether another answer is needed.
@@ -93,13 +93,13 @@ func (m *Machine) addFinalityNeed() {
 		// No duty waits for the lock, so its requests yield to those of other processes at an overloaded upstream.
 		retryAt := max(retry.backoff.GetRetryTime(), m.upstreams[upstream].overloadedUntil)
 		if retryAt > m.now.Elapsed {
-			m.needs.deadline = min(m.needs.deadline, retryAt)
-		} else if m.votes[0].choice.Supporters.Contains(upstream) && m.canShowJustification(upstream) && isDue {
-			need.Sources = append(need.Sources, upstream)
+			m.tasks.deadline = min(m.tasks.deadline, retryAt)
+		} else if m.votes[0].choice.VotesFor.Contains(upstream) && m.canShowJustification(upstream) && isDue {
+			task.Sources = append(task.Sources, upstream)
 		}
 	}
-	if need.Sources != nil {
-		m.addNeed(need)
+	if task.Sources != nil {
+		m.addTask(task)
 	}
 }
 

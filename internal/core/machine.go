@@ -14,12 +14,13 @@
 //
 // docs/architecture.md explains the upstream handling. To change it:
 //
-//  1. List a request as a need in listNeeds, and apply its answer in applyResponse. A periodic one needs a random phase,
-//     because thousands of processes share an upstream.
+//  1. List a request as a task in listTasks, and apply its answer in applyResponse. A periodic one needs a random
+//     phase, because thousands of processes share an upstream.
 //  2. The spec and the views are nil until a chain is known, and there are no votes until a clock is in use. The
 //     machine's epoch follows the clock's latest bound, so it starts up to max-drift early.
 //  3. Reset state that is indexed by upstream in replaceUpstreams, and state of the chain in replaceChain.
-//  4. Add a script (testdata/README.md), and run the tests of internal/sim/deterministic, which have the request budgets.
+//  4. Add a script (testdata/README.md), and run the tests of internal/sim/deterministic, which have the request
+//     budgets.
 package core
 
 import (
@@ -56,7 +57,7 @@ type Config struct {
 	MaxDrift        time.Duration
 	DutyOffsets     map[duty.Type]time.Duration
 	Retention       time.Duration
-	// Network is the chain that the host has named. Its zero fields match any value.
+	// Network is the chain that the host has reported. Its zero fields match any value.
 	Network  identity.Chain
 	Registry *dutyset.Registry
 	// Start is what the store holds. Its list is not used.
@@ -93,11 +94,11 @@ type Machine struct {
 	blocks         blocktree.Tree
 	headerRequests []headerRequest
 
-	upstreams     []upstreamState
-	heldInputs    []heldInput
-	rootLink      rootLink
-	needs         needList
-	justification justification
+	upstreams      []upstreamState
+	bufferedInputs []bufferedInput
+	rootLink       rootLink
+	tasks          taskList
+	justification  justification
 	// syncVoteDeadline is when a vote on a sync committee next stops waiting for a response.
 	syncVoteDeadline clock.Instant
 	// savedState is the last State effect, or else what the store held at the start.
@@ -120,7 +121,7 @@ func New(config Config) *Machine {
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
 	m.schedule.ResetUpstreams(len(m.upstreams))
-	m.schedule.RestoreLookupDate(config.Start.LookupDate)
+	m.schedule.RestoreLookupTimestamp(config.Start.LookupTimestamp)
 	m.clock = clock.NewEstimator(clock.Config{
 		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams),
 		Record: config.ClockRecord,
@@ -174,7 +175,7 @@ func (m *Machine) handlePause() {
 	m.firer.HandlePause()
 	if m.views != nil {
 		m.views.SetTime(m.now.Elapsed, m.getSlot())
-		m.views.NotePause()
+		m.views.RecordPause()
 	}
 }
 
@@ -218,19 +219,19 @@ func (m *Machine) applyInput(input Input) {
 // Nothing depends on why the step happened, so a wake-up is only a hint.
 func (m *Machine) reconcileState() {
 	m.updateChain()
-	m.reviewEventRoots()
+	m.verifyEventRoots()
 	m.updateHeadEpochs()
-	m.tallyVotes()
-	if m.releaseHeldInputs() {
+	m.countVotes()
+	if m.flushBufferedInputs() {
 		m.updateChain()
-		m.tallyVotes()
+		m.countVotes()
 	}
-	m.reviewRootlessData()
+	m.applyVoteToRootlessData()
 	m.schedule.ApplyRootsInUse(m.now.Elapsed)
 	m.updateJustification()
 	m.firer.ProcessDueWork()
 	m.maintainStreams()
-	m.dispatcher.Dispatch(m.now.Elapsed, m.listNeeds(), &m.effects.Changes)
+	m.dispatcher.Dispatch(m.now.Elapsed, m.listTasks(), &m.effects.Changes)
 	m.chargeProbeBudgets()
 	m.saveState()
 	m.effects.Fatal = m.findFatalError()
@@ -246,11 +247,11 @@ func (m *Machine) getEpoch() duty.Epoch { return m.votes[len(m.votes)-1].boundar
 func (m *Machine) getAttesterBoundary() duty.Epoch { return dutytable.GetPreviousEpoch(m.getEpoch()) }
 
 func (m *Machine) getNextDeadline() clock.Instant {
-	next := min(m.clock.NextDeadline(), m.firer.NextDeadline(), m.dispatcher.NextDeadline())
-	next = next.GetNext(m.now.Elapsed, m.identity.NextDeadline(), m.needs.deadline, m.syncVoteDeadline,
+	next := min(m.clock.NextDeadline(), m.firer.GetNextDeadline(), m.dispatcher.GetNextDeadline())
+	next = next.GetNext(m.now.Elapsed, m.identity.GetNextDeadline(), m.tasks.deadline, m.syncVoteDeadline,
 		m.getStreamDeadline())
 	if m.views != nil {
-		next = min(next, m.views.NextDeadline())
+		next = min(next, m.views.GetNextDeadline())
 	}
 	return next
 }

@@ -103,10 +103,10 @@ type node struct {
 	// justifiedLag is the distance from the head's epoch to the justified one.
 	justifiedLag duty.Epoch
 
-	isOptimistic, knowsPending, lacksProposerV2, lacksHeader, namesAttesterRootInPTC, namesEarlierRoots bool
-	// flagsEvents sets the optimistic flag in every event. namesEarlierProbeRoots is namesEarlierRoots for one-index
-	// requests.
-	flagsEvents, namesEarlierProbeRoots bool
+	isOptimistic, knowsPending, lacksProposerV2, lacksHeader, reportsAttesterRootInPTC, reportsEarlierRoots bool
+	// flagsEvents sets the optimistic flag in every event. reportsEarlierProbeRoots is reportsEarlierRoots for
+	// one-index requests.
+	flagsEvents, reportsEarlierProbeRoots bool
 	// omitsAttester leaves the last active validator out of the attester duties.
 	omitsAttester bool
 	// swapsKeys gives validators 5 and 6 each other's public key, and swapsLookupKeys does so only in lookups.
@@ -115,8 +115,8 @@ type node struct {
 	hasOtherCommittee bool
 	// rejectedSyncIndex, unless zero, is left out of sync requests. Lookups show exitedIndex, unless zero, as exited.
 	rejectedSyncIndex, exitedIndex duty.ValidatorIndex
-	// namesHeadInV1 names the head as the root of the next epoch's v1 proposers.
-	namesHeadInV1 bool
+	// reportsHeadInV1 names the head as the root of the next epoch's v1 proposers.
+	reportsHeadInV1 bool
 	// hasEmptyCommittees serves payload and sync committees without rows.
 	hasEmptyCommittees bool
 	// exchangesEventRoots exchanges the two dependent roots of each head event.
@@ -126,8 +126,8 @@ type node struct {
 	// replacedHeads holds the earlier heads, whose blocks the node still serves by root, unless lacksHeaderByRoot.
 	replacedHeads     []*block
 	lacksHeaderByRoot bool
-	// keepsBlocks makes a move to a lower slot a reorg instead of a restart behind.
-	keepsBlocks bool
+	// retainsBlocks makes a move to a lower slot a reorg instead of a restart behind.
+	retainsBlocks bool
 }
 
 func (n *node) setOption(key, value string, blocks blockTree) {
@@ -140,11 +140,11 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 	flags := map[string]*bool{
 		"optimistic": &n.isOptimistic, "knows-pending": &n.knowsPending, "no-proposer-v2": &n.lacksProposerV2,
 		"no-header":            &n.lacksHeader,
-		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
-		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots,
+		"attester-root-in-ptc": &n.reportsAttesterRootInPTC, "earlier-roots": &n.reportsEarlierRoots,
+		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.reportsEarlierProbeRoots,
 		"omits-attester":   &n.omitsAttester,
-		"names-head-in-v1": &n.namesHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
-		"keeps-blocks":     &n.keepsBlocks,
+		"names-head-in-v1": &n.reportsHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
+		"retains-blocks":   &n.retainsBlocks,
 		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
 		"no-state-lookup": &n.lacksStateLookup, "no-head-state": &n.lacksHeadState,
 		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
@@ -198,7 +198,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 // setHead treats a move to a lower slot as a restart behind, which loses the later blocks.
 func (n *node) setHead(head *block) {
 	n.replacedHeads = append(slices.Clip(n.replacedHeads), n.head)
-	if !n.keepsBlocks && head.slot < n.head.slot {
+	if !n.retainsBlocks && head.slot < n.head.slot {
 		n.replacedHeads = nil
 	}
 	n.head, n.dutyHead = head, nil
@@ -316,7 +316,7 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		return n.buildLookupResponse(request)
 	case request.Epoch > clockEpoch+1:
 		return newFailure(exchange.StatusBadRequest)
-	case kind == exchange.ProbeRoot && n.namesEarlierProbeRoots:
+	case kind == exchange.ProbeRoot && n.reportsEarlierProbeRoots:
 		return exchange.Response{Root: n.getBoundaryRoot(dutyHead, request.Epoch, 2)}
 	case kind == exchange.ProbeRoot:
 		return exchange.Response{Root: n.getBoundaryRoot(dutyHead, request.Epoch, 1)}
@@ -370,13 +370,13 @@ func (n *node) getDutyRoots(request *exchange.Request, head *block, clockEpoch d
 		return duty.Root{'b'}, duty.Root{}
 	case request.Endpoint == dutyset.SyncEndpoint:
 		return head.getRoot(), duty.Root{}
-	case request.IsProposerV1() && n.namesHeadInV1:
+	case request.IsProposerV1() && n.reportsHeadInV1:
 		return actual, n.getBoundaryRoot(head, epoch, 0)
 	case request.IsProposerV1():
 		return actual, n.getBoundaryRoot(head, min(epoch, clockEpoch), 0)
-	case n.namesEarlierRoots:
+	case n.reportsEarlierRoots:
 		return actual, n.getBoundaryRoot(head, epoch, 2)
-	case isForkPTC && n.namesAttesterRootInPTC:
+	case isForkPTC && n.reportsAttesterRootInPTC:
 		return actual, n.getBoundaryRoot(head, epoch, 1)
 	default:
 		return actual, actual

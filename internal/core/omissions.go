@@ -55,11 +55,11 @@ func (m *Machine) newOmissionCheck(attempt *dispatch.Attempt, registry *dutyset.
 	c.dueAt = m.now.Elapsed.Add(chainview.AnswerTimeout)
 	hasOmission := registry.GetValidatorCount() > len(registry.GetIndices())
 	if !hasOmission || attempt.Registry.IsLookupPending() {
-		u.doubtedLookupCount = 0
+		u.unconfirmedLookupCount = 0
 	}
 	hasHead := m.views != nil && m.views.HasHead(upstream)
 	switch {
-	case !hasOmission, attempt.HasOvertaken, u.doubtedLookupCount > 0:
+	case !hasOmission, attempt.HasOvertaken, u.unconfirmedLookupCount > 0:
 	case hasHead && m.isOverAnEpochBehind(m.views.GetHead(upstream).Slot, m.getSlot()):
 		c.headSlots = []duty.Slot{m.views.GetHead(upstream).Slot} // Such a lookup is polled anyway.
 	default:
@@ -71,15 +71,15 @@ func (m *Machine) newOmissionCheck(attempt *dispatch.Attempt, registry *dutyset.
 // advanceOmissionCheck sets the requests that c needs next, and reports whether it has ended.
 func (m *Machine) advanceOmissionCheck(c *omissionCheck) bool {
 	if c.stage == omissionInState && !m.requestStateLookup(c) {
-		question := checkQuestion{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1<<checkWidth - 1}
-		question.isExpected = func(*exchange.Response) bool { return true }
+		query := checkQuery{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1<<checkWidth - 1}
+		query.isExpected = func(*exchange.Response) bool { return true }
 		c.stage = omissionBySample
-		c.branchCheck = branchCheck{since: m.now.Elapsed, questions: [2]checkQuestion{question, question}}
+		c.branchCheck = branchCheck{since: m.now.Elapsed, queries: [2]checkQuery{query, query}}
 		c.dueAt = m.now.Elapsed.Add(chainview.AnswerTimeout)
 	}
 	if c.stage == omissionBySample && (c.hasPassed() || m.now.Elapsed >= c.dueAt) {
 		c.stage = omissionChecked
-		c.questions = [2]checkQuestion{}
+		c.queries = [2]checkQuery{}
 	}
 	return c.stage == omissionChecked
 }
@@ -105,11 +105,11 @@ func (m *Machine) requestStateLookup(c *omissionCheck) bool {
 		return m.requestHeader(c.upstream, c.block)
 	}
 	request := exchange.Request{Kind: exchange.LookUpInState, Registry: c.registry, StateRoot: header.State}
-	c.questions[0] = checkQuestion{request: request, unanswered: 1}
+	c.queries[0] = checkQuery{request: request, unanswered: 1}
 	return !header.State.IsZero()
 }
 
-// applyStateLookup applies the response to the checks that await it. After the first 404 they name the state of the
+// applyStateLookup applies the response to the checks that wait for it. After the first 404 they name the state of the
 // parent block, because Prysm serves a state by its root only once it has a child.
 func (m *Machine) applyStateLookup(attempt *dispatch.Attempt, response *exchange.Response) {
 	for c := range m.listOmissionChecks(attempt.Upstream, omissionInState) {
@@ -119,7 +119,7 @@ func (m *Machine) applyStateLookup(attempt *dispatch.Attempt, response *exchange
 		case response.Err == nil:
 			m.upstreams[c.upstream].stateRoute = stateRouteServed
 			c.stage = omissionChecked
-			c.questions = [2]checkQuestion{}
+			c.queries = [2]checkQuery{}
 			c.headSlots = []duty.Slot{header.Slot}
 			c.isRefuted = len(response.Registry.GetIndices()) > len(c.registry.GetIndices())
 		case response.StatusCode != exchange.StatusNotFound:
@@ -127,7 +127,7 @@ func (m *Machine) applyStateLookup(attempt *dispatch.Attempt, response *exchange
 		case !c.hasMissedState && !header.Parent.IsZero():
 			c.hasMissedState = true
 			c.block = header.Parent
-			c.questions = [2]checkQuestion{}
+			c.queries = [2]checkQuery{}
 		}
 	}
 }
@@ -135,13 +135,13 @@ func (m *Machine) applyStateLookup(attempt *dispatch.Attempt, response *exchange
 // endHeadSamples follows a failed request for the head, so that no retries add to the load of an upstream.
 func (m *Machine) endHeadSamples(upstream int) {
 	for c := range m.listOmissionChecks(upstream, omissionBySample) {
-		c.questions = [2]checkQuestion{}
+		c.queries = [2]checkQuery{}
 	}
 }
 
 func (m *Machine) listOmissionChecks(upstream int, stage omissionStage) iter.Seq[*omissionCheck] {
 	return func(yield func(*omissionCheck) bool) {
-		for _, h := range m.heldInputs {
+		for _, h := range m.bufferedInputs {
 			isListed := h.upstream == upstream && h.omissions != nil && h.omissions.stage == stage
 			if isListed && !yield(h.omissions) {
 				return

@@ -24,13 +24,13 @@ func isProbeRequest(kind exchange.RequestKind) bool {
 
 // postponeProbes removes the sources of the probes among needs whose upstream has spent its budget. It must not get the
 // requests of a branch check: further responses would each add a check while those wait.
-func (m *Machine) postponeProbes(needs []dispatch.Need) {
-	for index := range needs {
-		if need := &needs[index]; isProbeRequest(need.Request.Kind) && len(need.Sources) > 0 {
-			readyAt := m.upstreams[need.Scope.Upstream].probeBudgetFullAt.Add(-probeBurstCount * probeInterval)
+func (m *Machine) postponeProbes(tasks []dispatch.Task) {
+	for index := range tasks {
+		if task := &tasks[index]; isProbeRequest(task.Request.Kind) && len(task.Sources) > 0 {
+			readyAt := m.upstreams[task.Scope.Upstream].probeBudgetFullAt.Add(-probeBurstCount * probeInterval)
 			if m.now.Elapsed < readyAt {
-				need.Sources = nil
-				m.needs.deadline = min(m.needs.deadline, readyAt)
+				task.Sources = nil
+				m.tasks.deadline = min(m.tasks.deadline, readyAt)
 			}
 		}
 	}

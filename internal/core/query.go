@@ -24,7 +24,7 @@ func (s *Snapshot) QueryDuty(
 	case entry.set == nil:
 		return duty.Result{Status: duty.NotAssigned}
 	case isConfirmed && entry.set.MayLackExitedValidator(s.Spec, s.Registry, index),
-		!isConfirmed && !s.isKnownAbsent(validator), isConfirmed && !entry.set.CoversValidator(s.Registry, index):
+		!isConfirmed && !s.isKnownMissing(validator), isConfirmed && !entry.set.CoversValidator(s.Registry, index):
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonFetching}
 	}
 	result := duty.Result{Status: duty.NotAssigned, DependentRoot: entry.set.DependentRoot}
@@ -88,8 +88,8 @@ func (s *Snapshot) isUnmanaged(validator duty.Validator) bool {
 	return !s.Registry.IsUnconfirmed(validator) && (s.isLookupCurrent() || !s.Registry.MayBeUnconfirmed(validator))
 }
 
-// isKnownAbsent reports whether a recent lookup has not found a validator that is not confirmed.
-func (s *Snapshot) isKnownAbsent(validator duty.Validator) bool {
+// isKnownMissing reports whether a recent lookup has not found a validator that is not confirmed.
+func (s *Snapshot) isKnownMissing(validator duty.Validator) bool {
 	return s.isLookupRecent && s.Registry.IsUnconfirmed(validator) && !s.Registry.IsValidatorLookupPending(validator)
 }
 

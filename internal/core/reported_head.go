@@ -10,7 +10,7 @@ import (
 )
 
 // maxBranchLength bounds reportedHead.branch. An upstream that is further behind has no vote on the head.
-const maxBranchLength = 2 * quorum.LagLimit
+const maxBranchLength = 2 * quorum.OutOfSyncSlots
 
 // reportedHead tells which of an upstream's heads the status can name. A header becomes the view's head without a proof
 // of the chain, and an address without an event stream can start to lead to another chain unnoticed.
@@ -29,7 +29,7 @@ type reportedHead struct {
 	linkedRoot duty.Root
 }
 
-// linkHeader reports whether an earlier input of this chain has named the block of header or its parent.
+// linkHeader reports whether an earlier input of this chain has reported the block of header or its parent.
 func (m *Machine) linkHeader(upstream int, header *exchange.HeadHeader) bool {
 	h := &m.upstreams[upstream].head
 	isLinked := slices.ContainsFunc([]duty.Root{header.Block, header.Parent}, func(root duty.Root) bool {
@@ -81,22 +81,22 @@ func (h *reportedHead) addProvenHead(head duty.Block) {
 // getReportedHead returns the newest block of the winning branch, among the upstreams that hold the roots in use.
 // Branches with the same dependent roots can differ, so the upstreams also vote on the head.
 func (m *Machine) getReportedHead() duty.Block {
-	if m.getSupporters() == 0 {
+	if m.getVotesFor() == 0 {
 		return duty.Block{}
 	}
 	var voters []quorum.HeadVoter
 	v := &m.votes[0]
 	for upstream := range m.upstreams {
 		u, report := &m.upstreams[upstream], &v.election.Reports[upstream]
-		if m.holdsRootsInUse(upstream) && v.choice.Voters.Contains(upstream) && len(u.head.branch) > 0 {
+		if m.hasRootsInUse(upstream) && v.choice.Voters.Contains(upstream) && len(u.head.branch) > 0 {
 			isPolled := u.stream.state != streamOpen || u.stream.silentSince != 0
-			voters = append(voters, quorum.HeadVoter{Branch: u.head.branch, IsStalled: report.IsStalled, IsPolled: isPolled})
+			voters = append(voters, quorum.HeadVoter{Branch: u.head.branch, IsLagging: report.IsLagging, IsPolled: isPolled})
 		}
 	}
 	return quorum.ChooseHead(voters)
 }
 
-func (m *Machine) holdsRootsInUse(upstream int) bool {
+func (m *Machine) hasRootsInUse(upstream int) bool {
 	v := &m.votes[0]
 	return v.election.Reports[upstream].Root == v.choice.Root && !m.isOutvoted(upstream)
 }
@@ -105,9 +105,9 @@ func (m *Machine) holdsRootsInUse(upstream int) bool {
 func (m *Machine) isOnWinningBranch(upstream int, head duty.Block) bool {
 	choice, own := &m.votes[0].choice, &m.upstreams[upstream].head
 	switch {
-	case choice.Root.IsZero(), choice.State == quorum.Suspended, !m.holdsRootsInUse(upstream):
+	case choice.Root.IsZero(), choice.State == quorum.EvidenceConflict, !m.hasRootsInUse(upstream):
 		return false
-	case choice.Supporters != 0 && !choice.Voters.Contains(upstream):
+	case choice.VotesFor != 0 && !choice.Voters.Contains(upstream):
 		return false
 	case head.Root.IsZero(), own.getProvenHead().Root.IsZero():
 		return true

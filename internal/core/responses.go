@@ -20,21 +20,22 @@ type upstreamState struct {
 	head   reportedHead
 	// lastFailure is cleared by the next success of the same request kind and endpoint.
 	lastFailure failure
-	// isDisconnected is true if the last request had no response, and hasFailedHead if the last one for the head failed.
+	// isDisconnected is true if the last request had no response, and hasFailedHead if the last one for the head
+	// failed.
 	isDisconnected, hasFailedHead bool
-	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been
-	// on that chain while it answered an earlier request, and be back for the proof.
+	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have
+	// been on that chain while it answered an earlier request, and be back for the proof.
 	chainUnverifiedUntil clock.Instant
 	// otherChainAt is when the upstream last showed another chain. The saved batches of earlier attempts can be of that
 	// chain.
 	otherChainAt clock.Instant
-	// streamClosedAt is when an open stream last closed, and switchedAt when the first of that series did. switchProvenAt
-	// is when the upstream next showed this chain, or clock.Never until then.
+	// streamClosedAt is when an open stream last closed, and switchedAt when the first of that series did.
+	// switchProvenAt is when the upstream next showed this chain, or clock.Never until then.
 	streamClosedAt, switchedAt, switchProvenAt clock.Instant
-	// voidedResponses holds, for each kind of request, the last response that such a closed stream has voided.
-	voidedResponses [exchange.RequestKindCount]struct{ switchProvenAt, voidedAt clock.Instant }
-	// rootsVoidedAt is the last close of the stream that has voided an unknown root.
-	rootsVoidedAt clock.Instant
+	// discardedResponses holds, for each kind of request, the last response that such a closed stream has discarded.
+	discardedResponses [exchange.RequestKindCount]struct{ switchProvenAt, discardedAt clock.Instant }
+	// rootsDiscardedAt is the last close of the stream that has discarded an unknown root.
+	rootsDiscardedAt clock.Instant
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
 	headerRoute headerRoute
@@ -48,14 +49,15 @@ type upstreamState struct {
 	overloadedUntil clock.Instant
 	// probeBudgetFullAt is when its budget of probes has been refilled.
 	probeBudgetFullAt clock.Instant
-	// claimsDoubtedUntil is one lease duration after its headers last refuted the root of a duty response. It is
-	// zero once a later response has named a tested root.
-	claimsDoubtedUntil clock.Instant
+	// claimsUnconfirmedUntil is one lease duration after its headers last refuted the root of a duty response. It is
+	// zero once a later response has reported a tested root.
+	claimsUnconfirmedUntil clock.Instant
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int
 	stateRoute       stateRoute
-	// doubtedLookupCount is the number of lookups in a row whose omissions can be those of a backend that is behind.
-	doubtedLookupCount int
+	// unconfirmedLookupCount is the number of lookups in a row whose omissions can be those of a backend that is
+	// behind.
+	unconfirmedLookupCount int
 }
 
 type failure struct {
@@ -81,7 +83,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	}
 	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.
 		m.applyHeaderResponse(attempt, response)
-		m.applyDepartureResponse(attempt, response)
+		m.applyRewindResponse(attempt, response)
 		return
 	}
 	if attempt.Kind == exchange.LookUpInState {
@@ -103,18 +105,18 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	case exchange.FetchGenesis:
 		m.identity.ApplyGenesis(upstream, response.Genesis, attempt.SentAt)
 	case exchange.FetchSpec:
-		m.admitParameters(attempt, response.Parameters)
+		m.receiveParameters(attempt, response.Parameters)
 	case exchange.FetchHead:
 		m.identity.ApplyHead(upstream, response.Head.Slot, &m.now)
-		m.admitHeader(attempt, &response.Head)
+		m.receiveHeader(attempt, &response.Head)
 	case exchange.FetchFinality:
 		m.applyFinality(attempt, response)
 	case exchange.ProbeRoot:
-		m.admitRoot(m.newClaim(attempt, attempt.Epoch-1, response.Root))
+		m.receiveRoot(m.newClaim(attempt, attempt.Epoch-1, response.Root))
 	case exchange.LookUpValidators:
-		m.admitLookup(attempt, response.Registry)
+		m.receiveLookup(attempt, response.Registry)
 	case exchange.FetchDuties:
-		m.admitSet(attempt, response)
+		m.receiveSet(attempt, response)
 	}
 	if m.identity.GetState(upstream) == identity.Foreign {
 		m.upstreams[upstream].chainUnverifiedUntil, m.upstreams[upstream].otherChainAt = m.now.Elapsed, m.now.Elapsed
@@ -171,8 +173,8 @@ func (m *Machine) recordRequestOutcome(attempt *dispatch.Attempt, response *exch
 	}
 	u.isDisconnected = response.Err != nil && response.StatusCode == 0
 	isSameRoute := u.lastFailure.kind == attempt.Kind && u.lastFailure.endpoint == attempt.Endpoint
-	isHarmless := advice == exchange.Continue || (attempt.Kind == exchange.FetchFinality && response.IsUnsupported())
-	isReported, clearsFailure := response.Err != nil && !isHarmless, response.Err == nil && isSameRoute
+	isIgnorable := advice == exchange.Continue || (attempt.Kind == exchange.FetchFinality && response.IsUnsupported())
+	isReported, clearsFailure := response.Err != nil && !isIgnorable, response.Err == nil && isSameRoute
 	if isReported || clearsFailure {
 		u.lastFailure = failure{response.Err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
 	}
@@ -190,7 +192,7 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 	}
 	switch kind := attempt.Kind; {
 	case advice == exchange.Continue && kind == exchange.FetchHead && m.views != nil:
-		m.views.NoteRefusedVariant(attempt.Upstream)
+		m.views.RecordRefusedVariant(attempt.Upstream)
 	case advice == exchange.Continue, kind == exchange.FetchDuties, kind == exchange.LookUpValidators:
 	case kind == exchange.FetchFinality:
 		if response.IsUnsupported() {

@@ -15,25 +15,26 @@ import (
 // A lookup and a sync committee name no root. They count as being of their upstream's branch, so they follow the vote
 // on the root of the current epoch's attestations.
 
-// admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered, and the
-// upstream wins the vote. Its omissions also wait for an omissionCheck.
-func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
+// receiveLookup accepts a lookup once the head of its upstream is known, which tells how old a state has answered, and
+// the upstream wins the vote. Its omissions also wait for an omissionCheck.
+func (m *Machine) receiveLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
 	isOutdated := m.isLookupOutdated(&attempt.Request)
-	if (isOutdated && !m.schedule.AcceptsOutdatedLookup()) || slices.ContainsFunc(m.heldInputs, func(h heldInput) bool {
-		return h.omissions != nil && h.upstream == attempt.Upstream && h.attempt.Registry == attempt.Registry
-	}) {
+	if (isOutdated && !m.schedule.AcceptsOutdatedLookup()) ||
+		slices.ContainsFunc(m.bufferedInputs, func(h bufferedInput) bool {
+			return h.omissions != nil && h.upstream == attempt.Upstream && h.attempt.Registry == attempt.Registry
+		}) {
 		return // The response to a hedge needs no check of its own.
 	}
 	upstream, timeoutAt, request := attempt.Upstream, m.now.Elapsed.Add(chainview.AnswerTimeout), attempt.Request
-	isAdmissible := func() bool {
-		// A probe can fail for want of a confirmed validator, so a vote without any root is waited for only while an answer
-		// is expected. The retries of that probe cause the step after timeoutAt.
-		isAwaited := m.getAwaitedUpstreams() != 0 && m.now.Elapsed < timeoutAt
-		isUncontested := len(m.upstreams) == 1 || (len(m.votes) > 0 && m.getSupporters() == 0 && !isAwaited)
-		return m.views.HasHead(upstream) && (isUncontested || m.getSupporters().Contains(upstream))
+	canApply := func() bool {
+		// A probe can fail for want of a confirmed validator, so a vote without any root is waited for only while an
+		// answer is expected. The retries of that probe cause the step after timeoutAt.
+		hasPendingUpstream := m.getPendingUpstreams() != 0 && m.now.Elapsed < timeoutAt
+		needsNoVote := len(m.upstreams) == 1 || (len(m.votes) > 0 && m.getVotesFor() == 0 && !hasPendingUpstream)
+		return m.views.HasHead(upstream) && (needsNoVote || m.getVotesFor().Contains(upstream))
 	}
-	input := heldInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt, isRootless: true, isReady: isAdmissible}
-	// The list can also change while the input is held.
+	input := bufferedInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt, isRootless: true, isReady: canApply}
+	// The list can also change while the input is buffered.
 	mergeIfOutdated := func() {
 		if m.isLookupOutdated(&request) && m.schedule.MergeOutdatedLookup(registry, m.now.Elapsed) {
 			m.schedule.RecordLookupSource(upstream)
@@ -41,7 +42,7 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 	}
 	if isOutdated {
 		input.apply = mergeIfOutdated
-		m.admitInput(input)
+		m.applyOrBufferInput(input)
 		return
 	}
 	check := m.newOmissionCheck(attempt, registry)
@@ -53,16 +54,16 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 				request.Registry = registry
 			}
 		}
-		m.admitInput(input)
+		m.applyOrBufferInput(input)
 	}
 	input.omissions = check
 	input.check = &check.branchCheck
-	input.isReady = func() bool { return m.advanceOmissionCheck(check) && isAdmissible() }
+	input.isReady = func() bool { return m.advanceOmissionCheck(check) && canApply() }
 	input.apply = func() {
 		mergeIfOutdated()
 		m.applyLookup(attempt, &request, check)
 	}
-	m.admitInput(input)
+	m.applyOrBufferInput(input)
 }
 
 func (m *Machine) isLookupOutdated(request *exchange.Request) bool {
@@ -79,15 +80,15 @@ func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Reque
 	headSlots := append([]duty.Slot{m.views.GetHead(attempt.Upstream).Slot}, check.headSlots...)
 	epoch, sourceEpoch := m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(slices.Min(headSlots))
 	u := &m.upstreams[attempt.Upstream]
-	if u.doubtedLookupCount > 0 || m.isOverAnEpochBehind(slices.Min(headSlots), slices.Max(headSlots)) {
-		u.doubtedLookupCount = (u.doubtedLookupCount + 1) % minOmissionCount
+	if u.unconfirmedLookupCount > 0 || m.isOverAnEpochBehind(slices.Min(headSlots), slices.Max(headSlots)) {
+		u.unconfirmedLookupCount = (u.unconfirmedLookupCount + 1) % minOmissionCount
 	}
 	switch {
 	case m.schedule.IsRenewal(attempt.Registry):
 		// The firer knows a validator's attestations by its index, so under another index its key could attest twice.
 		m.firer.FenceReassignedKeys(registry.ListReassignedKeys(m.schedule.GetRegistry()))
 		m.schedule.ApplyRenewal(registry, attempt.Upstream, epoch, sourceEpoch)
-	case attempt.HasOvertaken, u.doubtedLookupCount > 0, check.isRefuted:
+	case attempt.HasOvertaken, u.unconfirmedLookupCount > 0, check.isRefuted:
 		m.schedule.ApplyOvertakingLookup(request, registry, epoch, sourceEpoch, m.now.Elapsed)
 	default:
 		m.schedule.ApplyLookup(request, registry, epoch, sourceEpoch)
@@ -97,31 +98,31 @@ func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Reque
 	}
 }
 
-// admitSyncSet admits a sync committee once its upstream has shown the chain and wins the vote. That proof does not
+// receiveSyncSet accepts a sync committee once its upstream has shown the chain and wins the vote. That proof does not
 // cover one request that a proxy has sent to another chain, so the upstream must also repeat a committee that is not in
 // use yet.
-func (m *Machine) admitSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
+func (m *Machine) receiveSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	upstream, since := attempt.Upstream, m.now.Elapsed
-	held := m.schedule.FindSet(attempt.Endpoint, attempt.Epoch)
-	if m.coversAllValidators(held) && held != nil && held.HasSameSyncCommittee(set) {
+	existing := m.schedule.FindSet(attempt.Endpoint, attempt.Epoch)
+	if m.coversAllValidators(existing) && existing != nil && existing.HasSameSyncCommittee(set) {
 		since = 0 // It only confirms the committee in use.
 	}
 	check := &branchCheck{since: m.now.Elapsed, dueAt: attempt.GetDueTime()}
-	input := heldInput{upstream: upstream, since: since, attempt: attempt, isRootless: true}
+	input := bufferedInput{upstream: upstream, since: since, attempt: attempt, isRootless: true}
 	if m.schedule.NeedsSyncRepetition(attempt.Epoch, set) {
 		isExpected := func(response *exchange.Response) bool { return set.AgreesOnSyncCommittee(response.Set) }
-		check.questions[0] = checkQuestion{request: attempt.Request, isExpected: isExpected, unanswered: 1}
+		check.queries[0] = checkQuery{request: attempt.Request, isExpected: isExpected, unanswered: 1}
 		input.check = check
 	}
 	input.isReady = func() bool {
-		return check.hasFailed || (check.hasPassed() && m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided)
+		return check.hasFailed || (check.hasPassed() && m.getVotesFor().Contains(upstream) && m.votes[0].choice.IsDecided)
 	}
 	input.apply = func() {
 		if !check.hasFailed {
 			m.schedule.AddSyncVote(attempt.Epoch, set, upstream, m.now.Elapsed)
 		}
 	}
-	m.admitInput(input)
+	m.applyOrBufferInput(input)
 }
 
 // canChangeSyncCommittee reports whether event is a reorg of that depth. A committee is fixed one period before its
@@ -134,10 +135,10 @@ func (m *Machine) canChangeSyncCommittee(event *exchange.Event) bool {
 	return uint64(ancestorEpoch)+m.spec.EpochsPerSyncCommitteePeriod <= uint64(m.spec.EpochOf(m.getSlot()))
 }
 
-// noteClosedStream voids the rootless requests that are sent to upstream until it has shown the chain again. The
+// recordClosedStream discards the rootless requests that are sent to upstream until it has shown the chain again. The
 // address can lead to another chain for less time than a proof takes. A stream that keeps closing must not starve a
 // slow response.
-func (m *Machine) noteClosedStream(upstream int) {
+func (m *Machine) recordClosedStream(upstream int) {
 	u := &m.upstreams[upstream]
 	if u.streamClosedAt == 0 || m.now.Elapsed >= u.streamClosedAt.Add(exchange.RequestTimeout) {
 		u.switchedAt, u.switchProvenAt = m.now.Elapsed, clock.Never
@@ -152,17 +153,17 @@ func (m *Machine) precedesSwitchProof(attempt *dispatch.Attempt) bool {
 	return provenAt != clock.Never && attempt.GetStartTime() < provenAt
 }
 
-// voidResponse reports whether the response to attempt is dropped for preceding that proof, and records it. The
-// repetition of a voided request is kept: a lookup in many batches can outlast every connection of the stream.
-func (m *Machine) voidResponse(attempt *dispatch.Attempt) bool {
+// discardResponse reports whether the response to attempt is dropped for preceding that proof, and records it. The
+// repetition of a discarded request is kept: a lookup in many batches can outlast every connection of the stream.
+func (m *Machine) discardResponse(attempt *dispatch.Attempt) bool {
 	u := &m.upstreams[attempt.Upstream]
-	last := &u.voidedResponses[attempt.Kind]
-	isRepetition := last.voidedAt != 0 && last.switchProvenAt <= attempt.GetStartTime() &&
-		attempt.GetStartTime() < last.voidedAt.Add(exchange.RequestTimeout)
+	last := &u.discardedResponses[attempt.Kind]
+	isRepetition := last.discardedAt != 0 && last.switchProvenAt <= attempt.GetStartTime() &&
+		attempt.GetStartTime() < last.discardedAt.Add(exchange.RequestTimeout)
 	if isRepetition || !m.precedesSwitchProof(attempt) {
 		return false
 	}
-	last.switchProvenAt, last.voidedAt = u.switchProvenAt, m.now.Elapsed
+	last.switchProvenAt, last.discardedAt = u.switchProvenAt, m.now.Elapsed
 	return true
 }
 
@@ -175,16 +176,16 @@ func (m *Machine) updateSwitchProofs() {
 	}
 }
 
-// reviewRootlessData applies the last vote to the lookup and the sync committees.
-func (m *Machine) reviewRootlessData() {
+// applyVoteToRootlessData applies the last vote to the lookup and the sync committees.
+func (m *Machine) applyVoteToRootlessData() {
 	for upstream := 0; len(m.votes) > 0 && m.votes[0].replacedAt == m.now.Elapsed &&
 		upstream < len(m.upstreams); upstream++ {
 		if s := &m.upstreams[upstream].stream; s.state != streamOpen || s.silentSince != 0 {
 			m.schedule.RepeatSyncVotes(upstream, m.now.Elapsed) // No event tells the depth of this reorg.
 		}
 	}
-	m.schedule.ReviewSources(m.now.Elapsed, m.getSupporters(), m.getOutvotedUpstreams())
-	m.syncVoteDeadline = m.schedule.ElectSyncCommittees(m.now.Elapsed, m.getSupporters(), m.getAwaitedUpstreams())
+	m.schedule.RefetchFromOutvoted(m.now.Elapsed, m.getVotesFor(), m.getOutvotedUpstreams())
+	m.syncVoteDeadline = m.schedule.ElectSyncCommittees(m.now.Elapsed, m.getVotesFor(), m.getPendingUpstreams())
 }
 
 // hasLostVote reports whether the vote is decided without the upstream's support, and its view is not pending.
@@ -193,11 +194,11 @@ func (m *Machine) hasLostVote(upstream int) bool {
 		return false
 	}
 	choice, state := &m.votes[0].choice, m.votes[0].election.Reports[upstream].LeaseState
-	return choice.IsDecided && !choice.Supporters.Contains(upstream) &&
-		(state == chainview.Leased || state == chainview.Absent)
+	return choice.IsDecided && !choice.VotesFor.Contains(upstream) &&
+		(state == chainview.Leased || state == chainview.Unreachable)
 }
 
-// getOutvotedUpstreams returns the upstreams that have lost the vote with another final root, and so are not merely
+// getOutvotedUpstreams returns the upstreams that have lost the vote with another final root, and so are not only
 // behind.
 func (m *Machine) getOutvotedUpstreams() (upstreams quorum.UpstreamSet) {
 	for upstream := 0; len(m.votes) > 0 && upstream < len(m.upstreams); upstream++ {
@@ -210,10 +211,10 @@ func (m *Machine) getOutvotedUpstreams() (upstreams quorum.UpstreamSet) {
 	return upstreams
 }
 
-// getAwaitedUpstreams returns the upstreams whose first root of the current epoch's attestations is expected.
-func (m *Machine) getAwaitedUpstreams() (upstreams quorum.UpstreamSet) {
+// getPendingUpstreams returns the upstreams whose first root of the current epoch's attestations is expected.
+func (m *Machine) getPendingUpstreams() (upstreams quorum.UpstreamSet) {
 	for upstream := 0; len(m.votes) > 0 && upstream < len(m.upstreams); upstream++ {
-		if m.isFirstRootAwaited(upstream, &m.votes[0]) {
+		if m.isFirstRootPending(upstream, &m.votes[0]) {
 			upstreams |= 1 << upstream
 		}
 	}

@@ -11,23 +11,23 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// admitSet adds a set under the root that it names, unless its upstream's headers refute that root.
-func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Response) {
+// receiveSet adds a set under the root that it names, unless its upstream's headers refute that root.
+func (m *Machine) receiveSet(attempt *dispatch.Attempt, response *exchange.Response) {
 	upstream, set := attempt.Upstream, response.Set
 	dependency := dutytable.GetDependency(m.spec, attempt.Endpoint, attempt.Epoch)
 	switch {
 	case dependency.IsRootless && m.mayLackCommittee(attempt, set):
 		return
 	case dependency.IsRootless:
-		m.admitSyncSet(attempt, set)
+		m.receiveSyncSet(attempt, set)
 		return
 	case m.findVote(dependency.Boundary) == nil, m.isPredictedProposerSet(attempt, set):
 		return
 	case response.ProposerV1 && dependency.Boundary < attempt.Epoch:
-		m.admitV1ProposerSet(attempt, set)
+		m.receiveV1ProposerSet(attempt, set)
 		return
 	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
-		m.admitForkPTCSet(attempt, set)
+		m.receiveForkPTCSet(attempt, set)
 		return
 	}
 	claim := m.newClaim(attempt, dependency.Boundary, set.DependentRoot)
@@ -35,19 +35,19 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 	if dependency.Boundary < attempt.Epoch || m.views.GetHead(upstream).Slot >= m.spec.FirstSlot(attempt.Epoch) {
 		// A known root that the upstream's head contradicts can be incorrect, and a reorg could return to it.
 		if m.recordRootMismatch(attempt, dependency.Boundary, set.DependentRoot) && m.isRootKnown(set.DependentRoot) {
-			m.admitRoot(claim)
+			m.receiveRoot(claim)
 			return
 		}
-		m.admitRoot(claim)
+		m.receiveRoot(claim)
 	}
-	if !m.namesPreviousRoot(attempt, set) {
-		m.admitClaimedSet(claim, set, m.spec.FirstSlot(dependency.Boundary))
+	if !m.reportsPreviousRoot(attempt, set) {
+		m.receiveClaimedSet(claim, set, m.spec.FirstSlot(dependency.Boundary))
 	}
 }
 
-// admitClaimedSet adds set once claim is confirmed, if its root precedes endSlot. Where that is before the boundary of
-// claim, the root's header must show it.
-func (m *Machine) admitClaimedSet(claim *rootClaim, set *dutyset.Set, endSlot duty.Slot) {
+// receiveClaimedSet adds set once claim is confirmed, if its root precedes endSlot. Where that is before the boundary
+// of claim, the root's header must show it.
+func (m *Machine) receiveClaimedSet(claim *rootClaim, set *dutyset.Set, endSlot duty.Slot) {
 	attempt := claim.attempt
 	isReady := func() bool {
 		_, isKnown := m.blocks.FindHeader(claim.root)
@@ -65,7 +65,7 @@ func (m *Machine) admitClaimedSet(claim *rootClaim, set *dutyset.Set, endSlot du
 		apply()
 		return
 	}
-	m.admitInput(heldInput{
+	m.applyOrBufferInput(bufferedInput{
 		upstream: attempt.Upstream, attempt: attempt, check: claim.check, isReady: isReady, apply: apply,
 	})
 }
@@ -83,23 +83,23 @@ func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset
 	if set == nil || attempt.Endpoint != dutyset.ProposerEndpoint {
 		return false
 	}
-	return m.getRequestBoundary(&attempt.Request) == attempt.Epoch && m.namesPreviousRoot(attempt, set)
+	return m.getRequestBoundary(&attempt.Request) == attempt.Epoch && m.reportsPreviousRoot(attempt, set)
 }
 
-// namesPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
+// reportsPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
 // root. Its rows need not be of that root, and a reorg that empties the epoch in between would make the name match.
-func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+func (m *Machine) reportsPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
 	previous := m.findVote(m.getRequestBoundary(&attempt.Request) - 1)
 	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root
 }
 
 // recordRootMismatch records and reports whether an upstream's duty endpoints contradict its own head.
 func (m *Machine) recordRootMismatch(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) bool {
-	held := m.views.GetUpstreamRoot(attempt.Upstream, boundary).Root
-	isMismatch := held == attempt.Root && held != root && !held.IsZero()
+	viewRoot := m.views.GetUpstreamRoot(attempt.Upstream, boundary).Root
+	isMismatch := viewRoot == attempt.Root && viewRoot != root && !viewRoot.IsZero()
 	if isMismatch {
 		err := fmt.Errorf("%s duties of epoch %d name dependent root %s, but the node's head names %s",
-			attempt.Endpoint, attempt.Epoch, root, held)
+			attempt.Endpoint, attempt.Epoch, root, viewRoot)
 		m.upstreams[attempt.Upstream].lastFailure = failure{err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
 	}
 	return isMismatch

@@ -60,11 +60,11 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 	return &Snapshot{content: content{Registry: registry}}
 }
 
-// getForkLeaseEnd returns the last end of a lease among the supporters whose spec is current, or zero. It requires a
+// getForkLeaseEnd returns the last end of a lease among the winning views whose spec is current, or zero. It requires a
 // vote.
 func (m *Machine) getForkLeaseEnd() (leaseEnd clock.Instant) {
 	for upstream := range m.upstreams {
-		if m.getSupporters().Contains(upstream) && m.identity.IsSpecCurrent(upstream) {
+		if m.getVotesFor().Contains(upstream) && m.identity.IsSpecCurrent(upstream) {
 			leaseEnd = max(leaseEnd, m.votes[0].election.Reports[upstream].LeaseEnd)
 		}
 	}

@@ -111,12 +111,12 @@ func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
 		return duty.UpstreamUnreachable
 	case report.Root.IsZero():
 		return duty.UpstreamConnecting
-	case report.LeaseState == chainview.Absent ||
+	case report.LeaseState == chainview.Unreachable ||
 		(!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.InvalidatedAt).Add(chainview.AnswerTimeout)):
 		return duty.UpstreamSlow
 	case report.Optimism == chainview.Optimistic:
 		return duty.UpstreamSyncing
-	case report.HeadSlot+quorum.LagLimit <= m.getSlot():
+	case report.HeadSlot+quorum.OutOfSyncSlots <= m.getSlot():
 		return duty.UpstreamFrozen
 	default:
 		return duty.UpstreamVoting
@@ -127,13 +127,13 @@ func (m *Machine) appendUpstreamWarnings(warnings []duty.Warning) []duty.Warning
 	if split := m.describeSplit(); split != "" {
 		warnings = append(warnings, duty.Warning{Kind: duty.WarningSplit, Message: split})
 	}
-	if age := m.getHeadAge(); age >= quorum.LagLimit {
+	if age := m.getHeadAge(); age >= quorum.OutOfSyncSlots {
 		warnings = append(warnings,
 			duty.Warning{Kind: duty.WarningOldHead, Message: fmt.Sprintf("the head of the chain in use is %d slots old", age)})
 	}
 	for index, name := range m.config.UpstreamNames {
 		s := &m.upstreams[index].stream
-		// Without a stream a lease lapses briefly, as at each epoch boundary, so the warning cannot depend on it.
+		// Without a stream a lease expires briefly, as at each epoch boundary, so the warning cannot depend on it.
 		state := m.getUpstreamState(index)
 		if state == duty.UpstreamConnecting || state == duty.UpstreamUnreachable || state == duty.UpstreamOtherChain {
 			continue
@@ -155,8 +155,9 @@ func (m *Machine) describeSplit() string {
 	for index := range m.votes {
 		v := &m.votes[index]
 		isDissenting := func(r chainview.UpstreamRoot) bool {
-			// A lease ends briefly at each probe of a fallback. One that ended before the root in use changed shows no dissent.
-			isCurrent := r.LeaseState != chainview.Absent && max(r.LeaseEnd, r.InvalidatedAt) > v.replacedAt
+			// A lease ends briefly at each probe of a fallback. One that ended before the root in use changed shows no
+			// dissent.
+			isCurrent := r.LeaseState != chainview.Unreachable && max(r.LeaseEnd, r.InvalidatedAt) > v.replacedAt
 			return isCurrent && r.IsFinal && r.Root != v.choice.Root
 		}
 		if v.choice.Root.IsZero() || !slices.ContainsFunc(v.election.Reports, isDissenting) {
@@ -174,10 +175,10 @@ func (m *Machine) describeSplit() string {
 	return ""
 }
 
-// getHeadAge returns the age in slots of the supporters' newest head, or zero if there is no supporter.
+// getHeadAge returns the age in slots of the winning views' newest head, or zero if there is no winning view.
 func (m *Machine) getHeadAge() duty.Slot {
-	if supporters := m.getSupporters(); supporters != 0 {
-		return m.getSlot() - min(m.getNewestHead(supporters).Slot, m.getSlot())
+	if votesFor := m.getVotesFor(); votesFor != 0 {
+		return m.getSlot() - min(m.getNewestHead(votesFor).Slot, m.getSlot())
 	}
 	return 0
 }
@@ -239,8 +240,8 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 }
 
 // listUnresolvedEndpoints names the sets of the current epoch for which firing lacks a duty. A set that is only
-// unverified fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once
-// its fence has ended, or has barred only attestations for the time of a lease.
+// unverified fires, and so counts only while the upstreams' first answers are pending. An added validator counts once
+// its fence has ended, or has blocked only attestations for the time of a lease.
 func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
 	if len(m.votes) == 0 || len(m.schedule.GetRegistry().GetIndices()) == 0 {
 		return nil
@@ -258,9 +259,9 @@ func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
 			continue
 		}
 		entry := m.schedule.FindEntry(endpoint, epoch)
-		awaitsUpstreams := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout ||
-			entry.Choice != nil && entry.Choice.State == quorum.Suspended
-		if entry.Set == nil || awaitsUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0 ||
+		waitsForUpstreams := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout ||
+			entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict
+		if entry.Set == nil || waitsForUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0 ||
 			!hasAddedValidators && !m.coversAllValidators(entry.Set) {
 			endpoints = append(endpoints, endpoint)
 		}

@@ -17,8 +17,9 @@ const silentSlotCount = 3
 // maxHeadLeadSlots caps a head's slot. The start of a later one can overflow a time.Duration.
 const maxHeadLeadSlots = 1 << 20
 
-// maxHeldInputCount bounds the inputs that await one upstream's proof of the chain. A further event closes the stream.
-const maxHeldInputCount = 256
+// maxBufferedInputCount bounds the inputs that wait for one upstream's proof of the chain. A further event closes the
+// stream.
+const maxBufferedInputCount = 256
 
 type streamState uint8
 
@@ -53,7 +54,7 @@ func (m *Machine) maintainStreams() {
 			m.closeStream(index)
 		case m.now.Elapsed < m.getStreamChangeTime(s):
 		case s.state == streamClosed:
-			s.becomeConnecting(m.now.Elapsed)
+			s.markConnecting(m.now.Elapsed)
 			m.effects.OpenStreams = append(m.effects.OpenStreams, s.topics.GetSubscription(index))
 		default:
 			s.topics.ObserveSilence()
@@ -91,7 +92,7 @@ func (m *Machine) closeStream(index int) {
 	}
 }
 
-func (s *stream) becomeConnecting(now clock.Instant) {
+func (s *stream) markConnecting(now clock.Instant) {
 	s.state, s.startedAt = streamConnecting, now
 	s.expectedSlot, s.silentSince = 0, 0
 }
@@ -138,20 +139,20 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 		}
 		s.state, s.openedAt = streamOpen, m.now.Elapsed
 	case m.identity.GetState(event.Upstream) == identity.Foreign:
-	case m.countHeldInputs(event.Upstream) >= maxHeldInputCount:
+	case m.countBufferedInputs(event.Upstream) >= maxBufferedInputCount:
 		m.closeStream(event.Upstream)
 		if m.views != nil {
-			m.views.ApplyHeldEvent(event)
+			m.views.ApplyBufferedEvent(event)
 		}
 	default:
 		s.observeBlock(event.Slot)
-		m.admitEvent(event, s.openedAt)
+		m.receiveEvent(event, s.openedAt)
 	}
 }
 
-func (m *Machine) countHeldInputs(upstream int) (count int) {
-	for index := range m.heldInputs {
-		if m.heldInputs[index].upstream == upstream {
+func (m *Machine) countBufferedInputs(upstream int) (count int) {
+	for index := range m.bufferedInputs {
+		if m.bufferedInputs[index].upstream == upstream {
 			count++
 		}
 	}
@@ -160,7 +161,7 @@ func (m *Machine) countHeldInputs(upstream int) (count int) {
 
 func (m *Machine) requestProbe(event *exchange.Event) {
 	if m.views != nil {
-		m.views.NoteStreamChange(event.Upstream, event.Kind == exchange.StreamClosed)
+		m.views.RecordStreamChange(event.Upstream, event.Kind == exchange.StreamClosed)
 	}
 }
 

@@ -18,16 +18,16 @@ func (m *Machine) needsRootTest(v *rootVote) bool {
 	if root.IsZero() || m.isInEpochBefore(v.boundary, root) {
 		return false
 	}
-	isDoubted, firstSlot := m.hasRefutedClaim(), m.spec.FirstSlot(v.boundary)
+	isUnconfirmed, firstSlot := m.hasRefutedClaim(), m.spec.FirstSlot(v.boundary)
 	for upstream := range m.upstreams {
 		if headRoot, _ := m.blocks.FindLastBefore(m.views.GetHead(upstream).Block, firstSlot, 1<<upstream); headRoot == root {
 			return false
 		}
 		if report := &v.election.Reports[upstream]; report.Root == root {
-			isDoubted = isDoubted || report.IsInconsistent || m.views.IsFirstHeadPending(upstream)
+			isUnconfirmed = isUnconfirmed || report.IsInconsistent || m.views.IsFirstHeadPending(upstream)
 		}
 	}
-	return isDoubted
+	return isUnconfirmed
 }
 
 // isInEpochBefore reports whether root, which precedes boundary, is known not to precede the previous boundary too.
@@ -35,19 +35,19 @@ func (m *Machine) isInEpochBefore(boundary duty.Epoch, root duty.Root) bool {
 	return boundary == 0 || m.blocks.FindEndSlot(root) > m.spec.FirstSlot(boundary-1)
 }
 
-// hasRefutedClaim reports whether an upstream has named an incorrect root, and no tested one since. That counts against
-// all upstreams, because they often run the same software. It ends after two epochs, when both roots are new: an
-// upstream without events and headers has no other way to recover.
+// hasRefutedClaim reports whether an upstream has reported an incorrect root, and no tested one since. That counts
+// against all upstreams, because they often run the same software. It ends after two epochs, when both roots are new:
+// an upstream without events and headers has no other way to recover.
 func (m *Machine) hasRefutedClaim() bool {
 	twoEpochs := 2 * time.Duration(m.spec.SlotsPerEpoch) * m.spec.SlotDuration
 	return slices.ContainsFunc(m.upstreams, func(u upstreamState) bool {
-		return u.claimsDoubtedUntil != 0 && m.now.Elapsed < u.claimsDoubtedUntil.Add(twoEpochs)
+		return u.claimsUnconfirmedUntil != 0 && m.now.Elapsed < u.claimsUnconfirmedUntil.Add(twoEpochs)
 	})
 }
 
 // restoreRefutedClaim follows a start or a reload. The store does not say which upstream had the refuted claim.
 func (m *Machine) restoreRefutedClaim() {
 	for upstream := 0; upstream < len(m.upstreams) && m.savedState.HasRefutedClaim; upstream++ {
-		m.upstreams[upstream].claimsDoubtedUntil = m.now.Elapsed
+		m.upstreams[upstream].claimsUnconfirmedUntil = m.now.Elapsed
 	}
 }

@@ -14,7 +14,7 @@ type ReplaceUpstreams struct{ Names []string }
 // clock, the roots in use, the duty sets and the firing state stay. The result is that of a start from an intact
 // store: every view is pending until its first probe, and a due duty waits for that no longer than for any vote.
 func (m *Machine) replaceUpstreams(names []string) {
-	m.config.UpstreamNames, m.upstreams, m.heldInputs = names, make([]upstreamState, len(names)), nil
+	m.config.UpstreamNames, m.upstreams, m.bufferedInputs = names, make([]upstreamState, len(names)), nil
 	m.dispatcher, m.justification.retries = dispatch.New(len(names), m.random), make([]finalityRetry, len(names))
 	m.headerRequests = nil
 	m.restoreRefutedClaim()
@@ -28,7 +28,7 @@ func (m *Machine) replaceUpstreams(names []string) {
 	}
 	for index, old := range m.votes {
 		m.votes[index] = newVote(old.boundary, len(names))
-		if old.choice.State != quorum.Suspended { // The evidence against a suspended root is lost with the views.
+		if old.choice.State != quorum.EvidenceConflict { // The evidence against a root with an evidence conflict is lost with the views.
 			m.votes[index].choice = quorum.Choice{
 				Root: old.choice.Root, IsFinal: old.choice.IsFinal, IsRestored: old.choice.IsRestored,
 				Ancestor: old.choice.Ancestor,

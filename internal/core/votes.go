@@ -31,34 +31,34 @@ func (m *Machine) findVote(boundary duty.Epoch) *rootVote {
 	return nil
 }
 
-// endVotes removes the votes that epoch does not have. Nothing can confirm a suspended root afterwards, so its sets go
-// out of use first.
+// endVotes removes the votes that epoch does not have. Nothing can confirm a root with an evidence conflict afterwards,
+// so its sets go out of use first.
 func (m *Machine) endVotes(epoch duty.Epoch) {
 	hasEnded := func(v rootVote) bool { return v.boundary+1 < epoch }
 	for index := range m.votes {
-		if v := &m.votes[index]; hasEnded(*v) && v.choice.State == quorum.Suspended {
-			v.choice.State = quorum.Orphaned
+		if v := &m.votes[index]; hasEnded(*v) && v.choice.State == quorum.EvidenceConflict {
+			v.choice.State = quorum.OrphanedAncestor
 			m.schedule.ApplyRootsInUse(m.now.Elapsed)
 		}
 	}
 	m.votes = slices.DeleteFunc(m.votes, hasEnded)
 }
 
-// tallyVotes chooses each boundary's root. An upstream on another fork schedule follows another chain, and has no vote.
-func (m *Machine) tallyVotes() {
+// countVotes chooses each boundary's root. An upstream on another fork schedule follows another chain, and has no vote.
+func (m *Machine) countVotes() {
 	for upstream := 0; upstream < len(m.upstreams) && len(m.votes) > 0; upstream++ {
-		m.requestHeader(upstream, m.views.ReviewAncestry(upstream))
-		m.requestHeader(m.views.ReviewStall(upstream))
+		m.requestHeader(upstream, m.views.VerifyAncestry(upstream))
+		m.requestHeader(m.views.VerifyLag(upstream))
 	}
 	for index := range m.votes {
 		v := &m.votes[index]
 		e := &v.election
 		for upstream := range e.Reports {
-			isFirstRoot := index == 0 && e.Reports[upstream].IsFirstRootAwaited
+			isFirstRoot := index == 0 && e.Reports[upstream].IsFirstRootPending
 			e.Reports[upstream] = m.views.GetUpstreamRoot(upstream, v.boundary)
 			root := e.Reports[upstream].Root
-			if isKnown := root == v.choice.Root && v.choice.Supporters == 0; isFirstRoot && !root.IsZero() && !isKnown {
-				m.views.NoteUnknownBranch(upstream)
+			if isKnown := root == v.choice.Root && v.choice.VotesFor == 0; isFirstRoot && !root.IsZero() && !isKnown {
+				m.views.RecordUnknownBranch(upstream)
 			}
 			if m.identity.IsOnOtherFork(upstream, m.getEpoch()) {
 				e.Reports[upstream] = chainview.UpstreamRoot{}
@@ -68,40 +68,40 @@ func (m *Machine) tallyVotes() {
 		if index > 0 {
 			e.EarlierReports, e.Earlier = m.votes[index-1].election.Reports, m.votes[index-1].choice
 		}
-		e.RetainAbsentVotes()
+		e.RetainUnreachableVotes()
 		v.choice = e.ChooseRoot()
 		if m.needsRootTest(v) {
-			e.Suspend(&v.choice)
+			e.MarkEvidenceConflict(&v.choice)
 		}
 		if v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
 			v.replacedAt = m.now.Elapsed
-			m.views.NoteReplacedRoot(v.boundary, e.Previous.Root)
+			m.views.RecordReplacedRoot(v.boundary, e.Previous.Root)
 		}
 		if v.choice.Root != e.Previous.Root && index == 0 {
 			m.schedule.ReopenSyncVotes()
 		}
-		m.views.ResumeStalls(v.boundary, v.choice.Root)
+		m.views.ResumeLag(v.boundary, v.choice.Root)
 		rootInUse := v.choice.Root
-		if v.choice.State == quorum.Suspended {
+		if v.choice.State == quorum.EvidenceConflict {
 			rootInUse = duty.Root{}
 			if v.choice.IsFinal {
-				m.views.NoteSuspendedRoot(v.boundary, v.choice.Root)
+				m.views.RecordEvidenceConflict(v.boundary, v.choice.Root)
 			}
 		}
-		m.views.UpdateStalledBranches(v.boundary, rootInUse, v.choice.State == quorum.Verified)
+		m.views.UpdateLaggingBranches(v.boundary, rootInUse, v.choice.State == quorum.Verified)
 	}
 }
 
 // getFinalRoot returns the root in use of boundary if it is final and not orphaned, or else zero.
 func (m *Machine) getFinalRoot(boundary duty.Epoch) duty.Root {
-	if v := m.findVote(boundary); v != nil && v.choice.IsFinal && v.choice.State != quorum.Orphaned {
+	if v := m.findVote(boundary); v != nil && v.choice.IsFinal && v.choice.State != quorum.OrphanedAncestor {
 		return v.choice.Root
 	}
 	return duty.Root{}
 }
 
-// getAttesterRoot returns the upstream's report on the root of the current epoch's attestations. It is Absent until
-// there is a vote.
+// getAttesterRoot returns the upstream's report on the root of the current epoch's attestations. It is Unreachable
+// until there is a vote.
 func (m *Machine) getAttesterRoot(upstream int) chainview.UpstreamRoot {
 	if len(m.votes) == 0 {
 		return chainview.UpstreamRoot{}
@@ -110,14 +110,14 @@ func (m *Machine) getAttesterRoot(upstream int) chainview.UpstreamRoot {
 }
 
 // updateReturningUpstreams must precede hasVoteOnParameters. An upstream's fork schedule can exclude all others from
-// the vote on the roots, so after an absence it counts only once that upstream can confirm each root itself.
+// the vote on the roots, so after an outage it counts only once that upstream can confirm each root itself.
 func (m *Machine) updateReturningUpstreams() {
 	for upstream := range m.upstreams {
 		u, earlier, later := &m.upstreams[upstream], m.getAttesterRoot(upstream).LeaseState, chainview.Leased
 		if u.isReturning {
 			later = m.views.GetUpstreamRoot(upstream, m.getEpoch()).LeaseState
 		}
-		u.isReturning = earlier == chainview.Absent ||
+		u.isReturning = earlier == chainview.Unreachable ||
 			(u.isReturning && (earlier != chainview.Leased || later != chainview.Leased))
 	}
 }
@@ -125,17 +125,17 @@ func (m *Machine) updateReturningUpstreams() {
 // hasVoteOnParameters reports whether the upstream answers and keeps up, whichever fork schedule it follows.
 func (m *Machine) hasVoteOnParameters(upstream int) bool {
 	report := m.getAttesterRoot(upstream)
-	isLagging := report.LeaseState == chainview.Leased &&
-		report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
-	return !m.upstreams[upstream].isReturning && report.Optimism != chainview.Optimistic && !isLagging
+	isOutOfSync := report.LeaseState == chainview.Leased &&
+		report.HeadSlot+quorum.OutOfSyncSlots <= m.getNewestHead(quorum.AllUpstreams).Slot
+	return !m.upstreams[upstream].isReturning && report.Optimism != chainview.Optimistic && !isOutOfSync
 }
 
-// getSupporters returns the upstreams that confirm the root of the current epoch's attestations.
-func (m *Machine) getSupporters() quorum.UpstreamSet {
+// getVotesFor returns the upstreams that confirm the root of the current epoch's attestations.
+func (m *Machine) getVotesFor() quorum.UpstreamSet {
 	if len(m.votes) == 0 {
 		return 0
 	}
-	return m.votes[0].choice.Supporters
+	return m.votes[0].choice.VotesFor
 }
 
 // getAgreeingUpstreams excludes the upstreams whose view has another root of the current epoch's attestations than
@@ -168,7 +168,7 @@ func (m *Machine) isOutvoted(upstream int) bool {
 	}
 	v := &m.votes[len(m.votes)-1]
 	root := v.election.Reports[upstream].Root
-	return v.choice.Supporters != 0 && !root.IsZero() && root != v.choice.Root
+	return v.choice.VotesFor != 0 && !root.IsZero() && root != v.choice.Root
 }
 
 // isRootKnown reports whether root is certainly a block of this chain.
@@ -196,8 +196,8 @@ func (m scheduleChain) FindAncestor(boundary duty.Epoch, descendant duty.Root) d
 }
 
 func (m scheduleChain) GetHeadSlot() duty.Slot {
-	if supporters := m.getSupporters(); supporters != 0 {
-		return m.getNewestHead(supporters).Slot
+	if votesFor := m.getVotesFor(); votesFor != 0 {
+		return m.getNewestHead(votesFor).Slot
 	}
 	return m.getNewestHead(quorum.AllUpstreams).Slot
 }

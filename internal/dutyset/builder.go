@@ -150,17 +150,17 @@ func (b *Builder) checkAttesters() error {
 			hasDuty[r.position] = true
 		}
 	}
-	set.doubted = slices.Clone(set.omitted)
+	set.unconfirmed = slices.Clone(set.omitted)
 	for position, index := range set.members.indices {
 		if !hasDuty[position] {
 			set.omitted = append(set.omitted, index)
 		}
 		if b.registry.lifetimes[position].containsEpoch(set.Epoch) != hasDuty[position] {
-			set.doubted = append(set.doubted, index)
+			set.unconfirmed = append(set.unconfirmed, index)
 		}
 	}
-	slices.Sort(set.doubted)
-	set.doubted = slices.Compact(set.doubted)
+	slices.Sort(set.unconfirmed)
+	set.unconfirmed = slices.Compact(set.unconfirmed)
 	return nil
 }
 

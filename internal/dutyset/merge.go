@@ -16,7 +16,7 @@ func (s *Set) Merge(addition *Set, registry *Registry) *Set {
 	}
 	merged.slots, merged.syncIndices = make([]View, len(s.slots)), maps.Clone(s.syncIndices)
 	clear(merged.syncIndices)
-	merged.doubted = addition.doubted
+	merged.unconfirmed = addition.unconfirmed
 	merged.proposers = addition.proposers
 	for _, source := range [...]*Set{s, addition} {
 		// findPosition returns the merged position of a validator that source decides.

@@ -41,9 +41,9 @@ type Set struct {
 	// omitted lists the requested validators that an attester response has no row for, and those that the request
 	// excluded.
 	omitted []duty.ValidatorIndex
-	// doubted lists the validators whose lifetime in the registry of the request an attester response has not borne out.
-	// It is not stored.
-	doubted []duty.ValidatorIndex
+	// unconfirmed lists the validators whose lifetime in the registry of the request an attester response has not borne
+	// out. It is not stored.
+	unconfirmed []duty.ValidatorIndex
 	// slots has one view per slot, or a single view for SyncEndpoint.
 	slots       []View
 	syncIndices map[uint32][]duty.SyncCommitteeIndex
@@ -76,7 +76,7 @@ type View struct {
 func (s *Set) ReplaceDependentRoot(root duty.Root) *Set {
 	return &Set{
 		Epoch: s.Epoch, DependentRoot: root, endpoint: s.endpoint, firstSlot: s.firstSlot, members: s.members,
-		omitted: s.omitted, doubted: s.doubted, slots: s.slots, syncIndices: s.syncIndices, dutyCount: s.dutyCount,
+		omitted: s.omitted, unconfirmed: s.unconfirmed, slots: s.slots, syncIndices: s.syncIndices, dutyCount: s.dutyCount,
 		proposers: s.proposers,
 	}
 }
@@ -107,9 +107,10 @@ func (s *Set) IsOneResponseFor(registry *Registry) bool {
 	return s.IsOneResponse && s.HasMembersOf(registry) && len(s.omitted) == 0
 }
 
-// ListDoubted returns, in increasing index, the validators that a lookup must check: those that are active without an
-// attestation or inactive with one, and those that the attester request has excluded. The caller must not modify them.
-func (s *Set) ListDoubted() []duty.ValidatorIndex { return s.doubted }
+// ListUnconfirmed returns, in increasing index, the validators that a lookup must check: those that are active without
+// an attestation or inactive with one, and those that the attester request has excluded. The caller must not modify
+// them.
+func (s *Set) ListUnconfirmed() []duty.ValidatorIndex { return s.unconfirmed }
 
 // GetDutyCount returns the number of duties in the set.
 func (s *Set) GetDutyCount() int { return s.dutyCount }

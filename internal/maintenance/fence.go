@@ -74,7 +74,7 @@ func (*futureStart) GetRootState(duty.Type, duty.Slot, duty.Root) firing.RootSta
 func (s *futureStart) GetSpec() *duty.ChainSpec                         { return s.spec }
 func (*futureStart) GetRegistry() *dutyset.Registry                     { return nil }
 func (*futureStart) IsLookupRecent() bool                               { return true }
-func (*futureStart) GetPendingSince(duty.Type, duty.Slot) clock.Instant { return 0 }
+func (*futureStart) GetWaitingSince(duty.Type, duty.Slot) clock.Instant { return 0 }
 func (*futureStart) HasConflictingRoot(duty.Epoch, duty.Root) bool      { return false }
 func (*futureStart) ListKnownSets() []stored.Set                        { return nil }
 func (*futureStart) IsPreviousEpochJustified(duty.Epoch) bool           { return false }

@@ -50,8 +50,8 @@ func NewHeader(spec *duty.ChainSpec, kind duty.EventKind, id duty.EventID) duty.
 	}
 }
 
-// NewVoidHeader returns header as that of a record that was written and does not fire.
-func NewVoidHeader(header duty.Event, reason duty.Reason) duty.Event {
+// NewAbortedHeader returns header as that of a record that was written and does not fire.
+func NewAbortedHeader(header duty.Event, reason duty.Reason) duty.Event {
 	header.Status, header.Reason, header.Voided = duty.Missed, reason, true
 	header.FiredAt, header.Verified = time.Time{}, false
 	return header

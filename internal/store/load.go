@@ -50,7 +50,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 		}
 	}
 	s.saver.manifest.syncedSets = m.Sets
-	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.StalledBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
+	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.LaggingBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
 	start.HasRefutedClaim = m.HasRefutedClaim
 	if start.Spec == nil {
 		if start.LastFiring, err = s.catalog.findLastFiring(); err != nil {
@@ -67,7 +67,9 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 		return err
 	}
 	if start.ListID != 0 && start.ListID == m.Lookup.List {
-		start.LookupDate = stored.LookupDate{IsKnown: true, Epoch: m.Lookup.Epoch, SourceEpoch: m.Lookup.SourceEpoch}
+		start.LookupTimestamp = stored.LookupTimestamp{
+			IsKnown: true, Epoch: m.Lookup.Epoch, SourceEpoch: m.Lookup.SourceEpoch,
+		}
 	}
 	return s.loadSets(ctx, start, s.applyWithdrawal(&m))
 }

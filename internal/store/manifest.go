@@ -53,7 +53,7 @@ type manifest struct {
 	// InvertsParity is set if a withdrawal that could not be cleared has the parity of sequence.
 	InvertsParity bool `json:"inverts_parity,omitempty"`
 
-	StalledBranches []stored.StalledBranch `json:"stalled_branches,omitempty"`
+	StalledBranches []stored.LaggingBranch `json:"stalled_branches,omitempty"`
 	HasRefutedClaim bool                   `json:"refuted_claim,omitempty"`
 }
 

@@ -72,7 +72,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	err = errors.Join(err, s.saveList(state))
 	m := manifest{
 		headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed,
-		StalledBranches: state.StalledBranches,
+		StalledBranches: state.LaggingBranches,
 	}
 	m.MaxDrift = state.MaxDrift
 	m.HasRefutedClaim = state.HasRefutedClaim
@@ -103,7 +103,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	result.Sets = sets
 	if saver.list.List == state.List && saver.list.chain == getLookupChain(state) {
 		result.List, result.ListID = state.List, saver.list.id
-		if date := state.LookupDate; date.IsKnown {
+		if date := state.LookupTimestamp; date.IsKnown {
 			m.Lookup = manifestLookup{result.ListID, date.Epoch, date.SourceEpoch}
 		}
 	}

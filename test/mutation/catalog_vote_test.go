@@ -5,9 +5,9 @@ func listVoteMutants() []mutant {
 	const (
 		evidence    = "internal/core/chainview/evidence.go"
 		servedRoots = "internal/core/chainview/served_roots.go"
-		rivals      = "internal/core/quorum/rivals.go"
+		conflicts   = "internal/core/quorum/conflicts.go"
 		chainData   = "internal/core/chain_data.go"
-		ballots     = "internal/core/quorum/ballots.go"
+		votes       = "internal/core/quorum/votes.go"
 		quorum      = "internal/core/quorum/quorum.go"
 		cases       = "TestVoteFollowsTheCanonicalRoot"
 	)
@@ -15,19 +15,19 @@ func listVoteMutants() []mutant {
 		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}
 	}
 	return []mutant{
-		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go",
+		newMutant("only the first upstream serves duties", seeds, "internal/core/tasks.go",
 			"if m.canFetchFrom(upstream, v) {", "if m.canFetchFrom(upstream, v) && upstream == 0 {"),
 		newMutant("response with another root ends no lease", scriptsTest, evidence, "if isLeased ||",
 			"if false && isLeased ||"),
-		newMutant("held response ends no lease", scriptsTest, chainData,
-			"m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)", ""),
+		newMutant("buffered response ends no lease", scriptsTest, chainData,
+			"m.views.ApplyBufferedRoot(upstream, boundary, root, sentAt)", ""),
 		{
 			// Either change alone serves nothing stale: the hedge overrides its probe, and a single probe changes no final root.
 			name:           "probe is served although its hedge names another root",
 			simulationTest: scriptsTest + "/evidence/hedge_that_answers_during_the_proof_of_the_chain_overrides_its_probe",
-			replacements: []replacement{{servedRoots, "isRival := isFinal &&", "isRival := false &&"}, {
+			replacements: []replacement{{servedRoots, "isCandidate := isFinal &&", "isCandidate := false &&"}, {
 				chainData, "input.attempt = attempt\n", "input.attempt = attempt\n" +
-					"for _, h := range m.heldInputs { if h.attempt != nil && h.attempt.Kind == attempt.Kind && h.attempt.Epoch == attempt.Epoch { return } }\n",
+					"for _, h := range m.bufferedInputs { if h.attempt != nil && h.attempt.Kind == attempt.Kind && h.attempt.Epoch == attempt.Epoch { return } }\n",
 			}},
 		},
 		{name: "responses count in the order of arrival", simulationTest: scriptsTest, replacements: []replacement{
@@ -35,36 +35,37 @@ func listVoteMutants() []mutant {
 			{servedRoots, "sentAt < e.observedAt && root != e.root", "false"},
 		}},
 		newMutant("old root votes with a newer header", scriptsTest, "internal/core/chainview/views.go",
-			"HeadSlot: e.headSlot", "HeadSlot: v.head.Slot"),
-		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence,
+			"HeadSlot:       e.headSlot", "HeadSlot: v.head.Slot"),
+		newMutant("event is timestamped by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence,
 			"observedAt, followsReorg := earliestEnd,", "observedAt, followsReorg := s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go",
 			"if isLate &&", "if false &&"),
-		newMutant("withdrawn root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})",
+		newMutant("orphaned root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})",
 			"e.root, 0})"),
 		newMutant("regressed head is trusted", cases, evidence, "v.regressedHead = header.Block",
 			"v.regressedHead = duty.Root{}"),
 		newMutant("no root is trusted after a return to an older head", scriptsTest, servedRoots,
 			"case !isFinal && root == v.regressedHead:", "case !v.regressedHead.IsZero():"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
-		newMutant("stalled view wins a tie", scriptsTest, quorum, "isWinnerStalled && !isStalled",
-			"isWinnerStalled && false"),
-		newMutant("lagging view votes", seeds, ballots, "return rankLagging", "return rankCurrent"),
-		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", ballots,
+		newMutant("lagging view wins a tie", scriptsTest, quorum, "isWinnerLagging && !isLagging",
+			"isWinnerLagging && false"),
+		newMutant("out-of-sync view votes", seeds, votes, "return rankOutOfSync", "return rankCurrent"),
+		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", votes,
 			"2*count > len(reports)", "false"),
-		newMutant("optimistic view votes", cases, ballots, "return rankOptimistic", "return rankCurrent"),
+		newMutant("optimistic view votes", cases, votes, "return rankOptimistic", "return rankCurrent"),
 		newMutant("provisional root replaces a final one", scriptsTest, quorum, "!next.IsFinal && !isReorged\n",
 			"!next.IsFinal && !isReorged && false\n"),
-		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) ||", "case false ||"),
-		newMutant("split ends no other lease", cases, evidence, "other != v && held.root == e.root",
-			"false && held.root == e.root"),
-		newMutant("root is never disputed", cases, quorum, "case e.isDisputed(", "case false && e.isDisputed("),
-		newMutant("root is never suspended", scriptsTest, quorum, "case e.isSuspended(", "case false && e.isSuspended("),
-		newMutant("root is never contested", scriptsTest, rivals, "return isAwaiting && e.selectWinner",
-			"return false && isAwaiting && e.selectWinner"),
-		newMutant("old head is never believed", scriptsTest, servedRoots, "return sentAt >= e.candidateSince",
-			"return false && sentAt >= e.candidateSince"),
-		newMutant("due duty does not wait for the vote", cases, "internal/core/firing/publish.go", "if pendingSince == 0 {",
+		newMutant("pending view does not vote", seeds, votes, "case hasDefaultVote(r) ||", "case false ||"),
+		newMutant("split ends no other lease", cases, evidence, "other != v && otherEvidence.root == e.root",
+			"false && otherEvidence.root == e.root"),
+		newMutant("no view conflict", cases, quorum, "case e.hasViewConflict(", "case false && e.hasViewConflict("),
+		newMutant("no evidence conflict", scriptsTest, quorum, "case e.hasEvidenceConflict(",
+			"case false && e.hasEvidenceConflict("),
+		newMutant("no pending conflict", scriptsTest, conflicts, "return hasPendingVote && e.selectWinner",
+			"return false && hasPendingVote && e.selectWinner"),
+		newMutant("old head is never believed", scriptsTest, servedRoots, "return sentAt >= e.probedRootSince",
+			"return false && sentAt >= e.probedRootSince"),
+		newMutant("due duty does not wait for the vote", cases, "internal/core/firing/publish.go", "if waitingSince == 0 {",
 			"if true {"),
 	}
 }

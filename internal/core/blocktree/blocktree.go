@@ -96,7 +96,7 @@ func (t *Tree) FindEndSlot(block duty.Root) duty.Slot {
 	}
 }
 
-// RemoveLinks removes the skip links that only upstreams have named.
+// RemoveLinks removes the skip links that only upstreams have reported.
 func (t *Tree) RemoveLinks(upstreams UpstreamSet) {
 	for _, n := range t.nodes {
 		for index := range n.links {
@@ -106,7 +106,7 @@ func (t *Tree) RemoveLinks(upstreams UpstreamSet) {
 	}
 }
 
-// addLink replaces the link that upstream has named for the same block and endSlot. A zero root adds nothing.
+// addLink replaces the link that upstream has reported for the same block and endSlot. A zero root adds nothing.
 func (t *Tree) addLink(upstream int, block duty.Root, endSlot duty.Slot, root duty.Root) {
 	if block.IsZero() || root.IsZero() {
 		return

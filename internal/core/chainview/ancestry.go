@@ -22,51 +22,51 @@ func (s *Views) findProvenRoot(v *view, e *evidence) (root, missing duty.Root) {
 // getHeaderRoot returns the root of e on the branch of v's head, by headers or else by any upstream's event, or zero.
 func (s *Views) getHeaderRoot(v *view, e *evidence) duty.Root {
 	root, _ := s.findProvenRoot(v, e)
-	return cmp.Or(root, s.getNamedRoot(v.head.Block, e.boundary))
+	return cmp.Or(root, s.getAnnouncedRoot(v.head.Block, e.boundary))
 }
 
-// ReviewAncestry tests against the headers each root that a probe has paired with the upstream's head, if it is
-// doubted or another view holds another one. It returns the next header that the tests need, or zero.
-func (s *Views) ReviewAncestry(upstream int) (missing duty.Root) {
+// VerifyAncestry tests against the headers each root that a probe has paired with the upstream's head, if it is
+// unconfirmed or another view holds another one. It returns the next header that the tests need, or zero.
+func (s *Views) VerifyAncestry(upstream int) (missing duty.Root) {
 	v := &s.views[upstream]
 	for index := 0; index < len(v.evidence) && !v.isHeadAnnounced; index++ {
 		e := &v.evidence[index]
-		if e.servedAt < v.headObservedAt || (e.candidateRoot.IsZero() && !s.isSplit(v)) {
+		if e.servedAt < v.headObservedAt || (e.probedRoot.IsZero() && !s.isSplit(v)) {
 			continue
 		}
 		root, next := s.findProvenRoot(v, e)
 		missing = cmp.Or(missing, next)
 		switch {
-		case root.IsZero(), e.reviewedAt >= e.servedAt:
+		case root.IsZero(), e.verifiedAt >= e.servedAt:
 		case root != e.servedRoot:
-			e.reviewedAt = s.now
+			e.verifiedAt = s.now
 			e.inconsistentUntil = s.now.Add(s.GetLeaseDuration())
-		case root == e.candidateRoot:
-			e.reviewedAt = s.now
+		case root == e.probedRoot:
+			e.verifiedAt = s.now
 			v.probeRequestedAt = s.now // The next response needs no further samples.
 		}
 	}
 	return missing
 }
 
-// ReviewStall tests against the headers a stall that the upstream is only presumed to have, while another view holds
-// another root. It returns the next header that the test needs, or zero, and the upstream that has named that block.
-func (s *Views) ReviewStall(upstream int) (holder int, missing duty.Root) {
+// VerifyLag tests against the headers a lag that the upstream is only presumed to have, while another view holds
+// another root. It returns the next header that the test needs, or zero, and the upstream that has reported that block.
+func (s *Views) VerifyLag(upstream int) (source int, missing duty.Root) {
 	v := &s.views[upstream]
 	missed := v.missedBlock
-	holder = slices.IndexFunc(s.views, func(other view) bool {
+	source = slices.IndexFunc(s.views, func(other view) bool {
 		return slices.ContainsFunc(other.gaps, func(gap headGap) bool { return gap.to.block == missed.block })
 	})
-	if !missed.isPresumed || holder < 0 || v.hasSameRoots(&s.views[holder]) {
+	if !missed.isInferred || source < 0 || v.hasSameRoots(&s.views[source]) {
 		return upstream, duty.Root{}
 	}
 	verdict, missing := s.checkAncestor(v.head.Block, missed.block)
 	switch verdict {
 	case blocktree.Confirmed:
-		v.missedBlock.isPresumed = false
+		v.missedBlock.isInferred = false
 	case blocktree.Refuted:
 		v.missedBlock = importedBlock{}
-		s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
+		s.laggingBranches = slices.DeleteFunc(s.laggingBranches, func(b stored.LaggingBranch) bool {
 			e := v.findEvidence(b.Boundary)
 			return e != nil && e.root == b.Root && b.Slot == missed.slot
 		})
@@ -74,7 +74,7 @@ func (s *Views) ReviewStall(upstream int) (holder int, missing duty.Root) {
 	if missing == v.head.Block {
 		return upstream, missing
 	}
-	return holder, missing
+	return source, missing
 }
 
 // checkAncestor uses only headers. The sync status names no block, so either root can be zero.

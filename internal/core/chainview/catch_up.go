@@ -6,10 +6,10 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-// noteCatchUp precedes a move of v to head, or a header that repeats head. The upstream did not have that block before
-// earliestImport. One that imports a block slots late is catching up. An old head after a start or an outage can be the
-// beginning of that.
-func (s *Views) noteCatchUp(v *view, head *Head, earliestImport clock.Instant) {
+// recordCatchUp precedes a move of v to head, or a header that repeats head. The upstream did not have that block
+// before earliestImport. One that imports a block slots late is catching up. An old head after a start or an outage can
+// be the beginning of that.
+func (s *Views) recordCatchUp(v *view, head *Head, earliestImport clock.Instant) {
 	if head.Slot+1 >= s.slot {
 		v.caughtUpAt = 0
 		return
@@ -19,7 +19,7 @@ func (s *Views) noteCatchUp(v *view, head *Head, earliestImport clock.Instant) {
 	case v.headObservedAt != 0 && head.Slot > v.head.Slot && earliestImport > latestSlotEnd.Add(AnswerTimeout):
 		v.caughtUpAt = s.now.Add(s.GetLeaseDuration())
 	case v.headObservedAt <= v.probeFailedAt &&
-		(head.Slot+LagLimit <= s.slot || v.headObservedAt < min(v.streamChangedAt, v.probeFailedAt)),
+		(head.Slot+OutOfSyncSlots <= s.slot || v.headObservedAt < min(v.streamChangedAt, v.probeFailedAt)),
 		v.headObservedAt != 0 && v.headObservedAt.Add(s.GetLeaseDuration()+AnswerTimeout) < s.now:
 		v.caughtUpAt = max(v.caughtUpAt, s.now.Add(AnswerTimeout))
 	}

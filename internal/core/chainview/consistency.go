@@ -22,7 +22,7 @@ func (v *view) returnsToFormerHead(header *exchange.HeadHeader, sentAt clock.Ins
 	return isFormerHead && v.probeMovedHeadAt > v.announcedAt && sentAt >= v.headMovedAt
 }
 
-// rootSequence holds the last two roots that an upstream's events and responses have named for one boundary.
+// rootSequence holds the last two roots that an upstream's events and responses have reported for one boundary.
 type rootSequence struct {
 	// former is zero after a chain_reorg of any age, which explains a return to it.
 	former, last duty.Root
@@ -30,11 +30,11 @@ type rootSequence struct {
 	changedAt clock.Instant
 }
 
-// noteNamedRoot records that a message has named root, which the upstream held at heldAt or later. A return to the
-// former root without a chain_reorg shows backends on different branches or at different heights.
-func (s *Views) noteNamedRoot(e *evidence, root duty.Root, heldAt clock.Instant) {
-	sequence := &e.namedRoots
-	if root.IsZero() || root == sequence.last || heldAt < sequence.changedAt {
+// recordReportedRoot records that a message has reported root, which the upstream held at observedAt or later. A return
+// to the former root without a chain_reorg shows backends on different branches or at different heights.
+func (s *Views) recordReportedRoot(e *evidence, root duty.Root, observedAt clock.Instant) {
+	sequence := &e.reportedRoots
+	if root.IsZero() || root == sequence.last || observedAt < sequence.changedAt {
 		return
 	}
 	if root == sequence.former {
@@ -43,9 +43,9 @@ func (s *Views) noteNamedRoot(e *evidence, root duty.Root, heldAt clock.Instant)
 	*sequence = rootSequence{former: sequence.last, last: root, changedAt: s.now}
 }
 
-func (s *Views) noteNamedHead(v *view, head *Head, heldAt clock.Instant) {
+func (s *Views) recordReportedHead(v *view, head *Head, observedAt clock.Instant) {
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		s.noteNamedRoot(e, head.getRoot(s.spec, e.boundary), heldAt)
+		s.recordReportedRoot(e, head.getRoot(s.spec, e.boundary), observedAt)
 	}
 }

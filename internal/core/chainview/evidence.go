@@ -26,12 +26,12 @@ const (
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(event.Upstream, head)
-	s.noteEvent(v, event.Slot)
+	s.recordEvent(v, event.Slot)
 	if head.Slot < v.announcedSlot {
 		v.probedSlot = 0 // The stream itself has moved back.
 	}
 	v.announcedSlot, v.announcedAt = head.Slot, s.now
-	s.noteNamedHead(v, &head, s.now)
+	s.recordReportedHead(v, &head, s.now)
 	observedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
 	if followsReorg {
 		observedAt = max(observedAt, v.reorg.at)
@@ -42,7 +42,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 		v.replacedHeads = slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 			return replaced.block == head.Block
 		})
-		s.endWithdrawals(v, &head)
+		s.removeOrphanedRoots(v, &head)
 		s.leaveContradictedRoots(v, &head)
 		s.applyHeadRoots(v, &head, observedAt, fromOldEvent)
 		return
@@ -54,7 +54,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 		})
 	v.formerCaughtUpAt = v.caughtUpAt
 	if !followsReorg && s.now >= v.resumedAt.Add(BurstDuration) {
-		s.noteCatchUp(v, &head, s.now)
+		s.recordCatchUp(v, &head, s.now)
 	}
 	if v.headObservedAt <= v.streamChangedAt || !v.isHeadAnnounced {
 		s.openGap(v, &head, duty.Root{})
@@ -83,7 +83,7 @@ func (s *Views) leaveContradictedRoots(v *view, head *Head) {
 // Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
 func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
-	s.noteEvent(v, event.Slot)
+	s.recordEvent(v, event.Slot)
 	head, _ := s.resolveHead(event.Upstream, event.Slot, event.Block, duty.Root{})
 	formerSlot, isOld := v.head.Slot, false
 	if index := s.findIndex(allUpstreams, event.OldHead); index >= 0 {
@@ -99,7 +99,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	}
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		e.namedRoots.former = duty.Root{}
+		e.reportedRoots.former = duty.Root{}
 		firstSlot := s.spec.FirstSlot(e.boundary)
 		if !isOld && event.Slot < firstSlot && formerSlot >= firstSlot {
 			e.isFinal, e.isReorged = false, true // Also if the new head is the root itself.
@@ -112,7 +112,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 			continue
 		}
 		s.endLease(v, e, s.now)
-		if !e.root.IsZero() && s.getNamedRoot(head.Block, e.boundary) == e.root {
+		if !e.root.IsZero() && s.getAnnouncedRoot(head.Block, e.boundary) == e.root {
 			continue // An event shows that the new head has the same root.
 		}
 		if isOld && event.Slot < firstSlot {
@@ -122,7 +122,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 			s.leaveRoot(v, e, fromEvent)
 			e.adoptedSlot = s.slot
 		}
-		e.isWithdrawn = true
+		e.isOrphaned = true
 	}
 	v.reorgShownAt = 0
 	if isOld {
@@ -158,20 +158,20 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), false)
 	v.missedBlock = importedBlock{} // The upstream has chosen this head over its children.
 	v.setOptimistic(event.IsOptimistic, s.now, false)
-	v.noteReorg()
+	v.recordReorg()
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
 
-// noteReorg follows the flag of a message that has moved the view to another branch.
-func (v *view) noteReorg() { v.isBranchUnvalidated = v.isBranchUnvalidated || v.optimism == Flagged }
+// recordReorg follows the flag of a message that has moved the view to another branch.
+func (v *view) recordReorg() { v.isBranchUnvalidated = v.isBranchUnvalidated || v.optimism == Flagged }
 
-// NoteUnknownBranch follows an upstream's first root, if that is not the root from before the start or the reload.
-func (s *Views) NoteUnknownBranch(upstream int) {
+// RecordUnknownBranch follows an upstream's first root, if that is not the root from before the start or the reload.
+func (s *Views) RecordUnknownBranch(upstream int) {
 	v := &s.views[upstream]
 	v.isBranchUnvalidated = v.optimism != Validated
 }
 
-// estimateOldSlot returns the slot of a chain_reorg's old head, which no event has named, from the view's last head
+// estimateOldSlot returns the slot of a chain_reorg's old head, which no event has reported, from the view's last head
 // before it. If the stream has reconnected since observedAt, the node can have restarted behind that head.
 func (v *view) estimateOldSlot(event *exchange.Event, last *Head, observedAt clock.Instant) duty.Slot {
 	if event.OldHead != last.Block && observedAt < v.streamChangedAt && event.Slot < last.Slot {
@@ -180,9 +180,9 @@ func (v *view) estimateOldSlot(event *exchange.Event, last *Head, observedAt clo
 	return last.Slot
 }
 
-// noteEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime. It starts
+// recordEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime. It starts
 // with an event whose slot has ended, or is no later than that probe's head, which a reorg can have lowered.
-func (s *Views) noteEvent(v *view, slot duty.Slot) {
+func (s *Views) recordEvent(v *view, slot duty.Slot) {
 	isOld := slot < s.slot || slot <= v.head.Slot
 	if s.now < v.flushEnd || (v.unannouncedSince != 0 && s.now >= v.unannouncedSince.Add(propagationTime) && isOld) {
 		v.flushEnd = s.now.Add(BurstDuration)
@@ -202,7 +202,7 @@ func (s *Views) isWithinDepth(boundary duty.Epoch, event *exchange.Event, former
 func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt clock.Instant) {
 	v := &s.views[upstream]
 	v.isFailing, v.flagCheckedAt = false, s.now
-	v.noteHeaderLatency(sentAt, s.now)
+	v.recordHeaderLatency(sentAt, s.now)
 	s.sampleHead(v, header, sentAt)
 	if sentAt < v.headObservedAt {
 		if !header.IsOptimistic {
@@ -212,22 +212,23 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 	isUnannounced := s.findIndex(1<<upstream, header.Block) < 0
 	head, isKnown := s.resolveHead(upstream, header.Slot, header.Block, header.Parent)
-	s.noteNamedHead(v, &head, sentAt)
+	s.recordReportedHead(v, &head, sentAt)
 	if v.returnsToFormerHead(header, sentAt) {
 		s.MarkInconsistent(upstream)
 	}
-	if s.isHeadWithdrawn(v, &head, sentAt) {
+	if s.isHeadOrphaned(v, &head, sentAt) {
 		for index := range v.evidence {
-			if e := &v.evidence[index]; v.isRootWithdrawn(e.boundary, head.getRoot(s.spec, e.boundary), sentAt) {
-				s.setServedRival(v, e, head.getRoot(s.spec, e.boundary), sentAt)
-			} else if e.isFinal && !e.isWithdrawn && e.rival.Root.IsZero() && e.root == head.getRoot(s.spec, e.boundary) &&
+			if e := &v.evidence[index]; v.isRootOrphaned(e.boundary, head.getRoot(s.spec, e.boundary), sentAt) {
+				s.setServedCandidate(v, e, head.getRoot(s.spec, e.boundary), sentAt)
+			} else if e.isFinal && !e.isOrphaned && e.candidate.Root.IsZero() && e.root == head.getRoot(s.spec, e.boundary) &&
 				v.streamChangedAt < v.announcedAt {
 				s.applyRoot(v, e, e.root, true, sentAt, fromProbe) // Both branches have this root.
 			}
 		}
 		return // Neither this head nor its flag is that of the stream's branch.
 	}
-	isKnown = isKnown || (v.isHeadAnnounced && head == v.head) // A chain_reorg has named the block, though not its roots.
+	isKnown = isKnown ||
+		(v.isHeadAnnounced && head == v.head) // A chain_reorg has reported the block, though not its roots.
 	isKnown = isKnown && !s.isBehindOtherBranch(v, header.Slot)
 	if header.Block.IsZero() && header.Slot == v.head.Slot {
 		head = v.head // The sync status names no block, so the view has not been seen to move.
@@ -237,7 +238,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 	isReorgHead := v.head.Block == v.reorg.block
 	if isReorgHead && header.Block == v.head.Block && !header.Block.IsZero() {
-		s.endWithdrawals(v, &head) // The stream has chosen this block, and its parent can have supplied the roots.
+		s.removeOrphanedRoots(v, &head) // The stream has chosen this block, and its parent can have supplied the roots.
 	}
 	if v.probedSlot = max(v.probedSlot, header.Slot); header.Slot < v.head.Slot {
 		v.regressedHead = header.Block
@@ -255,21 +256,22 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 			v.unannouncedSince = cmp.Or(v.unannouncedSince, s.now)
 		}
 		for index := 0; index < len(v.evidence) &&
-			(s.isOfOtherBranch(v, head.Block) || v.head.Slot+LagLimit <= head.Slot); index++ {
+			(s.isOfOtherBranch(v, head.Block) || v.head.Slot+OutOfSyncSlots <= head.Slot); index++ {
 			v.evidence[index].agreeingCount = 0 // The earlier responses were not of this head.
 		}
 		if v.optimism != Validated && !header.IsOptimistic && !isKnown {
 			s.endLeases(v, s.now) // The validated head need not have the roots of the optimistic one.
 		}
-		if !isKnown && s.mayLeaveStalledBranch(v, head.Block) {
+		if !isKnown && s.mayLeaveLaggingBranch(v, head.Block) {
 			s.endLeases(v, sentAt)
 		}
 	}
-	s.noteCatchUp(v, &head, v.headObservedAt)
-	v.extendRivals(header)
+	s.recordCatchUp(v, &head, v.headObservedAt)
+	v.extendCandidates(header)
 	s.openGap(v, &head, header.Parent)
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
-	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream flags.
+	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream
+	// flags.
 	isOfOtherBackend := !isKnown && !header.Block.IsZero() && header.Block != v.flaggedBlock &&
 		s.now < v.flaggedEventAt.Add(s.GetLeaseDuration())
 	switch v.unflaggedCount++; {
@@ -291,55 +293,55 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	step := stepHeader
 	for index := range v.evidence {
 		switch e := &v.evidence[index]; {
-		case e.candidateRoot.IsZero() && (e.rival.Root.IsZero() || e.rival.Root != header.Block):
+		case e.probedRoot.IsZero() && (e.candidate.Root.IsZero() || e.candidate.Root != header.Block):
 		case header.Slot < s.spec.FirstSlot(e.boundary):
-			e.noteOldHead(header.Block)
-			e.candidateRoot, e.rival.IsProvisional = duty.Root{}, true // The upstream, or one of its backends, is behind.
+			e.recordOldHead(header.Block)
+			e.probedRoot, e.candidate.IsProvisional = duty.Root{}, true // The upstream, or one of its backends, is behind.
 		default:
 			step <<= 1
 		}
 	}
-	s.extendPendingVotes(v, step)
+	s.extendDefaultVotes(v, step)
 	if isNewProbe {
 		v.headerReceivedAt = s.now
 		for index := range v.evidence {
-			v.evidence[index].isRootAwaited = s.needsRenewal(v, &v.evidence[index], v.probeLead)
+			v.evidence[index].isRootPending = s.needsRenewal(v, &v.evidence[index], v.probeLead)
 		}
 	}
 }
 
-// isBehindOtherBranch reports whether a view is LagLimit slots ahead of headSlot with another root than a final one of
-// v. A node that is stuck on an orphan still serves its header, so only a duty response confirms its roots then.
+// isBehindOtherBranch reports whether a view is OutOfSyncSlots slots ahead of headSlot with another root than a final
+// one of v. A node that is stuck on an orphan still serves its header, so only a duty response confirms its roots then.
 func (s *Views) isBehindOtherBranch(v *view, headSlot duty.Slot) bool {
 	return slices.ContainsFunc(s.views, func(other view) bool {
 		return slices.ContainsFunc(other.evidence, func(e evidence) bool {
 			own := v.findEvidence(e.boundary)
-			return e.leaseEnd > s.now && headSlot+LagLimit <= e.headSlot && own.isFinal && own.root != e.root
+			return e.leaseEnd > s.now && headSlot+OutOfSyncSlots <= e.headSlot && own.isFinal && own.root != e.root
 		})
 	})
 }
 
-// isOfOtherBranch reports whether any upstream has named block with another root than a final one of the view.
+// isOfOtherBranch reports whether any upstream has reported block with another root than a final one of the view.
 func (s *Views) isOfOtherBranch(v *view, block duty.Root) bool {
 	return slices.ContainsFunc(v.evidence, func(e evidence) bool {
-		root := s.getNamedRoot(block, e.boundary)
+		root := s.getAnnouncedRoot(block, e.boundary)
 		return e.isFinal && !root.IsZero() && root != e.root
 	})
 }
 
-// isHeadWithdrawn reports whether a probe that was sent at sentAt shows a branch that the view's stream has just left.
-func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool {
+// isHeadOrphaned reports whether a probe that was sent at sentAt shows a branch that the view's stream has just left.
+func (s *Views) isHeadOrphaned(v *view, head *Head, sentAt clock.Instant) bool {
 	isReplaced := func(r observedBlock) bool { return r.block == head.Block && sentAt < r.at.Add(s.GetLeaseDuration()) }
-	hasWithdrawnRoot := func(w withdrawnRoot) bool {
+	hasOrphanedRoot := func(w orphanedRoot) bool {
 		return w.root == head.getRoot(s.spec, w.boundary) && sentAt < w.until
 	}
 	hasMoved := !head.Block.IsZero() && head.Block != v.head.Block
 	return hasMoved &&
-		(slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
+		(slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.orphanedRoots, hasOrphanedRoot))
 }
 
-func (s *Views) endWithdrawals(v *view, head *Head) {
-	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool {
+func (s *Views) removeOrphanedRoots(v *view, head *Head) {
+	v.orphanedRoots = slices.DeleteFunc(v.orphanedRoots, func(w orphanedRoot) bool {
 		return w.root == head.getRoot(s.spec, w.boundary)
 	})
 }
@@ -358,8 +360,8 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	if head.Block != v.head.Block || head.Slot != v.head.Slot {
 		for index := range s.views {
 			other := &s.views[index]
-			isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0
-			if isChild && isKeepingUp && v.hasSameHead(other) && !s.isOfOtherBranch(other, head.Block) {
+			isInSync := other.headObservedAt != 0 && other.missedBlock.at == 0
+			if isChild && isInSync && v.hasSameHead(other) && !s.isOfOtherBranch(other, head.Block) {
 				other.missedBlock = importedBlock{block: head.Block, slot: head.Slot, at: s.now}
 			}
 		}
@@ -367,7 +369,7 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):],
 				blockImport{parent: v.head.Block, child: importedBlock{block: head.Block, slot: head.Slot, at: s.now}})
 		}
-		v.noteHeadForDepartures(&head)
+		v.updateRewindChecks(&head)
 		v.formerHead, v.formerObservedAt = v.head, v.headObservedAt
 		v.headMovedAt, v.missedBlock = s.now, s.findMissedBlock(v, &head)
 	}
@@ -377,8 +379,8 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
 }
 
-// hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same
-// slots.
+// hasSameHead compares the slots and the roots where the sync status has reported no block: a fork has blocks in the
+// same slots.
 func (v *view) hasSameHead(other *view) bool {
 	if !v.head.Block.IsZero() && !other.head.Block.IsZero() {
 		return v.head.Block == other.head.Block
@@ -424,35 +426,35 @@ func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, observedAt clock
 	}
 }
 
-// isRootWithdrawn reports whether root is one that the stream has just left.
-func (v *view) isRootWithdrawn(boundary duty.Epoch, root duty.Root, observedAt clock.Instant) bool {
-	return slices.ContainsFunc(v.withdrawn, func(w withdrawnRoot) bool {
+// isRootOrphaned reports whether root is one that the stream has just left.
+func (v *view) isRootOrphaned(boundary duty.Epoch, root duty.Root, observedAt clock.Instant) bool {
+	return slices.ContainsFunc(v.orphanedRoots, func(w orphanedRoot) bool {
 		return w.boundary == boundary && w.root == root && observedAt < w.until
 	})
 }
 
-// applyRoot applies evidence that the upstream held root at observedAt. It is the only place that grants a lease.
+// applyRoot applies evidence that the upstream buffered root at observedAt. It is the only place that grants a lease.
 func (s *Views) applyRoot(
 	v *view, e *evidence, root duty.Root, isFinal bool, observedAt clock.Instant, from evidenceSource,
 ) {
 	switch isOutdated := from != fromEvent && observedAt < e.observedAt; { // A stream delivers its events in order.
 	case from != fromEvent && (from != fromOldEvent || root == e.root) &&
-		(v.isRootWithdrawn(e.boundary, root, observedAt) || (root == v.regressedHead && !isFinal)):
+		(v.isRootOrphaned(e.boundary, root, observedAt) || (root == v.regressedHead && !isFinal)):
 		return
-	case from == fromDuties && root == e.root && e.rival.Root == v.head.Block && e.isPassedBy(&v.head):
+	case from == fromDuties && root == e.root && e.candidate.Root == v.head.Block && e.isSupersededBy(&v.head):
 		return
 	case root != e.root && !isFinal && from >= fromProbe && v.head.Slot < v.probedSlot:
 		return
 	case root != e.root && (isOutdated || from < fromProbe):
 		isLeased := e.leaseEnd > s.now
 		if from == fromDuties {
-			s.setServedRival(v, e, root, observedAt)
+			s.setServedCandidate(v, e, root, observedAt)
 		}
 		if isLeased || from == fromOldEvent { // A response in flight can be older than the event.
 			s.endLeases(v, s.now)
 		}
 		return
-	case isOutdated, root == e.root && root != e.rival.Root && e.isRivalNewer(observedAt, from):
+	case isOutdated, root == e.root && root != e.candidate.Root && e.isCandidateNewer(observedAt, from):
 		if e.isFinal = e.isFinal || isFinal; from == fromProbe && observedAt >= v.headObservedAt {
 			e.headSlot = v.head.Slot
 		}
@@ -469,14 +471,14 @@ func (s *Views) applyRoot(
 			}
 		}
 		if e.isFinal && isFinal && e.wasValidated {
-			v.noteReorg()
+			v.recordReorg()
 		}
 		e.adoptRoot(root, s.slot, observedAt)
 		if e.replayEndSlot = s.findReplayEndSlot(v, e); v.missedBlock.at != 0 && isFinal {
 			v.missedBlock = s.findMissedBlock(v, &v.head)
 		}
 	}
-	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool {
+	v.orphanedRoots = slices.DeleteFunc(v.orphanedRoots, func(w orphanedRoot) bool {
 		return w.until <= s.now || (w.boundary == e.boundary && w.root == root)
 	})
 	e.isFinal = e.isFinal || isFinal
@@ -485,22 +487,22 @@ func (s *Views) applyRoot(
 		e.wasValidated = e.wasValidated || v.optimism == Validated
 		s.completeGap(v, e)
 	}
-	if from == fromProbe && !e.rival.Root.IsZero() && root != e.rival.Root {
+	if from == fromProbe && !e.candidate.Root.IsZero() && root != e.candidate.Root {
 		v.refutedAt = s.now
 	}
-	if root == e.departure.block {
-		e.departure = departureCheck{}
+	if root == e.rewind.block {
+		e.rewind = rewindCheck{}
 	}
-	if e.rival.MayBeOldHead && root != e.rival.Root {
-		v.refutedHead = e.rival.Root
+	if e.candidate.MayBeOldHead && root != e.candidate.Root {
+		v.refutedHead = e.candidate.Root
 	}
 	if isFinal && root == v.regressedHead {
 		v.regressedHead = duty.Root{}
 	}
-	if e.isFinal || root != e.candidateRoot {
-		e.candidateRoot = duty.Root{}
+	if e.isFinal || root != e.probedRoot {
+		e.probedRoot = duty.Root{}
 	}
-	e.isReorged, e.isWithdrawn, e.rival, e.rivalAt = e.isReorged && !e.isFinal, false, Rival{}, 0
+	e.isReorged, e.isOrphaned, e.candidate, e.candidateAt = e.isReorged && !e.isFinal, false, Candidate{}, 0
 	if from == fromEvent && e.leaseEnd == 0 && s.now < v.flushEnd {
 		s.endLease(v, e, s.now) // A later event of the flush can leave the root again.
 		return
@@ -513,14 +515,14 @@ func (s *Views) applyRoot(
 		e.inconsistentUntil = 0
 	}
 	e.observedAt = max(e.observedAt, observedAt)
-	// An event that is too old for a lease must not turn an awaited view into a lapsed one, for which no duty waits.
+	// An event that is too old for a lease must not turn a pending view into an expired one, for which no duty waits.
 	if leaseEnd := leaseStart.Add(s.GetLeaseDuration()); leaseEnd > s.now || e.leaseEnd != 0 || from == fromProbe ||
 		from == fromDuties {
 		e.leaseEnd = max(e.leaseEnd, leaseEnd)
 	}
 	if e.leaseEnd > s.now {
-		e.awaitedUntil, e.isUnconfirmed = clock.Never, false
-		s.limitPendingVotes(e.boundary, observedAt)
+		e.defaultVoteEnd, e.wasNeverLeased = clock.Never, false
+		s.limitDefaultVotes(e.boundary, observedAt)
 	}
 }
 
@@ -543,37 +545,38 @@ func (s *Views) invalidateOtherRoots(v *view, e *evidence, observedAt clock.Inst
 // leaveRoot ends the other views' leases on the view's root, since they may be about to follow.
 func (s *Views) leaveRoot(v *view, e *evidence, from evidenceSource) {
 	if from == fromEvent {
-		v.withdrawn = append(v.withdrawn, withdrawnRoot{e.boundary, e.root, s.now.Add(s.GetLeaseDuration())})
+		v.orphanedRoots = append(v.orphanedRoots, orphanedRoot{e.boundary, e.root, s.now.Add(s.GetLeaseDuration())})
 	}
 	for index := range s.views {
 		other := &s.views[index]
-		if held := other.findEvidence(e.boundary); other != v && held.root == e.root && held.leaseEnd > s.now {
-			s.endLease(other, held, s.now)
+		otherEvidence := other.findEvidence(e.boundary)
+		if other != v && otherEvidence.root == e.root && otherEvidence.leaseEnd > s.now {
+			s.endLease(other, otherEvidence, s.now)
 		}
 	}
 }
 
-// limitPendingVotes gives each view that had no lease at answeredAt, when another answered, AnswerTimeout to answer
+// limitDefaultVotes gives each view that had no lease at answeredAt, when another answered, AnswerTimeout to answer
 // too.
-func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant) {
+func (s *Views) limitDefaultVotes(boundary duty.Epoch, answeredAt clock.Instant) {
 	for index := range s.views {
 		v := &s.views[index]
-		if e := v.findEvidence(boundary); e.leaseEnd <= answeredAt && e.awaitedUntil == clock.Never {
+		if e := v.findEvidence(boundary); e.leaseEnd <= answeredAt && e.defaultVoteEnd == clock.Never {
 			if v.isFailing {
 				v.invalidatedAt = s.now // The vote waits for its next attempt.
 			}
 			probeSentAt := max(s.now, v.invalidatedAt.Add(BurstDuration))
-			e.awaitedUntil, e.answeredSteps = probeSentAt.Add(AnswerTimeout), 0
+			e.defaultVoteEnd, e.answeredSteps = probeSentAt.Add(AnswerTimeout), 0
 		}
 	}
 }
 
-// extendPendingVotes gives the view AnswerTimeout for the request that follows step. Each step counts once, so an
+// extendDefaultVotes gives the view AnswerTimeout for the request that follows step. Each step counts once, so an
 // upstream that answers without ever confirming a root still loses its vote.
-func (s *Views) extendPendingVotes(v *view, step probeStep) {
+func (s *Views) extendDefaultVotes(v *view, step probeStep) {
 	for index := range v.evidence {
-		if e := &v.evidence[index]; e.awaitedUntil != clock.Never && e.awaitedUntil > s.now && e.answeredSteps&step == 0 {
-			e.awaitedUntil, e.answeredSteps = s.now.Add(AnswerTimeout), e.answeredSteps|step
+		if e := &v.evidence[index]; e.defaultVoteEnd != clock.Never && e.defaultVoteEnd > s.now && e.answeredSteps&step == 0 {
+			e.defaultVoteEnd, e.answeredSteps = s.now.Add(AnswerTimeout), e.answeredSteps|step
 		}
 	}
 }
@@ -581,7 +584,7 @@ func (s *Views) extendPendingVotes(v *view, step probeStep) {
 // endLease ends a lease, so that only evidence from since or later renews it.
 func (s *Views) endLease(v *view, e *evidence, since clock.Instant) {
 	e.leaseEnd, e.observedAt, v.invalidatedAt = 0, since, max(v.invalidatedAt, since)
-	e.isRootAwaited = true // A probe whose header is recent enough asks for this root too.
+	e.isRootPending = true // A probe whose header is recent enough asks for this root too.
 }
 
 // endLeases ends the view's leases that rest on evidence from before since.
@@ -600,8 +603,8 @@ func (s *Views) EndLeases(upstream int, since clock.Instant) {
 	}
 }
 
-// NotePause ends all leases, because events have been waiting unread. They still count, by their dates.
-func (s *Views) NotePause() {
+// RecordPause ends all leases, because events have been waiting unread. They still count, by their timestamps.
+func (s *Views) RecordPause() {
 	for index := range s.views {
 		v := &s.views[index]
 		for evidenceIndex := range v.evidence {

@@ -15,10 +15,10 @@ type probeStep uint8
 // The steps of a probe. The views hold two boundaries, and each can need its own proof of the chain and second probe.
 const (
 	// stepHeader is shifted by the number of candidates, and those of roots by the parity of their boundary.
-	stepHeader      probeStep = 1 << 0
-	stepHeldRoot    probeStep = 1 << 3
-	stepAppliedRoot probeStep = 1 << 5
-	stepProof       probeStep = 1 << 7
+	stepHeader       probeStep = 1 << 0
+	stepBufferedRoot probeStep = 1 << 3
+	stepAppliedRoot  probeStep = 1 << 5
+	stepProof        probeStep = 1 << 7
 	// stepRefusal has no bit, so it counts each time: the next variant waits for the hedges of the refused one.
 	stepRefusal probeStep = 0
 )
@@ -27,15 +27,15 @@ const (
 type Probe struct {
 	// IsNeeded is true if a lease has ended or is about to, or if the stream may have lost events.
 	IsNeeded bool
-	// InvalidatedAt changes when the header requests in flight have become too old to serve, and HeaderReceivedAt does for
-	// the others.
+	// InvalidatedAt changes when the header requests in flight have become too old to serve, and HeaderReceivedAt does
+	// for the others.
 	InvalidatedAt, HeaderReceivedAt clock.Instant
 	// DueAt is when the first lease ends.
 	DueAt clock.Instant
 	// Boundaries holds those whose roots the last header did not determine. A one-index request completes each.
 	Boundaries []duty.Epoch
-	// DoubtedBoundaries holds those of them whose request is sent several times at once, to reach every backend.
-	DoubtedBoundaries []duty.Epoch
+	// UnconfirmedBoundaries holds those of them whose request is sent several times at once, to reach every backend.
+	UnconfirmedBoundaries []duty.Epoch
 	// ExtraRequestCount is the number of further requests at once for each of those. It is nonzero after a round has
 	// agreed and minAgreeingCount responses are needed, which would otherwise take a slow upstream four more rounds.
 	ExtraRequestCount int
@@ -61,10 +61,10 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		probe.DueAt = min(probe.DueAt, e.leaseEnd)
 		if s.needsRenewal(v, e, lead) {
 			probe.IsNeeded = true
-			if s.isRootAwaited(v, e) {
+			if s.isRootPending(v, e) {
 				probe.Boundaries = append(probe.Boundaries, e.boundary)
-				if e.isDoubted && e.agreeingCount < minAgreeingCount {
-					probe.DoubtedBoundaries = append(probe.DoubtedBoundaries, e.boundary)
+				if e.isUnconfirmed && e.agreeingCount < minAgreeingCount {
+					probe.UnconfirmedBoundaries = append(probe.UnconfirmedBoundaries, e.boundary)
 					if e.agreeingCount >= minRepeatedCount {
 						probe.ExtraRequestCount = s.getRepeatedCount(v) - minRepeatedCount
 					}
@@ -78,32 +78,33 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	return probe
 }
 
-// mayHaveRestartedSinceHeader reports whether a round of responses since the last header has named one rival for both
-// boundaries, as the old head of a node that has restarted behind is. Only a new header can show that.
+// mayHaveRestartedSinceHeader reports whether a round of responses since the last header has reported one candidate
+// root for both boundaries, as the old head of a node that has restarted behind is. Only a new header can show that.
 func (v *view) mayHaveRestartedSinceHeader() bool {
 	e := &v.evidence[0]
-	isOldHead := e.rival.Root == e.servedRoot && v.isNamedForBoth(e, e.servedRoot)
-	return isOldHead && !e.rival.IsProvisional && e.agreeingCount >= minRepeatedCount && v.headObservedAt < e.servedSince
+	isOldHead := e.candidate.Root == e.servedRoot && v.isReportedForBoth(e, e.servedRoot)
+	return isOldHead && !e.candidate.IsProvisional && e.agreeingCount >= minRepeatedCount &&
+		v.headObservedAt < e.servedSince
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
 	finalAt := s.getFinalityTime(v, e)
-	hasMatured := (e.observedAt < finalAt && finalAt <= s.now) || s.getCatchUpProbeTime(v, e) <= s.now
-	neededSince := max(v.invalidatedAt, v.probeRequestedAt, s.getOpposingTimeout(e))
+	isDue := (e.observedAt < finalAt && finalAt <= s.now) || s.getCatchUpProbeTime(v, e) <= s.now
+	neededSince := max(v.invalidatedAt, v.probeRequestedAt, s.getVoteAgainstTimeout(e))
 	if e.inconsistentUntil <= s.now {
 		neededSince = max(neededSince, e.inconsistentUntil)
 	}
-	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < neededSince || hasMatured
+	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < neededSince || isDue
 }
 
-// getOpposingTimeout returns when the probe of a lapsed view with another final root than that of e has timed out, or
-// zero. That view keeps its vote until another upstream answers, so the answer is requested at once.
-func (s *Views) getOpposingTimeout(e *evidence) (timeoutAt clock.Instant) {
+// getVoteAgainstTimeout returns when the probe of an expired view with another final root than that of e has timed out,
+// or zero. That view keeps its vote until another upstream answers, so the answer is requested at once.
+func (s *Views) getVoteAgainstTimeout(e *evidence) (timeoutAt clock.Instant) {
 	for index := 0; index < len(s.views) && e.isFinal; index++ {
 		v := &s.views[index]
 		other := v.findEvidence(e.boundary)
-		isOpposed := other.root != e.root && other.isFinal && other.getLeaseState(s.now, false) == Lapsed
-		if isOpposed && v.getProbeTimeout(other) <= s.now {
+		hasVoteAgainst := other.root != e.root && other.isFinal && other.getLeaseState(s.now, false) == Expired
+		if hasVoteAgainst && v.getProbeTimeout(other) <= s.now {
 			timeoutAt = max(timeoutAt, v.getProbeTimeout(other))
 		}
 	}
@@ -118,32 +119,34 @@ func (v *view) getProbeTimeout(e *evidence) clock.Instant {
 // getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old
 // head, or clock.Never.
 func (s *Views) getFinalityTime(v *view, e *evidence) clock.Instant {
-	if e.isFinal || e.candidateRoot != e.root || e.root.IsZero() {
+	if e.isFinal || e.probedRoot != e.root || e.root.IsZero() {
 		return clock.Never
 	}
 	if clearedAt := v.regression.at.Add(s.GetLeaseDuration()); v.regression.at != 0 && e.observedAt < clearedAt {
-		return min(clearedAt, e.candidateSince.Add(s.GetLeaseDuration())) // hasBeenBehind ends then.
+		return min(clearedAt, e.probedRootSince.Add(s.GetLeaseDuration())) // hasBeenBehind ends then.
 	}
-	return e.candidateSince.Add(s.GetLeaseDuration())
+	return e.probedRootSince.Add(s.GetLeaseDuration())
 }
 
-// isRootAwaited reports whether a probe is at its one-index request. One that keeps failing starts again at the header.
-func (s *Views) isRootAwaited(v *view, e *evidence) bool {
+// isRootPending reports whether a probe is at its one-index request. One that keeps failing starts again at the header.
+func (s *Views) isRootPending(v *view, e *evidence) bool {
 	isHeaderCurrent := v.headerReceivedAt >= max(v.invalidatedAt, 1) &&
 		s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
-	return e.isRootAwaited && isHeaderCurrent && s.getHeadRoot(v, e.boundary).IsZero()
+	return e.isRootPending && isHeaderCurrent && s.getHeadRoot(v, e.boundary).IsZero()
 }
 
-// NoteProof records that the upstream has shown this chain for a held input. The proof for a held root follows it.
-func (s *Views) NoteProof(upstream int) {
-	if v := &s.views[upstream]; slices.ContainsFunc(v.evidence, func(e evidence) bool { return !e.rival.Root.IsZero() }) {
-		s.extendPendingVotes(v, stepProof)
+// RecordProof records that the upstream has shown this chain for a buffered input. The proof for a buffered root
+// follows it.
+func (s *Views) RecordProof(upstream int) {
+	v := &s.views[upstream]
+	if slices.ContainsFunc(v.evidence, func(e evidence) bool { return !e.candidate.Root.IsZero() }) {
+		s.extendDefaultVotes(v, stepProof)
 	}
 }
 
-// NoteRefusedVariant records an answer that selects another variant of a probe's request, which follows at once.
-func (s *Views) NoteRefusedVariant(upstream int) {
-	s.extendPendingVotes(&s.views[upstream], stepRefusal)
+// RecordRefusedVariant records an answer that selects another variant of a probe's request, which follows at once.
+func (s *Views) RecordRefusedVariant(upstream int) {
+	s.extendDefaultVotes(&s.views[upstream], stepRefusal)
 }
 
 // IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts,
@@ -171,23 +174,23 @@ func (s *Views) CountFlagProbes(upstream int) int {
 	return minRepeatedCount
 }
 
-// isSplit reports whether a view that is not absent holds another final root than v.
+// isSplit reports whether a view that is not unreachable holds another final root than v.
 func (s *Views) isSplit(v *view) bool {
 	return slices.ContainsFunc(s.views, func(other view) bool {
 		return slices.ContainsFunc(other.evidence, func(e evidence) bool {
-			return e.isFinal && e.awaitedUntil > s.now && e.root != cmp.Or(v.findEvidence(e.boundary).root, e.root)
+			return e.isFinal && e.defaultVoteEnd > s.now && e.root != cmp.Or(v.findEvidence(e.boundary).root, e.root)
 		})
 	})
 }
 
-// NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be
+// NeedsLagProbe reports whether the view is about to count as lagging, or does, although only its stream may be
 // silent.
-func (s *Views) NeedsStallProbe(upstream int) bool {
+func (s *Views) NeedsLagProbe(upstream int) bool {
 	v := &s.views[upstream]
-	isSuspected := s.now >= v.missedBlock.at.Add(propagationTime/2) &&
+	mayBeOldHead := s.now >= v.missedBlock.at.Add(propagationTime/2) &&
 		v.headObservedAt < v.missedBlock.at.Add(propagationTime)
 	deadline := s.getImportDeadline(v)
-	return v.missedBlock.at != 0 && (isSuspected || (s.now >= deadline && v.headObservedAt < deadline))
+	return v.missedBlock.at != 0 && (mayBeOldHead || (s.now >= deadline && v.headObservedAt < deadline))
 }
 
 // RequestProbe asks for a probe without ending a lease.
@@ -199,8 +202,8 @@ func (s *Views) RequestHead(upstream int) { s.views[upstream].headRequestedAt = 
 // SetStreamOpen records whether the upstream's stream is open.
 func (s *Views) SetStreamOpen(upstream int, isOpen bool) { s.views[upstream].isStreamOpen = isOpen }
 
-// NoteStreamChange asks for a probe, because the stream has opened or closed and has no replay.
-func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
+// RecordStreamChange asks for a probe, because the stream has opened or closed and has no replay.
+func (s *Views) RecordStreamChange(upstream int, hasClosed bool) {
 	v := &s.views[upstream]
 	v.streamChangedAt = s.now
 	for index := range v.evidence {
@@ -215,8 +218,9 @@ func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
 	s.RequestProbe(upstream)
 }
 
-// MarkProbeRefused records a failure that a rate limit can have caused. The upstream's pending votes await the retry.
-// Only a retry right after the header is paired with it, because a proxy gives the same status while its node restarts.
+// MarkProbeRefused records a failure that a rate limit can have caused. The upstream's pending votes wait for the
+// retry. Only a retry right after the header is paired with it, because a proxy gives the same status while its node
+// restarts.
 func (s *Views) MarkProbeRefused(upstream int) {
 	v := &s.views[upstream]
 	v.isFailing = true
@@ -228,7 +232,7 @@ func (s *Views) MarkProbeRefused(upstream int) {
 // restartProbe makes the next request a header. A node that has failed since the last one can have restarted behind.
 func (v *view) restartProbe() {
 	for index := range v.evidence {
-		v.evidence[index].isRootAwaited = false
+		v.evidence[index].isRootPending = false
 	}
 }
 
@@ -239,8 +243,8 @@ func (s *Views) MarkProbeFailed(upstream int) {
 	v.isFailing, v.probeFailedAt = true, s.now
 	v.restartProbe()
 	for index := range v.evidence {
-		if e := &v.evidence[index]; e.awaitedUntil != clock.Never {
-			e.awaitedUntil = 0
+		if e := &v.evidence[index]; e.defaultVoteEnd != clock.Never {
+			e.defaultVoteEnd = 0
 		}
 	}
 }

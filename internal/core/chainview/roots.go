@@ -8,14 +8,15 @@ import (
 // LeaseState says how a view takes part in the vote on one boundary.
 type LeaseState uint8
 
-// The lease states. Awaited and Lapsed views are pending: they vote for the root in use.
+// The lease states. Pending and Expired views are pending: they vote for the root in use.
 const (
-	// Absent means that the view has no lease, and that its probe has failed or timed out while another answered.
-	Absent LeaseState = iota
-	// Awaited means that the lease has ended for a reason, such as a start, a pause or a reorg, and an answer is expected.
-	Awaited
-	// Lapsed means that the lease has expired, and that no upstream has answered since.
-	Lapsed
+	// Unreachable means that the view has no lease, and that its probe has failed or timed out while another answered.
+	Unreachable LeaseState = iota
+	// Pending means that the lease has ended for a reason, such as a start, a pause or a reorg, and an answer is
+	// expected.
+	Pending
+	// Expired means that the lease has expired, and that no upstream has answered since.
+	Expired
 	// Leased means that evidence of the last lease duration confirms the view's root.
 	Leased
 )
@@ -46,66 +47,69 @@ type UpstreamRoot struct {
 	IsReplacement bool
 	// OrphanedHead is the old head of the view's last chain_reorg, or zero.
 	OrphanedHead duty.Root
-	// IsWithdrawn is true if a chain_reorg has put Root within its reach, or the upstream has restarted behind a lasting
-	// rival, and no evidence has confirmed a root since.
-	IsWithdrawn bool
-	// IsUnconfirmed is true if Root has never had a lease, because all evidence for it was too old.
-	IsUnconfirmed bool
-	// RootAfterReorg is the root that the upstream has served since a header showed the head of its last chain_reorg, or
-	// zero.
+	// IsOrphaned is true if a chain_reorg has put Root within its reach, or the upstream has restarted behind a
+	// persistent candidate root, and no evidence has confirmed a root since.
+	IsOrphaned bool
+	// WasNeverLeased is true if Root has never had a lease, because all evidence for it was too old.
+	WasNeverLeased bool
+	// RootAfterReorg is the root that the upstream has served since a header showed the head of its last chain_reorg,
+	// or zero.
 	RootAfterReorg duty.Root
-	// AdoptedSlot is the slot in which the view moved to Root, or withdrew it.
+	// AdoptedSlot is the slot in which the view moved to Root, or orphaned it.
 	AdoptedSlot duty.Slot
 	LeaseEnd    clock.Instant
-	Rival       Rival
-	// IsRivalRecent is true if a response of the last lease duration has named Rival.
-	IsRivalRecent bool
+	Candidate   Candidate
+	// IsCandidateRecent is true if a response of the last lease duration has reported Candidate.
+	IsCandidateRecent bool
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
 	IsOfHead bool
 
-	// IsFirstRootAwaited is true if Root is zero, and the upstream had reported no head when the views began to hold the
-	// boundary.
-	IsFirstRootAwaited bool
+	// IsFirstRootPending is true if Root is zero, and the upstream had reported no head when the views began to hold
+	// the boundary.
+	IsFirstRootPending bool
 	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
 	// EarlyEventSlot is the slot in which an event of a future slot last named Root. It is zero once such events have
 	// stopped.
 	EarlyEventSlot duty.Slot
-	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg has
-	// left that head. It is also true if another view had already left Root when this one, which lagged, reached it.
+	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg
+	// has left that head. It is also true if another view had already left Root when this one, which lagged, reached
+	// it.
 	MayBeReplayed bool
-	// HasNeverPassed is true if the view has been followed since before the boundary, and none of its heads has passed it.
+	// HasNeverPassed is true if the view has been followed since before the boundary, and none of its heads has passed
+	// it.
 	HasNeverPassed bool
 	// IsLastBlock is true if Root is provisional, and the block of the last slot before the boundary.
 	IsLastBlock bool
-	// AbandonedRoot is a final root that the upstream has left for a head before the boundary, without an event or a
+	// RewoundRoot is a final root that the upstream has left for a head before the boundary, without an event or a
 	// restart. It is zero if there is none.
-	AbandonedRoot duty.Root
-	// IsMisnamed is true if another view shows that the upstream names each root one boundary late.
-	IsMisnamed bool
+	RewoundRoot duty.Root
+	// ReportsIncorrectRoots is true if another view shows that the upstream names each root one boundary late.
+	ReportsIncorrectRoots bool
 	// IsInconsistent is true if the upstream has contradicted itself or its own headers, and has not confirmed a
 	// root from one lease duration later on.
 	IsInconsistent bool
-	// IsStalled is true if the view has missed a block of its own branch.
-	IsStalled bool
-	// IsOnStalledBranch is true if the vote has replaced Root, or another root has opposed it during that stall.
-	IsOnStalledBranch bool
-	// IsStallPresumed is true if that block is only known to have the same root, because the blocks before it were not
+	// IsLagging is true if the view has missed a block of its own branch.
+	IsLagging bool
+	// IsOnLaggingBranch is true if the vote has replaced Root, or another root has opposed it during that lag.
+	IsOnLaggingBranch bool
+	// IsLagInferred is true if that block is only known to have the same root, because the blocks before it were not
 	// seen.
-	IsStallPresumed bool
-	// IsStallAmbiguous is true if a healthy upstream in empty slots beside a fork would show the same stall.
-	IsStallAmbiguous bool
+	IsLagInferred bool
+	// IsLagAmbiguous is true if a healthy upstream in empty slots beside a fork would show the same lag.
+	IsLagAmbiguous bool
 	// IsCatchingUp is true if Root is provisional, and the upstream may be about to import further old blocks.
 	IsCatchingUp bool
-	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed
+	// IsLagConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed
 	// out.
-	IsStallConfirmed bool
-	Optimism         Optimism
+	IsLagConfirmed bool
+	Optimism       Optimism
 	// WasValidated is true if a head without the optimistic flag has had Root.
 	WasValidated bool
 	// MayBeInvalid is true if the upstream is optimistic, and no validated head is known to have led to Root.
 	MayBeInvalid bool
-	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.
+	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it buffered
+	// Root.
 	IsFlagUnchecked bool
 	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
 	IsFailing     bool
@@ -113,80 +117,84 @@ type UpstreamRoot struct {
 	// IsAnswering is true if a header has arrived within AnswerTimeout, no probe has failed since, and the head is no
 	// later than HeadSlot. A later head, as after an outage, can have another root.
 	IsAnswering bool
-	// IsUnreachable is true if the last probe has failed, and no lease has begun since.
-	IsUnreachable bool
+	// HasFailedSinceLease is true if the last probe has failed, and no lease has begun since.
+	HasFailedSinceLease bool
 }
 
 // evidence is what is known about one upstream's root of one boundary.
 type evidence struct {
-	boundary    duty.Epoch
-	root        duty.Root
-	isFinal     bool
-	isReorged   bool
-	isWithdrawn bool
+	boundary   duty.Epoch
+	root       duty.Root
+	isFinal    bool
+	isReorged  bool
+	isOrphaned bool
 	// isReplacement is true if root has replaced a final one.
 	isReplacement bool
 	// formerRoot is the final root that root has replaced, or zero. returnCount is how often in a row the view has
 	// returned to its formerRoot.
 	formerRoot  duty.Root
 	returnCount int
-	// replayEndSlot is the slot from which a head shows that the view has not reached root by replaying a reorg, or zero.
+	// replayEndSlot is the slot from which a head shows that the view has not reached root by replaying a reorg, or
+	// zero.
 	replayEndSlot duty.Slot
 	// wasValidated is true if a head without the optimistic flag has had root.
 	wasValidated bool
-	// wasServed is true if a duty response has named root since its adoption.
+	// wasServed is true if a duty response has reported root since its adoption.
 	wasServed bool
-	// isUnconfirmed is true from the adoption of root until its first lease.
-	isUnconfirmed bool
-	adoptedSlot   duty.Slot
-	// wasContradicted is true if a response has named another root while root was final.
+	// wasNeverLeased is true from the adoption of root until its first lease.
+	wasNeverLeased bool
+	adoptedSlot    duty.Slot
+	// wasContradicted is true if a response has reported another root while root was final.
 	wasContradicted bool
-	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
-	candidateRoot duty.Root
-	departure     departureCheck
-	namedRoots    rootSequence
-	// inconsistentUntil is the date from which evidence ends the upstream's last contradiction of itself, or zero.
+	// probedRoot is another root that one probe has reported, and that the next must confirm. It is zero otherwise.
+	probedRoot    duty.Root
+	rewind        rewindCheck
+	reportedRoots rootSequence
+	// inconsistentUntil is the timestamp from which evidence ends the upstream's last contradiction of itself, or zero.
 	inconsistentUntil clock.Instant
-	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its
-	// date.
+	// servedRoot is the root that the last duty response has reported, whether or not it was believed, and servedAt is
+	// its timestamp.
 	servedRoot duty.Root
 	servedAt   clock.Instant
-	// servedSince is the date of the first response in a row that has named servedRoot.
+	// servedSince is the timestamp of the first response in a row that has reported servedRoot.
 	servedSince clock.Instant
-	// reviewedAt is when the headers last decided on servedRoot.
-	reviewedAt clock.Instant
-	// agreeingCount is the number of responses in a row that have named servedRoot. isDoubted is true if the last probe's
-	// was not believed, because it can come from one of several backends.
+	// verifiedAt is when the headers last decided on servedRoot.
+	verifiedAt clock.Instant
+	// agreeingCount is the number of responses in a row that have reported servedRoot. isUnconfirmed is true if the
+	// last probe's was not believed, because it can come from one of several backends.
 	agreeingCount int
-	isDoubted     bool
-	// candidateSince is the date of the first probe in a row that has named candidateRoot.
-	candidateSince clock.Instant
-	rival          Rival
-	// rivalAt is the date of the newest response that has named rival. Older evidence does not confirm root.
-	rivalAt clock.Instant
-	// rivalReceivedAt is when that response arrived. An event that arrives within BurstDuration can be older than it.
-	rivalReceivedAt clock.Instant
+	isUnconfirmed bool
+	// probedRootSince is the timestamp of the first probe in a row that has reported probedRoot.
+	probedRootSince clock.Instant
+	candidate       Candidate
+	// candidateAt is the timestamp of the newest response that has reported candidate root. Older evidence does not
+	// confirm root.
+	candidateAt clock.Instant
+	// candidateReceivedAt is when that response arrived. An event that arrives within BurstDuration can be older than
+	// it.
+	candidateReceivedAt clock.Instant
 	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
 	headSlot duty.Slot
 	// earlyEventSlot is the slot in which an event of a future slot last named root, or zero.
 	earlyEventSlot duty.Slot
 	// createdAt is when the views began to hold the boundary.
 	createdAt clock.Instant
-	// adoptedAt is the date of the first evidence for root.
+	// adoptedAt is the timestamp of the first evidence for root.
 	adoptedAt clock.Instant
 	// streamChangedAt is when the stream first closed or opened again since adoptedAt. It precedes adoptedAt if it has
 	// not.
 	streamChangedAt clock.Instant
-	// observedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
+	// observedAt is the timestamp of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
 	observedAt clock.Instant
 	// leaseEnd is zero if the lease was ended, or never began.
 	leaseEnd clock.Instant
-	// awaitedUntil ends the vote without a lease. It is clock.Never until another upstream answers.
-	awaitedUntil clock.Instant
-	// answeredSteps holds the steps that have extended awaitedUntil.
+	// defaultVoteEnd ends the vote without a lease. It is clock.Never until another upstream answers.
+	defaultVoteEnd clock.Instant
+	// answeredSteps holds the steps that have extended defaultVoteEnd.
 	answeredSteps probeStep
-	// isRootAwaited is true from a header that does not determine a root that is needed, until a duty response names it.
-	isRootAwaited bool
+	// isRootPending is true from a header that does not determine a root that is needed, until a duty response names
+	// it.
+	isRootPending bool
 }
 
 // adoptRoot replaces the root by one that is provisional and has no lease yet.
@@ -199,7 +207,7 @@ func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.In
 	}
 	e.wasValidated = false
 	e.wasServed = false
-	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
+	e.root, e.isFinal, e.wasNeverLeased, e.leaseEnd = root, false, true, 0
 	e.adoptedSlot, e.adoptedAt, e.wasContradicted, e.earlyEventSlot = slot, observedAt, false, 0
 }
 
@@ -207,11 +215,11 @@ func (e *evidence) getLeaseState(now clock.Instant, isFailing bool) LeaseState {
 	switch {
 	case e.leaseEnd > now:
 		return Leased
-	case e.awaitedUntil <= now:
-		return Absent
-	case e.awaitedUntil == clock.Never && (e.leaseEnd != 0 || isFailing):
-		return Lapsed
+	case e.defaultVoteEnd <= now:
+		return Unreachable
+	case e.defaultVoteEnd == clock.Never && (e.leaseEnd != 0 || isFailing):
+		return Expired
 	default:
-		return Awaited
+		return Pending
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-// minAgreeingCount is the number of responses in a row that must name a doubtful root. All of them come from the same
-// one of two evenly used backends once in a million times.
+// minAgreeingCount is the number of responses in a row that must name an unconfirmed root. All of them come from the
+// same one of two evenly used backends once in a million times.
 const minAgreeingCount = 20
 
 // minRepeatedCount is that number for any other root that replaces a final one: the first probe, and one round of
@@ -17,8 +17,8 @@ const minAgreeingCount = 20
 const minRepeatedCount = 5
 
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
-// for a one-index request. Any other only confirms the view's root or becomes its rival, unless a probe awaits this
-// root. finalRoot is the root in use if that is final, or else zero.
+// for a one-index request. Any other only confirms the view's root or becomes its candidate root, unless a probe waits
+// for this root. finalRoot is the root in use if that is final, or else zero.
 //
 // The header and the duties can come from different backends of a load balancer. Where the two may not fit, the probe
 // repeats only this request, which another backend may answer.
@@ -30,17 +30,17 @@ func (s *Views) ApplyServedRoot(
 	if e == nil {
 		return
 	}
-	e.noteServedRoot(root, sentAt)
-	s.noteNamedRoot(e, root, sentAt)
-	if e.agreeingCount++; s.isMisnamed(v, e) {
+	e.recordServedRoot(root, sentAt)
+	s.recordReportedRoot(e, root, sentAt)
+	if e.agreeingCount++; s.isIncorrectRoot(v, e) {
 		return
 	}
 	s.requestOtherRoot(v, e)
-	if v.isRootWithdrawn(boundary, root, sentAt) {
-		s.setServedRival(v, e, root, sentAt)
+	if v.isRootOrphaned(boundary, root, sentAt) {
+		s.setServedCandidate(v, e, root, sentAt)
 		return
 	}
-	if isAwaited := s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt; !isProbe && !isAwaited {
+	if isPending := s.isRootPending(v, e) && v.headerReceivedAt <= sentAt; !isProbe && !isPending {
 		s.applyRoot(v, e, root, false, sentAt, fromDuties)
 		return
 	}
@@ -49,65 +49,65 @@ func (s *Views) ApplyServedRoot(
 		return
 	}
 	isFinal := v.head.Slot >= s.spec.FirstSlot(boundary)
-	isRival := isFinal && !finalRoot.IsZero() && root != finalRoot && !e.isWithdrawn
-	isHeldAsFinal := root == finalRoot || (root == e.root && e.isFinal)
-	namedRoot := s.getHeaderRoot(v, e)
-	isSuspected := s.isOldHeadSuspected(v, e, root) || (finalRoot.IsZero() && s.hasSeenLaterBlock(v, boundary, root))
-	isOldHead := isFinal && !isHeldAsFinal && root != namedRoot && isSuspected
-	isUnpaired := isRival && namedRoot == finalRoot
+	isCandidate := isFinal && !finalRoot.IsZero() && root != finalRoot && !e.isOrphaned
+	isKnownAsFinal := root == finalRoot || (root == e.root && e.isFinal)
+	announcedRoot := s.getHeaderRoot(v, e)
+	mayBeOldHead := s.isPossibleOldHead(v, e, root) || (finalRoot.IsZero() && s.hasSeenLaterBlock(v, boundary, root))
+	isOldHead := isFinal && !isKnownAsFinal && root != announcedRoot && mayBeOldHead
+	isUnpaired := isCandidate && announcedRoot == finalRoot
 	// A provisional root is the head.
-	isOfOtherHead := !isFinal && (root != e.root || e.isPassedBy(&v.head)) && !v.head.Block.IsZero() &&
+	isOfOtherHead := !isFinal && (root != e.root || e.isSupersededBy(&v.head)) && !v.head.Block.IsZero() &&
 		root != v.head.Block
 	// A root that is leased as provisional needs the extra probes only after a contradiction.
 	isSampled := e.agreeingCount >= minAgreeingCount ||
-		(!isRival && root == e.root && s.getRepeatedCount(v) < minAgreeingCount)
-	e.isDoubted = true
+		(!isCandidate && root == e.root && s.getRepeatedCount(v) < minAgreeingCount)
+	e.isUnconfirmed = true
 	needsSamples := false
 	switch {
 	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
 		fallthrough
 	case !isFinal && root == v.regressedHead:
-		e.isRootAwaited = e.isRootAwaited &&
+		e.isRootPending = e.isRootPending &&
 			s.now < v.headerReceivedAt.Add(AnswerTimeout) // Only a later header can make the root final.
 		return
 	case isOfOtherHead, !isFinal && root != e.root && v.head.Slot < v.probedSlot:
-		s.setServedRival(v, e, root, sentAt)
-		e.isRootAwaited, e.isDoubted = false, false
+		s.setServedCandidate(v, e, root, sentAt)
+		e.isRootPending, e.isUnconfirmed = false, false
 		return
 	case !isOldHead && !isUnpaired, s.hasPersisted(e, root, sentAt) && isSampled:
-	case root == v.refutedHead && sentAt < e.candidateSince.Add(AnswerTimeout):
+	case root == v.refutedHead && sentAt < e.probedRootSince.Add(AnswerTimeout):
 		return
-	case isUnpaired, isRival, root == v.regressedHead, root != e.root && s.hasSeenLaterBlock(v, boundary, root):
-		s.setServedRival(v, e, root, sentAt)
+	case isUnpaired, isCandidate, root == v.regressedHead, root != e.root && s.hasSeenLaterBlock(v, boundary, root):
+		s.setServedCandidate(v, e, root, sentAt)
 		return
 	default:
 		if isFinal = false; !isSampled && root == e.root {
 			v.probeRequestedAt, needsSamples = s.now, true
 		}
 	}
-	s.extendPendingVotes(v, stepAppliedRoot<<(boundary%2))
+	s.extendDefaultVotes(v, stepAppliedRoot<<(boundary%2))
 	// An unknown old head looks like a final root, so without a chain_reorg a second probe must name a new one
 	// repeatedly, or else another upstream.
-	needsRepetition := isRival && root != e.root && !s.isLeasedAsFinal(boundary, root)
+	needsRepetition := isCandidate && root != e.root && !s.isLeasedAsFinal(boundary, root)
 	// An event can be wrong, so one that gives the header's block another root only causes a round of requests.
 	// So does a header that would end the lag of a losing root.
-	isContradicted := (isFinal && !namedRoot.IsZero() && root != namedRoot) ||
-		(isRival && root == e.root && root != namedRoot && e.headSlot+LagLimit <= v.head.Slot)
-	e.isDoubted = (isContradicted || needsRepetition) && e.agreeingCount < s.getRepeatedCount(v)
-	if e.isDoubted && (!needsRepetition || root == e.candidateRoot) {
+	isContradicted := (isFinal && !announcedRoot.IsZero() && root != announcedRoot) ||
+		(isCandidate && root == e.root && root != announcedRoot && e.headSlot+OutOfSyncSlots <= v.head.Slot)
+	e.isUnconfirmed = (isContradicted || needsRepetition) && e.agreeingCount < s.getRepeatedCount(v)
+	if e.isUnconfirmed && (!needsRepetition || root == e.probedRoot) {
 		return
 	}
-	if needsRepetition && root == e.candidateRoot && v.awaitsLaterRoot(e) &&
+	if needsRepetition && root == e.probedRoot && v.waitsForLaterRoot(e) &&
 		(!s.hasPersisted(e, root, sentAt) || !isSampled) {
 		return
 	}
-	e.isRootAwaited, v.isFailing = e.isRootAwaited && sentAt < v.headerReceivedAt, false
+	e.isRootPending, v.isFailing = e.isRootPending && sentAt < v.headerReceivedAt, false
 	if needsSamples {
-		e.isRootAwaited, e.isDoubted = true, true // The probe goes on in rounds, instead of one response per header.
+		e.isRootPending, e.isUnconfirmed = true, true // The probe goes on in rounds, instead of one response per header.
 	}
-	if needsRepetition && root != e.candidateRoot {
-		e.candidateRoot, e.candidateSince = root, sentAt
-		s.setServedRival(v, e, root, sentAt)
+	if needsRepetition && root != e.probedRoot {
+		e.probedRoot, e.probedRootSince = root, sentAt
+		s.setServedCandidate(v, e, root, sentAt)
 		s.leaveRoot(v, e, fromProbe)
 		s.endLeases(v, s.now)
 		return
@@ -115,19 +115,19 @@ func (s *Views) ApplyServedRoot(
 	s.applyRoot(v, e, root, isFinal, sentAt, fromProbe)
 }
 
-// hasPersisted counts a probe that names a doubtful root. It reports whether all responses have named it for one lease.
-// Beside a backend that is behind or on another branch, some would have come from the other backend by then.
+// hasPersisted counts a probe that names an unconfirmed root. It reports whether all responses have reported it for one
+// lease. Beside a backend that is behind or on another branch, some would have come from the other backend by then.
 func (s *Views) hasPersisted(e *evidence, root duty.Root, sentAt clock.Instant) bool {
-	if root != e.candidateRoot {
-		e.candidateRoot, e.candidateSince = root, sentAt
+	if root != e.probedRoot {
+		e.probedRoot, e.probedRootSince = root, sentAt
 	}
-	return sentAt >= e.candidateSince.Add(s.GetLeaseDuration())
+	return sentAt >= e.probedRootSince.Add(s.GetLeaseDuration())
 }
 
-// awaitsLaterRoot reports whether the response is outstanding that would show the candidate of e as misnamed.
-func (v *view) awaitsLaterRoot(e *evidence) bool {
+// waitsForLaterRoot reports whether the response is outstanding that would show the candidate of e as incorrect.
+func (v *view) waitsForLaterRoot(e *evidence) bool {
 	later := &v.evidence[len(v.evidence)-1]
-	return e != later && e.isFinal && later.servedAt < e.candidateSince
+	return e != later && e.isFinal && later.servedAt < e.probedRootSince
 }
 
 func (s *Views) isLeasedAsFinal(boundary duty.Epoch, root duty.Root) bool {
@@ -137,19 +137,19 @@ func (s *Views) isLeasedAsFinal(boundary duty.Epoch, root duty.Root) bool {
 	})
 }
 
-// isOldHeadSuspected reports whether root can be the head of a backend that has not reached the boundary of e.
-func (s *Views) isOldHeadSuspected(v *view, e *evidence, root duty.Root) bool {
-	return v.isNamedForBoth(e, root) || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) ||
+// isPossibleOldHead reports whether root can be the head of a backend that has not reached the boundary of e.
+func (s *Views) isPossibleOldHead(v *view, e *evidence, root duty.Root) bool {
+	return v.isReportedForBoth(e, root) || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) ||
 		slices.ContainsFunc(s.views, func(other view) bool {
 			return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
 		})
 }
 
-// isNamedForBoth reports whether the upstream has served root for both boundaries. That holds for as long as root is
-// the rival of e, because a node that catches up names another old head in some responses.
-func (v *view) isNamedForBoth(e *evidence, root duty.Root) bool {
+// isReportedForBoth reports whether the upstream has served root for both boundaries. That holds for as long as root is
+// the candidate root of e, because a node that catches up names another old head in some responses.
+func (v *view) isReportedForBoth(e *evidence, root duty.Root) bool {
 	return (len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root) ||
-		(root == e.rival.Root && e.rival.wasNamedForBoth)
+		(root == e.candidate.Root && e.candidate.wasReportedForBoth)
 }
 
 // getRepeatedCount returns the number of responses in a row that must name a root before it replaces a final one. An
@@ -178,35 +178,35 @@ func (s *Views) hasBeenBehind(v *view, e *evidence) bool {
 		s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
 }
 
-// noteServedRoot records the root that a response names. Another root than the last one ends a row of probes.
-func (e *evidence) noteServedRoot(root duty.Root, sentAt clock.Instant) {
+// recordServedRoot records the root that a response names. Another root than the last one ends a row of probes.
+func (e *evidence) recordServedRoot(root duty.Root, sentAt clock.Instant) {
 	e.wasServed = e.wasServed || root == e.root
 	e.wasContradicted = e.wasContradicted || (e.isFinal && root != e.root)
 	if root != e.servedRoot {
-		e.agreeingCount, e.isDoubted, e.servedSince = 0, false, sentAt
+		e.agreeingCount, e.isUnconfirmed, e.servedSince = 0, false, sentAt
 	}
-	if e.servedRoot, e.servedAt = root, sentAt; root != e.candidateRoot {
-		e.candidateRoot = duty.Root{}
+	if e.servedRoot, e.servedAt = root, sentAt; root != e.probedRoot {
+		e.probedRoot = duty.Root{}
 	}
 }
 
-// requestOtherRoot adds the other boundary to the probe if isMisnamed needs its response to judge the last root served
-// for e. That boundary's lease can outlast the repetitions for e.
+// requestOtherRoot adds the other boundary to the probe if isIncorrectRoot needs its response to judge the last root
+// served for e. That boundary's lease can outlast the repetitions for e.
 func (s *Views) requestOtherRoot(v *view, e *evidence) {
 	earlier, other := &v.evidence[0], &v.evidence[0]
 	if e == earlier {
 		other = &v.evidence[len(v.evidence)-1]
 	}
-	mayBeMisnamed := earlier.isFinal && e.servedRoot != e.root && (e == earlier || e.servedRoot == earlier.root)
-	if mayBeMisnamed && other.servedAt < e.servedSince && !other.isRootAwaited {
-		other.isRootAwaited, v.probeRequestedAt = true, s.now
+	mayBeIncorrectRoot := earlier.isFinal && e.servedRoot != e.root && (e == earlier || e.servedRoot == earlier.root)
+	if mayBeIncorrectRoot && other.servedAt < e.servedSince && !other.isRootPending {
+		other.isRootPending, v.probeRequestedAt = true, s.now
 	}
 }
 
-// isMisnamed reports whether the last root that the upstream has served for e fits no chain. The view's root of the
-// earlier boundary precedes both boundaries. It can only be that of the later one too if it stays that of the earlier
-// one, and if the head is not between the two. Some servers name each root one boundary late.
-func (s *Views) isMisnamed(v *view, e *evidence) bool {
+// isIncorrectRoot reports whether the last root that the upstream has served for e fits no chain. The view's root of
+// the earlier boundary precedes both boundaries. It can only be that of the later one too if it stays that of the
+// earlier one, and if the head is not between the two. Some servers name each root one boundary late.
+func (s *Views) isIncorrectRoot(v *view, e *evidence) bool {
 	earlier, later := &v.evidence[0], &v.evidence[len(v.evidence)-1]
 	if !earlier.isFinal || later.servedRoot != earlier.root || later.root == earlier.root || e.servedRoot == e.root {
 		return false
@@ -217,10 +217,10 @@ func (s *Views) isMisnamed(v *view, e *evidence) bool {
 	return hasOtherEarlierRoot || (e == later && isHeadBetween)
 }
 
-// isMisnamedByOtherView reports whether other views serve the later root of v as final for the earlier boundary, and
+// isIncorrectByOtherView reports whether other views serve the later root of v as final for the earlier boundary, and
 // are no fewer than those that agree with v. A block before both boundaries is the root of both or of only the earlier
 // one, so v then fits no chain unless its roots are equal.
-func (s *Views) isMisnamedByOtherView(v *view) bool {
+func (s *Views) isIncorrectByOtherView(v *view) bool {
 	earlier, later := &v.evidence[0], &v.evidence[len(v.evidence)-1]
 	if v.isHeadAnnounced || earlier.leaseEnd == 0 || earlier.root == later.servedRoot {
 		return false

@@ -2,7 +2,8 @@
 // lease.
 //
 // R(e), the root of the last block before epoch e, is the root of boundary e. Events and probes are evidence for it.
-// A probe reads the head's header, and then one validator's attester duties if no event has named that block's roots.
+// A probe reads the head's header, and then one validator's attester duties if no event has reported that block's
+// roots.
 //
 // Invariant: only evidence that is newer than a view's own changes or confirms its root, and a lease ends at most one
 // lease duration after that evidence.
@@ -27,8 +28,8 @@ const (
 	// BurstDuration is the time in which the events arrive that an upstream has sent together, such as a chain_reorg
 	// and its head event, or those that were buffered during a pause.
 	BurstDuration = 50 * time.Millisecond
-	// LagLimit is the number of slots from which a view is behind another.
-	LagLimit = 8
+	// OutOfSyncSlots is the number of slots from which a view is behind another.
+	OutOfSyncSlots = 8
 	// propagationTime is how much later than another a healthy upstream may import a block.
 	propagationTime = time.Second
 	// failoverLead is how long before its end a lease that has not been renewed lets the fallback be probed.
@@ -44,24 +45,26 @@ type Views struct {
 	views []view
 	now   clock.Instant
 	slot  duty.Slot
-	// stalledBranches outlasts the views.
-	stalledBranches []stored.StalledBranch
+	// laggingBranches outlasts the views.
+	laggingBranches []stored.LaggingBranch
 }
 
 type view struct {
 	head Head
 	// isHeadAnnounced is false if only a header has shown head. Nothing then shows that the block is of this chain.
 	isHeadAnnounced bool
-	// headObservedAt is the date of the evidence for head. headerReceivedAt is when the last header arrived.
+	// headObservedAt is the timestamp of the evidence for head. headerReceivedAt is when the last header arrived.
 	headObservedAt, headerReceivedAt clock.Instant
-	// headerAnsweredAt is when the last header of any date arrived. isHeaderSlow is true if that took over AnswerTimeout.
+	// headerAnsweredAt is when the last header of any timestamp arrived. isHeaderSlow is true if that took over
+	// AnswerTimeout.
 	headerAnsweredAt clock.Instant
 	isHeaderSlow     bool
 	// headMovedAt is when head last changed.
 	headMovedAt clock.Instant
 	// probeMovedHeadAt is when a probe was sent that has moved the head since the last event, or zero.
 	probeMovedHeadAt clock.Instant
-	// formerHead is the previous head, for a chain_reorg that follows its head event, and formerObservedAt is its date.
+	// formerHead is the previous head, for a chain_reorg that follows its head event, and formerObservedAt is its
+	// timestamp.
 	formerHead       Head
 	formerObservedAt clock.Instant
 	// unannouncedSince is when a probe first showed a new head that the stream has not named, or zero after an event.
@@ -78,9 +81,9 @@ type view struct {
 	// announcedSlot is the slot of the last head event, and announcedAt is when that was applied.
 	announcedSlot duty.Slot
 	announcedAt   clock.Instant
-	// heldBlock is that of the last head event that had to wait for a proof of the chain.
-	heldBlock duty.Root
-	// reorg is the last chain_reorg. It dates the head event of the same block.
+	// bufferedBlock is that of the last head event that had to wait for a proof of the chain.
+	bufferedBlock duty.Root
+	// reorg is the last chain_reorg. It timestamps the head event of the same block.
 	reorg observedBlock
 	// reorgShownAt is when a header first showed the head of that chain_reorg, or zero.
 	reorgShownAt clock.Instant
@@ -93,7 +96,7 @@ type view struct {
 	openGap headGap
 	// firstHeadAt is when the view first had a head, or zero.
 	firstHeadAt clock.Instant
-	// caughtUpAt is the date from which a header shows that the upstream is not importing old blocks.
+	// caughtUpAt is the timestamp from which a header shows that the upstream is not importing old blocks.
 	caughtUpAt clock.Instant
 	// formerCaughtUpAt is its value before the last head event, whose chain_reorg can follow it.
 	formerCaughtUpAt clock.Instant
@@ -106,10 +109,11 @@ type view struct {
 		slot duty.Slot
 		at   clock.Instant
 	}
-	// refutedHead is an old head that has been a rival, until the upstream confirmed the view's root again. It shows a
-	// frozen backend, so it becomes a rival again only once all responses have named it for AnswerTimeout.
+	// refutedHead is an old head that has been a candidate root, until the upstream confirmed the view's root again. It
+	// shows a frozen backend, so it becomes a candidate root again only once all responses have reported it for
+	// AnswerTimeout.
 	refutedHead duty.Root
-	// refutedAt is when a probe last confirmed the view's root against a rival, or zero.
+	// refutedAt is when a probe last confirmed the view's root against a candidate root, or zero.
 	refutedAt clock.Instant
 
 	optimism Optimism
@@ -121,14 +125,14 @@ type view struct {
 	// ended.
 	flaggedBlock   duty.Root
 	flaggedEventAt clock.Instant
-	// isBranchUnvalidated is true if the flag has begun with a reorg, as it does on a branch with an invalid payload, or
-	// if the view has had it since a first root that was unknown.
+	// isBranchUnvalidated is true if the flag has begun with a reorg, as it does on a branch with an invalid payload,
+	// or if the view has had it since a first root that was unknown.
 	isBranchUnvalidated bool
 	// unflaggedCount is the number of headers in a row without the flag since it appeared.
 	unflaggedCount int
 
-	evidence  []evidence
-	withdrawn []withdrawnRoot
+	evidence      []evidence
+	orphanedRoots []orphanedRoot
 	// replacedHeads holds the old heads of the chain_reorg events of the last lease duration.
 	replacedHeads []observedBlock
 
@@ -138,7 +142,7 @@ type view struct {
 	invalidatedAt clock.Instant
 	// resumedAt is when the process last resumed from a pause, or zero.
 	resumedAt clock.Instant
-	// probeRequestedAt is the date from which evidence is needed although the leases go on, as after a reconnect.
+	// probeRequestedAt is the timestamp from which evidence is needed although the leases go on, as after a reconnect.
 	probeRequestedAt clock.Instant
 	// headRequestedAt is the same for a header that needs no duty response if it repeats head.
 	headRequestedAt clock.Instant
@@ -158,8 +162,8 @@ type observedBlock struct {
 	at    clock.Instant
 }
 
-// withdrawnRoot is a root that the stream has left. The upstream's other endpoints can still serve it.
-type withdrawnRoot struct {
+// orphanedRoot is a root that the stream has left. The upstream's other endpoints can still serve it.
+type orphanedRoot struct {
 	boundary duty.Epoch
 	root     duty.Root
 	until    clock.Instant
@@ -177,26 +181,27 @@ func New(spec *duty.ChainSpec, tree *blocktree.Tree, upstreamCount int, random *
 
 // ResetViews replaces the views by upstreamCount new ones, and keeps the known blocks. SetEpoch must follow.
 func (s *Views) ResetViews(upstreamCount int, random *rand.Rand) {
-	s.stalledBranches = s.GetStalledBranches()
+	s.laggingBranches = s.GetLaggingBranches()
 	s.views = New(s.spec, s.tree, upstreamCount, random).views
 	for index := range s.heads {
 		s.heads[index].upstreams = formerUpstreams
 	}
 }
 
-// RemoveRival follows a response whose root the upstream's headers have refuted, and which ApplyHeldRoot has applied.
-func (s *Views) RemoveRival(upstream int, boundary duty.Epoch, root duty.Root) {
-	if e := s.views[upstream].findEvidence(boundary); e != nil && e.rival.Root == root {
-		e.rival, e.rivalAt = Rival{}, 0
+// RemoveCandidate follows a response whose root the upstream's headers have refuted, and which ApplyBufferedRoot has
+// applied.
+func (s *Views) RemoveCandidate(upstream int, boundary duty.Epoch, root duty.Root) {
+	if e := s.views[upstream].findEvidence(boundary); e != nil && e.candidate.Root == root {
+		e.candidate, e.candidateAt = Candidate{}, 0
 	}
 }
 
-// RemoveEvents forgets the roots that the upstream's events have named, and the view that was built from them.
+// RemoveEvents forgets the roots that the upstream's events have reported, and the view that was built from them.
 func (s *Views) RemoveEvents(upstream int) {
 	for index := range s.heads {
 		s.heads[index].upstreams &^= 1 << upstream
 	}
-	s.heads = slices.DeleteFunc(s.heads, func(h namedHead) bool { return h.upstreams == 0 })
+	s.heads = slices.DeleteFunc(s.heads, func(h announcedHead) bool { return h.upstreams == 0 })
 	s.RemoveView(upstream)
 }
 
@@ -220,7 +225,7 @@ func (s *Views) SetTime(now clock.Instant, slot duty.Slot) {
 	for index := 0; index < len(s.views) && slot < s.slot; index++ {
 		for evidenceIndex := range s.views[index].evidence {
 			e := &s.views[index].evidence[evidenceIndex]
-			e.adoptedSlot, e.rival.Slot = min(e.adoptedSlot, slot), min(e.rival.Slot, slot)
+			e.adoptedSlot, e.candidate.Slot = min(e.adoptedSlot, slot), min(e.candidate.Slot, slot)
 		}
 	}
 	s.now, s.slot = now, slot
@@ -228,18 +233,18 @@ func (s *Views) SetTime(now clock.Instant, slot duty.Slot) {
 
 // SetEpoch moves the boundaries forward to those of epoch and the one before. A view's head supplies its new roots.
 func (s *Views) SetEpoch(epoch duty.Epoch) {
-	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
+	s.laggingBranches = slices.DeleteFunc(s.laggingBranches, func(b stored.LaggingBranch) bool {
 		return b.Boundary+1 < epoch
 	})
 	for index := range s.views {
 		v := &s.views[index]
-		// An upstream that is absent stays absent, and evidence from before a pause stays outdated.
+		// An upstream that is unreachable stays unreachable, and evidence from before a pause stays outdated.
 		inherited := evidence{
-			createdAt: s.now, awaitedUntil: clock.Never, isRootAwaited: s.now < v.headerReceivedAt.Add(propagationTime),
+			createdAt: s.now, defaultVoteEnd: clock.Never, isRootPending: s.now < v.headerReceivedAt.Add(propagationTime),
 		}
 		if len(v.evidence) > 0 {
 			last := &v.evidence[len(v.evidence)-1]
-			inherited.awaitedUntil = last.awaitedUntil
+			inherited.defaultVoteEnd = last.defaultVoteEnd
 			inherited.inconsistentUntil = last.inconsistentUntil
 			if last.leaseEnd == 0 {
 				inherited.observedAt = last.observedAt
@@ -271,49 +276,50 @@ func (v *view) findEvidence(boundary duty.Epoch) *evidence {
 	return nil
 }
 
-// GetUpstreamRoot returns the upstream's report on boundary. It is Absent if the views do not hold that boundary.
+// GetUpstreamRoot returns the upstream's report on boundary. It is Unreachable if the views do not hold that boundary.
 func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot {
 	v := &s.views[upstream]
 	e := v.findEvidence(boundary)
 	if e == nil {
 		return UpstreamRoot{}
 	}
-	rival, rootAfterReorg := e.rival, duty.Root{}
+	candidate, rootAfterReorg := e.candidate, duty.Root{}
 	if v.reorgShownAt != 0 && e.servedAt >= v.reorgShownAt {
 		rootAfterReorg = e.servedRoot
 	}
-	if rival.Root == e.servedRoot && s.isMisnamed(v, e) {
-		rival = Rival{}
+	if candidate.Root == e.servedRoot && s.isIncorrectRoot(v, e) {
+		candidate = Candidate{}
 	}
 	return UpstreamRoot{
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
-		IsWithdrawn: e.isWithdrawn,
-		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot,
-		Optimism:      v.optimism,
-		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt,
-		IsOfHead:          e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
-		IsAnswering:       !v.isFailing && s.now < v.headerAnsweredAt.Add(AnswerTimeout) && v.head.Slot <= e.headSlot,
-		IsUnreachable:     v.isFailing && (e.leaseEnd <= s.now || e.observedAt < v.probeFailedAt),
-		MayBeInvalid:      v.optimism == Optimistic && v.isBranchUnvalidated && !e.wasValidated,
-		IsFlagUnchecked:   v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
-		IsRivalRecent:     e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
-		IsStalled:         s.isStalled(v) || s.isOnStalledBranch(v, e),
-		IsOnStalledBranch: s.isOnStalledBranch(v, e),
-		MayBeReplayed:     e.headSlot < v.getReplayEndSlot(e),
+		IsOrphaned:  e.isOrphaned,
+		AdoptedSlot: e.adoptedSlot, Candidate: candidate, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd,
+		HeadSlot:       e.headSlot,
+		Optimism:       v.optimism,
+		WasNeverLeased: e.wasNeverLeased, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt,
+		IsOfHead:            e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
+		IsAnswering:         !v.isFailing && s.now < v.headerAnsweredAt.Add(AnswerTimeout) && v.head.Slot <= e.headSlot,
+		HasFailedSinceLease: v.isFailing && (e.leaseEnd <= s.now || e.observedAt < v.probeFailedAt),
+		MayBeInvalid:        v.optimism == Optimistic && v.isBranchUnvalidated && !e.wasValidated,
+		IsFlagUnchecked:     v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
+		IsCandidateRecent:   e.candidateAt != 0 && s.now < e.candidateAt.Add(s.GetLeaseDuration()),
+		IsLagging:           s.isLagging(v) || s.isOnLaggingBranch(v, e),
+		IsOnLaggingBranch:   s.isOnLaggingBranch(v, e),
+		MayBeReplayed:       e.headSlot < v.getReplayEndSlot(e),
 		HasNeverPassed: v.firstHeadAt < min(v.headMovedAt, e.createdAt) &&
 			max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
-		IsLastBlock:        !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
-		EarlyEventSlot:     s.getRecentEarlyEventSlot(v, e),
-		IsReplacement:      e.isReplacement,
-		OrphanedHead:       v.getOrphanedHead(),
-		IsFirstRootAwaited: e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
-		AbandonedRoot:      s.getAbandonedRoot(v, e),
-		IsMisnamed:         s.isMisnamedByOtherView(v),
-		IsInconsistent:     e.inconsistentUntil != 0,
-		WasValidated:       e.wasValidated,
-		IsStallPresumed:    v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
-		IsStallAmbiguous: s.isStallAmbiguous(v, e),
-		IsStallConfirmed: s.isStallConfirmed(v),
+		IsLastBlock:           !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
+		EarlyEventSlot:        s.getRecentEarlyEventSlot(v, e),
+		IsReplacement:         e.isReplacement,
+		OrphanedHead:          v.getOrphanedHead(),
+		IsFirstRootPending:    e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
+		RewoundRoot:           s.getRewoundRoot(v, e),
+		ReportsIncorrectRoots: s.isIncorrectByOtherView(v),
+		IsInconsistent:        e.inconsistentUntil != 0,
+		WasValidated:          e.wasValidated,
+		IsLagInferred:         v.missedBlock.isInferred, IsCatchingUp: s.isCatchingUp(v, e),
+		IsLagAmbiguous: s.isLagAmbiguous(v, e),
+		IsLagConfirmed: s.isLagConfirmed(v),
 	}
 }
 
@@ -338,11 +344,11 @@ func (v *view) getFlagTimeout(e *evidence) clock.Instant {
 	return max(v.flagCheckedAt, e.adoptedAt).Add(AnswerTimeout)
 }
 
-// IsRootKnown reports whether an event has named root or a view holds it or has it as a candidate, so that it is a
+// IsRootKnown reports whether an event has reported root or a view holds it or has it as a candidate, so that it is a
 // block of this chain.
 func (s *Views) IsRootKnown(root duty.Root) bool {
 	return s.hasRoot(root) || (!root.IsZero() && slices.ContainsFunc(s.views, func(v view) bool {
-		return slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.root == root || e.candidateRoot == root })
+		return slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.root == root || e.probedRoot == root })
 	}))
 }
 
@@ -360,8 +366,8 @@ func (s *Views) IsFirstHeadPending(upstream int) bool {
 // GetHead returns an upstream's head, which is zero until one is known.
 func (s *Views) GetHead(upstream int) Head { return s.views[upstream].head }
 
-// NextDeadline returns the next instant at which a report or a needed probe changes without an input.
-func (s *Views) NextDeadline() clock.Instant {
+// GetNextDeadline returns the next instant at which a report or a needed probe changes without an input.
+func (s *Views) GetNextDeadline() clock.Instant {
 	next := clock.Never
 	for index := range s.views {
 		v := &s.views[index]
@@ -372,22 +378,22 @@ func (s *Views) NextDeadline() clock.Instant {
 			next = next.GetNext(s.now, v.firstHeadAt.Add(s.GetLeaseDuration()))
 		}
 		if v.missedBlock.at != 0 {
-			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()),
-				getStallProbeTimeout(v.invalidatedAt))
+			next = next.GetNext(s.now, s.getImportDeadline(v), getLagProbeTimeout(v.getLagStart()),
+				getLagProbeTimeout(v.invalidatedAt))
 		}
 		if v.optimism != Validated {
 			next = next.GetNext(s.now, v.flagCheckedAt.Add(s.GetLeaseDuration()))
 		}
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
-			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil,
+			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.defaultVoteEnd,
 				s.getFinalityTime(v, e), s.getCatchUpProbeTime(v, e))
 			next = next.GetNext(s.now, e.inconsistentUntil, v.getProbeTimeout(e))
 			if v.optimism == Flagged {
 				next = next.GetNext(s.now, v.getFlagTimeout(e))
 			}
-			if e.rivalAt != 0 {
-				next = next.GetNext(s.now, e.rivalAt.Add(s.GetLeaseDuration()))
+			if e.candidateAt != 0 {
+				next = next.GetNext(s.now, e.candidateAt.Add(s.GetLeaseDuration()))
 			}
 		}
 	}

@@ -12,19 +12,21 @@ import (
 const (
 	// latencySampleCount is the number of recent responses whose median latency is used.
 	latencySampleCount = 32
-	// recentSampleCount is the number of responses in a row that show a drained queue, if all are faster than that median.
+	// recentSampleCount is the number of responses in a row that show a drained queue, if all are faster than that
+	// median.
 	recentSampleCount = 4
 	// minHedgeDelay applies to a fast upstream, and twice that to one that has not answered yet.
 	minHedgeDelay = 100 * time.Millisecond
-	// minTimeout is the least age at which an attempt counts as lost. It stays in flight, since the upstream may only be
-	// slow.
+	// minTimeout is the least age at which an attempt counts as lost. It stays in flight, since the upstream may only
+	// be slow.
 	minTimeout = 3 * time.Second
 	// costPerValidator is how much longer a server takes for each validator that a request names.
 	costPerValidator = 2 * time.Microsecond
 
 	// The retry budget starts with initialTokens. A success adds tokensPerSuccess, and a hedge takes one.
 	initialTokens, maxTokens, tokensPerSuccess = 3.0, 16.0, 0.5
-	// maxConcurrency is the highest limit on the attempts in flight. A rejection halves the limit, and a success adds one.
+	// maxConcurrency is the highest limit on the attempts in flight. A rejection halves the limit, and a success adds
+	// one.
 	maxConcurrency = 16
 	// maxPollInterval leaves two polls in the time that a pending vote lasts.
 	maxPollInterval = minTimeout / 4

@@ -1,9 +1,9 @@
 // Package dispatch turns the list of what is needed from the upstreams into requests: it selects an upstream, hedges,
 // retries and cancels, by the latencies and rejections that it observes.
 //
-// Invariant: an upstream's hedges are a bounded fraction of its successes, and a need has a bounded number of attempts
-// in flight. Other attempts repeat a lost one, or follow an advance of the need's due time.
-// The need with the earliest due time goes first.
+// Invariant: an upstream's hedges are a bounded fraction of its successes, and a task has a bounded number of attempts
+// in flight. Other attempts repeat a lost one, or follow an advance of the task's due time.
+// The task with the earliest due time goes first.
 package dispatch
 
 import (
@@ -20,17 +20,17 @@ import (
 )
 
 const (
-	maxAttemptsPerNeed = 4
+	maxAttemptsPerTask = 4
 	// yieldingConcurrency is the number of attempts in flight at an upstream from which a yielding need waits.
 	yieldingConcurrency = 3
-	// hedgeHorizon is how long before its due time a need is hedged. A request with more time left can wait for its
+	// hedgeHorizon is how long before its due time a task is hedged. A request with more time left can wait for its
 	// answer.
 	hedgeHorizon = minTimeout / 2
 )
 
-// Need is something that is needed from an upstream. The caller lists it in every step until it is satisfied.
-type Need struct {
-	// Request has the arguments. Its Kind, Endpoint, Epoch and BlockRoot, with Scope, identify the need.
+// Task is something that is needed from an upstream. The caller lists it in every step until it is satisfied.
+type Task struct {
+	// Request has the arguments. Its Kind, Endpoint, Epoch and BlockRoot, with Scope, identify the task.
 	Request exchange.Request
 	Scope   Scope
 	// Root is the root that a duty set is expected to have, or zero.
@@ -38,23 +38,25 @@ type Need struct {
 	// Sources holds the upstreams that can be asked now, in order of preference. It can be empty.
 	Sources []int
 	DueAt   clock.Instant
-	// YieldsUntil is when the need stops waiting for other attempts at its upstream, which can limit concurrent requests.
+	// YieldsUntil is when the task stops waiting for other attempts at its upstream, which can limit concurrent
+	// requests.
 	YieldsUntil clock.Instant
-	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not grow.
+	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not
+	// grow.
 	IsPolled bool
 	// IsOrdered is true if a source is asked only once each earlier one has failed or timed out.
 	IsOrdered bool
 }
 
-// Scope tells needs with the same arguments apart. A need with another scope starts without attempts or backoff.
+// Scope tells tasks with the same arguments apart. A task with another scope starts without attempts or backoff.
 type Scope struct {
 	// Upstream is the subject of a probe or of an identity request.
 	Upstream int
-	// Since is when the need arose, if an earlier request cannot satisfy it.
+	// Since is when the task arose, if an earlier request cannot satisfy it.
 	Since clock.Instant
 }
 
-type needKey struct {
+type taskKey struct {
 	kind      exchange.RequestKind
 	endpoint  dutyset.Endpoint
 	epoch     duty.Epoch
@@ -62,16 +64,16 @@ type needKey struct {
 	scope     Scope
 }
 
-func (n *Need) getKey() needKey {
-	return needKey{n.Request.Kind, n.Request.Endpoint, n.Request.Epoch, n.Request.BlockRoot, n.Scope}
+func (n *Task) getKey() taskKey {
+	return taskKey{n.Request.Kind, n.Request.Endpoint, n.Request.Epoch, n.Request.BlockRoot, n.Scope}
 }
 
-// job holds the attempts at one need.
-type job struct {
-	key needKey
+// taskState holds the attempts at one task.
+type taskState struct {
+	key taskKey
 	// backoffs has an element per upstream.
 	backoffs []Backoff
-	// listedAt is when the need was last listed.
+	// listedAt is when the task was last listed.
 	listedAt clock.Instant
 	dueAt    clock.Instant
 	isPolled bool
@@ -85,10 +87,10 @@ type Attempt struct {
 	exchange.Request
 	Root   duty.Root
 	SentAt clock.Instant
-	// HasOvertaken is true if an earlier source of the need had neither failed nor timed out at SentAt.
+	// HasOvertaken is true if an earlier source of the task had neither failed nor timed out at SentAt.
 	HasOvertaken bool
 
-	job *job
+	taskState *taskState
 	// timeoutAt is when the attempt stops counting against the concurrency limit, and another is due without budget.
 	timeoutAt clock.Instant
 	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row
@@ -99,10 +101,10 @@ type Attempt struct {
 	firstPartAt, lastPartAt clock.Instant
 	// longestPartWait is the longest time from SentAt or from one part to the next.
 	longestPartWait time.Duration
-	// leaderPartCount is the highest partCount of the need's attempts at firstPartAt.
+	// leaderPartCount is the highest partCount of the task's attempts at firstPartAt.
 	leaderPartCount int
 	upload          uploadSpeed
-	// isSuperseded is true if another attempt at the need is ahead in sending a large request or in
+	// isSuperseded is true if another attempt at the task is ahead in sending a large request or in
 	// delivering a large response, or has answered while isUnmeasured.
 	isSuperseded bool
 	// isUnmeasured is true if the upstream had never answered at SentAt, so that only a default latency has timed the
@@ -111,20 +113,20 @@ type Attempt struct {
 }
 
 // Satisfies reports whether the attempt was sent for need.
-func (a *Attempt) Satisfies(need *Need) bool { return a.job.key == need.getKey() }
+func (a *Attempt) Satisfies(task *Task) bool { return a.taskState.key == task.getKey() }
 
 // GetStartTime returns when the first batch of the attempt's response was requested. It precedes SentAt if the attempt
 // resumes another.
 func (a *Attempt) GetStartTime() clock.Instant { return clock.Instant(0).Add(a.StartedAt) }
 
-// GetDueTime returns the DueAt of the attempt's need.
-func (a *Attempt) GetDueTime() clock.Instant { return a.job.dueAt }
+// GetDueTime returns the DueAt of the attempt's task.
+func (a *Attempt) GetDueTime() clock.Instant { return a.taskState.dueAt }
 
 // Dispatcher holds the attempts in flight and a controller per upstream.
 type Dispatcher struct {
 	random      *rand.Rand
 	controllers []controller
-	jobs        []*job
+	taskStates  []*taskState
 	// attempts is in the order of sending.
 	attempts []*Attempt
 	lastID   uint64
@@ -144,59 +146,59 @@ func New(upstreamCount int, random *rand.Rand) *Dispatcher {
 	}
 }
 
-// Dispatch adds the attempts that are due to changes, and cancels those that are no longer needed. It reorders needs.
-func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes) {
-	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
-	for index := range needs {
-		j := d.ensureJob(&needs[index])
-		if needs[index].DueAt < j.dueAt && j.key.kind == exchange.FetchDuties && d.findLastAttempt(j) != nil {
+// Dispatch adds the attempts that are due to changes, and cancels those that are no longer needed. It reorders tasks.
+func (d *Dispatcher) Dispatch(now clock.Instant, tasks []Task, changes *Changes) {
+	slices.SortStableFunc(tasks, func(a, b Task) int { return cmp.Compare(a.DueAt, b.DueAt) })
+	for index := range tasks {
+		j := d.ensureTaskState(&tasks[index])
+		if tasks[index].DueAt < j.dueAt && j.key.kind == exchange.FetchDuties && d.findLastAttempt(j) != nil {
 			j.advancedAt = now
 		}
-		j.listedAt, j.dueAt, j.isPolled = now, needs[index].DueAt, needs[index].IsPolled
+		j.listedAt, j.dueAt, j.isPolled = now, tasks[index].DueAt, tasks[index].IsPolled
 	}
-	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
-	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now || a.isSuperseded })
+	d.taskStates = slices.DeleteFunc(d.taskStates, func(j *taskState) bool { return j.listedAt != now })
+	d.cancelAttempts(changes, func(a *Attempt) bool { return a.taskState.listedAt != now || a.isSuperseded })
 	d.deadline = clock.Never
 	for _, isRepeat := range [...]bool{false, true} { // First attempts get the concurrency limit before hedges do.
-		for index := range needs {
-			if j := d.ensureJob(&needs[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
-				d.sendAttempt(now, &needs[index], j, changes)
+		for index := range tasks {
+			if j := d.ensureTaskState(&tasks[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
+				d.sendAttempt(now, &tasks[index], j, changes)
 			}
 		}
 	}
-	for index := range needs {
-		for _, upstream := range needs[index].Sources {
-			dueAt, _ := d.getAttemptTime(now, &needs[index], d.ensureJob(&needs[index]), upstream)
+	for index := range tasks {
+		for _, upstream := range tasks[index].Sources {
+			dueAt, _ := d.getAttemptTime(now, &tasks[index], d.ensureTaskState(&tasks[index]), upstream)
 			d.deadline = d.deadline.GetNext(now, dueAt)
 		}
 	}
 }
 
-func (d *Dispatcher) ensureJob(need *Need) *job {
-	key := need.getKey()
-	for _, j := range d.jobs {
+func (d *Dispatcher) ensureTaskState(task *Task) *taskState {
+	key := task.getKey()
+	for _, j := range d.taskStates {
 		if j.key == key {
 			return j
 		}
 	}
-	d.jobs = append(d.jobs, &job{key: key, backoffs: make([]Backoff, len(d.controllers))})
-	return d.jobs[len(d.jobs)-1]
+	d.taskStates = append(d.taskStates, &taskState{key: key, backoffs: make([]Backoff, len(d.controllers))})
+	return d.taskStates[len(d.taskStates)-1]
 }
 
 const anyUpstream = -1
 
-func (d *Dispatcher) countAttempts(j *job, upstream int) (count int) {
+func (d *Dispatcher) countAttempts(j *taskState, upstream int) (count int) {
 	for _, a := range d.attempts {
-		if a.job == j && (upstream == anyUpstream || a.Upstream == upstream) {
+		if a.taskState == j && (upstream == anyUpstream || a.Upstream == upstream) {
 			count++
 		}
 	}
 	return count
 }
 
-func (d *Dispatcher) findLastAttempt(j *job) *Attempt {
+func (d *Dispatcher) findLastAttempt(j *taskState) *Attempt {
 	for _, a := range slices.Backward(d.attempts) {
-		if a.job == j {
+		if a.taskState == j {
 			return a
 		}
 	}
@@ -216,15 +218,15 @@ func getSizeLatency(request *exchange.Request) time.Duration {
 	}
 }
 
-// sendAttempt sends the need's next attempt, if one is due. It prefers the sources with the fewest attempts in flight.
-func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes *Changes) {
+// sendAttempt sends the task's next attempt, if one is due. It prefers the sources with the fewest attempts in flight.
+func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, changes *Changes) {
 	best, bestLoad, isBestHedge := anyUpstream, 0, false
-	for _, upstream := range need.Sources {
+	for _, upstream := range task.Sources {
 		load := d.countAttempts(j, upstream)
 		if d.controllers[upstream].isUnresponsive {
-			load += maxAttemptsPerNeed
+			load += maxAttemptsPerTask
 		}
-		dueAt, isHedge := d.getAttemptTime(now, need, j, upstream)
+		dueAt, isHedge := d.getAttemptTime(now, task, j, upstream)
 		if dueAt <= now && (best == anyUpstream || load < bestLoad) {
 			best, bestLoad, isBestHedge = upstream, load, isHedge
 		}
@@ -238,17 +240,17 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 	} else if last != nil && last.timeoutAt <= now {
 		d.controllers[last.Upstream].isUnresponsive = true
 	}
-	if d.countAttempts(j, anyUpstream) == maxAttemptsPerNeed {
+	if d.countAttempts(j, anyUpstream) == maxAttemptsPerTask {
 		evicted := d.selectEvictedAttempt(now, j)
 		d.cancelAttempts(changes, func(a *Attempt) bool { return a == evicted })
 	}
 	d.lastID++
 	attempt := &Attempt{
-		Request: need.Request, Root: need.Root, SentAt: now, job: j,
-		timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request))),
+		Request: task.Request, Root: task.Root, SentAt: now, taskState: j,
+		timeoutAt: now.Add(c.getTimeout(getSizeLatency(&task.Request))),
 	}
 	attempt.yieldsAt, attempt.isUnmeasured = attempt.timeoutAt, c.successCount == 0
-	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(need, j, best) > now
+	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(task, j, best) > now
 	attempt.MayReadCommittees = attempt.MayReadCommittees && !j.hasSent
 	j.hasSent = true
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
@@ -257,8 +259,8 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 
 // selectEvictedAttempt returns the newest lost attempt at j, or else the second oldest. The oldest stays, because it
 // finishes first on an upstream that is merely slow.
-func (d *Dispatcher) selectEvictedAttempt(now clock.Instant, j *job) *Attempt {
-	candidates := slices.DeleteFunc(slices.Clone(d.attempts), func(a *Attempt) bool { return a.job != j })[1:]
+func (d *Dispatcher) selectEvictedAttempt(now clock.Instant, j *taskState) *Attempt {
+	candidates := slices.DeleteFunc(slices.Clone(d.attempts), func(a *Attempt) bool { return a.taskState != j })[1:]
 	for _, a := range slices.Backward(candidates) {
 		if a.yieldsAt <= now {
 			return a
@@ -277,10 +279,10 @@ func (d *Dispatcher) cancelAttempts(changes *Changes, isCancelled func(*Attempt)
 	})
 }
 
-// NextDeadline returns when the next attempt at the last Dispatch's needs is due.
-func (d *Dispatcher) NextDeadline() clock.Instant { return d.deadline }
+// GetNextDeadline returns when the next attempt at the last Dispatch's tasks is due.
+func (d *Dispatcher) GetNextDeadline() clock.Instant { return d.deadline }
 
-// CheckInvariants returns an error if an upstream has had more hedges than its successes pay for, or a need has too
+// CheckInvariants returns an error if an upstream has had more hedges than its successes pay for, or a task has too
 // many attempts.
 func (d *Dispatcher) CheckInvariants() error {
 	for upstream := range d.controllers {
@@ -288,10 +290,10 @@ func (d *Dispatcher) CheckInvariants() error {
 			return fmt.Errorf("dispatch: upstream %d has had %d hedges for %d successes", upstream, c.hedgeCount, c.successCount)
 		}
 	}
-	for _, j := range d.jobs {
-		if count := d.countAttempts(j, anyUpstream); count > maxAttemptsPerNeed {
+	for _, j := range d.taskStates {
+		if count := d.countAttempts(j, anyUpstream); count > maxAttemptsPerTask {
 			return fmt.Errorf("dispatch: a %s request has %d attempts in flight, the limit is %d",
-				j.key.kind, count, maxAttemptsPerNeed)
+				j.key.kind, count, maxAttemptsPerTask)
 		}
 	}
 	return nil

@@ -20,7 +20,7 @@ import (
 type fixture struct {
 	dispatcher *dispatch.Dispatcher
 	now        clock.Instant
-	needs      []dispatch.Need
+	tasks      []dispatch.Task
 	// sent holds all requests, and inFlight those that are neither answered nor cancelled.
 	sent, inFlight []exchange.Request
 }
@@ -29,48 +29,48 @@ func newFixture(upstreamCount int) *fixture {
 	return &fixture{dispatcher: dispatch.New(upstreamCount, rand.New(rand.NewPCG(1, 2))), now: clock.Instant(time.Hour)}
 }
 
-// newNeed returns an overdue need for one validator's attester duties of epoch.
-func newNeed(epoch duty.Epoch, sources ...int) dispatch.Need {
+// newTask returns an overdue need for one validator's attester duties of epoch.
+func newTask(epoch duty.Epoch, sources ...int) dispatch.Task {
 	request := exchange.Request{
 		Kind: exchange.FetchDuties, Endpoint: dutyset.AttesterEndpoint, Epoch: epoch, Indices: []duty.ValidatorIndex{1},
 	}
-	return dispatch.Need{Request: request, Sources: sources}
+	return dispatch.Task{Request: request, Sources: sources}
 }
 
-func (f *fixture) dispatchNeeds() {
+func (f *fixture) dispatchTasks() {
 	var changes dispatch.Changes
 	f.now++
-	f.dispatcher.Dispatch(f.now, slices.Clone(f.needs), &changes)
+	f.dispatcher.Dispatch(f.now, slices.Clone(f.tasks), &changes)
 	f.sent, f.inFlight = append(f.sent, changes.Requests...), append(f.inFlight, changes.Requests...)
 	f.inFlight = slices.DeleteFunc(f.inFlight, func(r exchange.Request) bool {
 		return slices.Contains(changes.CancelRequests, r.ID)
 	})
 }
 
-func (f *fixture) setNeeds(needs ...dispatch.Need) {
-	f.needs, f.sent = needs, nil
-	f.dispatchNeeds()
+func (f *fixture) setTasks(tasks ...dispatch.Task) {
+	f.tasks, f.sent = tasks, nil
+	f.dispatchTasks()
 }
 
 func (f *fixture) advanceBy(delay time.Duration) {
 	target := f.now.Add(delay)
-	for f.dispatcher.NextDeadline() <= target {
-		f.now = f.dispatcher.NextDeadline()
-		f.dispatchNeeds()
+	for f.dispatcher.GetNextDeadline() <= target {
+		f.now = f.dispatcher.GetNextDeadline()
+		f.dispatchTasks()
 	}
 	f.now = max(f.now, target)
 }
 
-// completeRequest answers the request at index of inFlight. A statusCode of 200 satisfies its need.
+// completeRequest answers the request at index of inFlight. A statusCode of 200 satisfies its task.
 func (f *fixture) completeRequest(index, statusCode int) {
 	request, response := f.inFlight[index], exchange.Response{StatusCode: statusCode, Err: errors.New("rejected")}
 	if statusCode == 200 {
 		response = exchange.Response{}
-		f.needs = slices.DeleteFunc(f.needs, func(n dispatch.Need) bool { return n.Request.Epoch == request.Epoch })
+		f.tasks = slices.DeleteFunc(f.tasks, func(n dispatch.Task) bool { return n.Request.Epoch == request.Epoch })
 	}
 	f.inFlight = slices.Delete(f.inFlight, index, index+1)
 	f.dispatcher.CompleteAttempt(f.now, f.dispatcher.FindAttempt(request.ID), &response)
-	f.dispatchNeeds()
+	f.dispatchTasks()
 }
 
 func (f *fixture) assertSentCount(t *testing.T, expected int) {
@@ -84,11 +84,11 @@ func TestHedgeFollowsTheObservedLatency(t *testing.T) {
 	for _, latency := range []time.Duration{200 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
 		f := newFixture(1)
 		for epoch := range duty.Epoch(8) {
-			f.setNeeds(newNeed(epoch, 0))
+			f.setTasks(newTask(epoch, 0))
 			f.advanceBy(latency)
 			f.completeRequest(0, 200)
 		}
-		f.setNeeds(newNeed(100, 0))
+		f.setTasks(newTask(100, 0))
 		f.advanceBy(latency)
 		f.assertSentCount(t, 1)
 		f.advanceBy(latency / 2)
@@ -101,30 +101,30 @@ func TestHedgeFollowsTheEndOfAnOverload(t *testing.T) {
 	latencies := slices.Concat(slices.Repeat([]time.Duration{2 * time.Second}, 8),
 		slices.Repeat([]time.Duration{200 * time.Millisecond}, 4))
 	for index, latency := range latencies {
-		f.setNeeds(newNeed(duty.Epoch(index), 0))
+		f.setTasks(newTask(duty.Epoch(index), 0))
 		f.advanceBy(latency)
 		f.completeRequest(0, 200)
 	}
-	f.setNeeds(newNeed(100, 0))
+	f.setTasks(newTask(100, 0))
 	f.advanceBy(300 * time.Millisecond)
 	f.assertSentCount(t, 2)
 }
 
-func TestFirstHeaderCancelsItsDuplicatesAlthoughItsNeedRemains(t *testing.T) {
+func TestFirstHeaderCancelsItsDuplicatesAlthoughItsTaskRemains(t *testing.T) {
 	f := newFixture(1)
-	f.setNeeds(dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead}, Sources: []int{0}})
+	f.setTasks(dispatch.Task{Request: exchange.Request{Kind: exchange.FetchHead}, Sources: []int{0}})
 	f.advanceBy(300 * time.Millisecond)
 	f.assertSentCount(t, 2)
 	f.dispatcher.CompleteAttempt(f.now, f.dispatcher.FindAttempt(f.inFlight[0].ID), &exchange.Response{})
-	f.inFlight, f.needs[0].Sources = f.inFlight[1:], nil
-	if f.dispatchNeeds(); len(f.inFlight) != 0 {
+	f.inFlight, f.tasks[0].Sources = f.inFlight[1:], nil
+	if f.dispatchTasks(); len(f.inFlight) != 0 {
 		t.Errorf("%d requests are in flight, expected 0", len(f.inFlight))
 	}
 }
 
 func TestHedgeGoesToAnotherSourceAndIsCancelledByTheAnswer(t *testing.T) {
 	f := newFixture(2)
-	f.setNeeds(newNeed(1, 0, 1))
+	f.setTasks(newTask(1, 0, 1))
 	if f.advanceBy(300 * time.Millisecond); len(f.sent) != 2 || f.sent[0].Upstream != 0 || f.sent[1].Upstream != 1 {
 		t.Fatalf("the requests are %+v, expected one to upstream 0 and then one to upstream 1", f.sent)
 	}
@@ -135,12 +135,12 @@ func TestHedgeGoesToAnotherSourceAndIsCancelledByTheAnswer(t *testing.T) {
 
 func TestLargeResponseCancelsItsHedgesAndIsNotLostWhileItArrives(t *testing.T) {
 	f := newFixture(1)
-	f.setNeeds(newNeed(1, 0))
+	f.setTasks(newTask(1, 0))
 	f.advanceBy(time.Second)
 	sentCount, arriving := len(f.sent), f.inFlight[1]
 	for range 20 {
 		f.dispatcher.MarkStarted(f.now, arriving.ID)
-		f.dispatchNeeds()
+		f.dispatchTasks()
 		f.advanceBy(time.Second)
 	}
 	if f.assertSentCount(t, sentCount); len(f.inFlight) != 1 || f.inFlight[0].ID != arriving.ID {
@@ -154,10 +154,10 @@ func TestStalledAttemptAndItsRetryRunUntilTheRetryIsAhead(t *testing.T) {
 		receiveParts := func(index, partCount int) {
 			for range partCount {
 				f.dispatcher.MarkStarted(f.now, f.sent[index].ID)
-				f.dispatchNeeds()
+				f.dispatchTasks()
 			}
 		}
-		f.setNeeds(newNeed(1, 0))
+		f.setTasks(newTask(1, 0))
 		receiveParts(0, 10)
 		f.advanceBy(3100 * time.Millisecond)
 		receiveParts(1, test.retryPartCount)
@@ -171,14 +171,14 @@ func TestStalledAttemptAndItsRetryRunUntilTheRetryIsAhead(t *testing.T) {
 // Both attempts share one link, so the retry never catches up.
 func TestRetryThatIsNoFasterThanAResumedAttemptIsCancelled(t *testing.T) {
 	f := newFixture(1)
-	f.setNeeds(newNeed(1, 0))
+	f.setTasks(newTask(1, 0))
 	f.dispatcher.MarkStarted(f.now, f.sent[0].ID)
 	f.advanceBy(4 * time.Second)
 	for range 20 {
 		for _, request := range f.inFlight {
 			f.dispatcher.MarkStarted(f.now, request.ID)
 		}
-		f.dispatchNeeds()
+		f.dispatchTasks()
 		f.advanceBy(time.Second)
 	}
 	if len(f.inFlight) != 1 {
@@ -189,12 +189,12 @@ func TestRetryThatIsNoFasterThanAResumedAttemptIsCancelled(t *testing.T) {
 func TestSlowlyArrivingResponseDoesNotHoldUpAnotherUpstream(t *testing.T) {
 	for name, hedgeTime := range map[string]time.Duration{"asked before the first row": time.Second, "not asked yet": 0} {
 		f := newFixture(2)
-		f.setNeeds(newNeed(1, 0, 1))
+		f.setTasks(newTask(1, 0, 1))
 		f.advanceBy(hedgeTime)
 		arriving, earlierAttempts := f.inFlight[0], slices.Clone(f.inFlight)
 		for range 5 {
 			f.dispatcher.MarkStarted(f.now, arriving.ID)
-			f.dispatchNeeds()
+			f.dispatchTasks()
 			f.advanceBy(time.Second)
 		}
 		isOther := func(r exchange.Request) bool { return r.Upstream != arriving.Upstream }
@@ -205,31 +205,31 @@ func TestSlowlyArrivingResponseDoesNotHoldUpAnotherUpstream(t *testing.T) {
 	}
 }
 
-func TestOneTokenRemainsForTheFirstHedgeOfAnotherNeed(t *testing.T) {
+func TestOneTokenRemainsForTheFirstHedgeOfAnotherTask(t *testing.T) {
 	for _, isPolled := range []bool{false, true} {
-		f, slow := newFixture(1), newNeed(1, 0)
+		f, slow := newFixture(1), newTask(1, 0)
 		slow.IsPolled = isPolled
-		f.setNeeds(slow)
+		f.setTasks(slow)
 		f.advanceBy(2 * time.Second)
-		f.setNeeds(newNeed(2, 0))
+		f.setTasks(newTask(2, 0))
 		f.advanceBy(time.Second)
 		f.assertSentCount(t, 2)
 	}
 }
 
 func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
-	for name, prepare := range map[string]func(*fixture, *dispatch.Need){
-		"due much later":       func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },
-		"PTC on the same node": func(_ *fixture, need *dispatch.Need) { need.Request.Endpoint = dutyset.PTCEndpoint },
-		"many validators": func(_ *fixture, need *dispatch.Need) {
-			need.Request.Indices = make([]duty.ValidatorIndex, 2_000_000)
+	for name, prepare := range map[string]func(*fixture, *dispatch.Task){
+		"due much later":       func(f *fixture, task *dispatch.Task) { task.DueAt = f.now.Add(time.Minute) },
+		"PTC on the same node": func(_ *fixture, task *dispatch.Task) { task.Request.Endpoint = dutyset.PTCEndpoint },
+		"many validators": func(_ *fixture, task *dispatch.Task) {
+			task.Request.Indices = make([]duty.ValidatorIndex, 2_000_000)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(1)
-			f.setNeeds(newNeed(1, 0))
-			prepare(f, &f.needs[0])
-			f.setNeeds(f.needs...)
+			f.setTasks(newTask(1, 0))
+			prepare(f, &f.tasks[0])
+			f.setTasks(f.tasks...)
 			f.sent = slices.Clone(f.inFlight)
 			f.advanceBy(2900 * time.Millisecond)
 			f.assertSentCount(t, 1)
@@ -239,7 +239,7 @@ func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
 
 func TestLostRequestIsRepeatedWithoutBudgetAndTheOldestStays(t *testing.T) {
 	f := newFixture(1)
-	f.setNeeds(newNeed(1, 0))
+	f.setTasks(newTask(1, 0))
 	f.advanceBy(10 * time.Second)
 	firstID := f.sent[0].ID
 	f.sent = nil
@@ -251,9 +251,9 @@ func TestLostRequestIsRepeatedWithoutBudgetAndTheOldestStays(t *testing.T) {
 
 func TestUnresponsiveSourceIsAskedLast(t *testing.T) {
 	f := newFixture(2)
-	f.setNeeds(newNeed(1, 0))
+	f.setTasks(newTask(1, 0))
 	f.completeRequest(0, 0)
-	if f.setNeeds(newNeed(2, 0, 1)); f.sent[0].Upstream != 1 {
+	if f.setTasks(newTask(2, 0, 1)); f.sent[0].Upstream != 1 {
 		t.Errorf("the request went to upstream %d, which has refused the last connection", f.sent[0].Upstream)
 	}
 }
@@ -261,14 +261,14 @@ func TestUnresponsiveSourceIsAskedLast(t *testing.T) {
 func TestRejectionsLimitConcurrencyAndTheEarliestDueTimeGoesFirst(t *testing.T) {
 	f := newFixture(1)
 	for epoch := range duty.Epoch(4) {
-		f.setNeeds(newNeed(epoch, 0))
+		f.setTasks(newTask(epoch, 0))
 		f.completeRequest(0, []int{exchange.StatusTooManyRequests, exchange.StatusServiceUnavailable}[epoch%2])
 	}
-	needs := []dispatch.Need{newNeed(13, 0), newNeed(11, 0), newNeed(12, 0), newNeed(14, 0)}
-	for index := range needs {
-		needs[index].DueAt = clock.Instant(needs[index].Request.Epoch)
+	tasks := []dispatch.Task{newTask(13, 0), newTask(11, 0), newTask(12, 0), newTask(14, 0)}
+	for index := range tasks {
+		tasks[index].DueAt = clock.Instant(tasks[index].Request.Epoch)
 	}
-	f.setNeeds(needs...)
+	f.setTasks(tasks...)
 	f.advanceBy(time.Second)
 	f.assertSentCount(t, 1)
 	f.completeRequest(0, 200)
@@ -299,20 +299,21 @@ func TestBackoffHasFullJitterBelowADoublingLimit(t *testing.T) {
 }
 
 // An extra attempt is one beside an attempt of the same need that is younger than the timeout of 3 s.
-func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *testing.T) {
+func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoTaskIsForgotten(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f, successCount, hedgeCount, nextEpoch := newFixture(2), 0, 0, duty.Epoch(0)
 		sentAt := map[uint64]clock.Instant{}
 		t.Repeat(map[string]func(*rapid.T){
 			"add a need": func(t *rapid.T) {
 				nextEpoch++
-				f.setNeeds(append(f.needs,
-					newNeed(nextEpoch, rapid.SampledFrom([][]int{{0}, {1}, {0, 1}}).Draw(t, "sources")...))...)
+				f.setTasks(append(f.tasks,
+					newTask(nextEpoch, rapid.SampledFrom([][]int{{0}, {1}, {0, 1}}).Draw(t, "sources")...))...)
 			},
 			"wait": func(t *rapid.T) {
 				f.now = max(f.now,
-					min(f.dispatcher.NextDeadline(), f.now.Add(time.Duration(rapid.IntRange(1, 2000).Draw(t, "ms"))*time.Millisecond)))
-				f.dispatchNeeds()
+					min(f.dispatcher.GetNextDeadline(),
+						f.now.Add(time.Duration(rapid.IntRange(1, 2000).Draw(t, "ms"))*time.Millisecond)))
+				f.dispatchTasks()
 			},
 			"complete": func(t *rapid.T) {
 				if len(f.inFlight) == 0 {
@@ -336,9 +337,9 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *test
 					t.Fatalf("%d extra attempts follow %d successes", hedgeCount, successCount)
 				}
 				err := f.dispatcher.CheckInvariants()
-				if err != nil || (len(f.needs) > 0 && f.dispatcher.NextDeadline() > f.now.Add(2*time.Minute)) {
+				if err != nil || (len(f.tasks) > 0 && f.dispatcher.GetNextDeadline() > f.now.Add(2*time.Minute)) {
 					t.Fatalf("%d needs have the deadline %d at %d, with error %v",
-						len(f.needs), f.dispatcher.NextDeadline(), f.now, err)
+						len(f.tasks), f.dispatcher.GetNextDeadline(), f.now, err)
 				}
 			},
 		})
@@ -347,18 +348,18 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *test
 
 func TestHeaderEndsTheBackoffOfTheIdentityButNotOfDuties(t *testing.T) {
 	f := newFixture(1)
-	genesis, duties := dispatch.Need{
+	genesis, duties := dispatch.Task{
 		Request: exchange.Request{Kind: exchange.FetchGenesis}, Sources: []int{0},
-	}, newNeed(1, 0)
-	f.setNeeds(genesis, duties)
+	}, newTask(1, 0)
+	f.setTasks(genesis, duties)
 	for range 200 {
 		f.advanceBy(50 * time.Millisecond)
 		for len(f.inFlight) > 0 {
 			f.completeRequest(0, 500)
 		}
 	}
-	f.setNeeds(genesis, duties,
-		dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead, Epoch: 2}, Sources: []int{0}})
+	f.setTasks(genesis, duties,
+		dispatch.Task{Request: exchange.Request{Kind: exchange.FetchHead, Epoch: 2}, Sources: []int{0}})
 	f.assertSentCount(t, 1)
 	f.completeRequest(0, 200)
 	if f.assertSentCount(t, 2); f.sent[1].Kind != exchange.FetchGenesis {

@@ -36,7 +36,7 @@ func (d *Dispatcher) MarkUploading(now clock.Instant, requestID uint64) {
 	}
 	a.upload = max(a.upload, slowConnection)
 	for _, other := range d.attempts {
-		isRepetition := other.job == a.job && other.Upstream == a.Upstream && other.ID > a.ID
+		isRepetition := other.taskState == a.taskState && other.Upstream == a.Upstream && other.ID > a.ID
 		if isRepetition && other.upload != unknownSpeed && other.partCount == 0 {
 			other.isSuperseded = true
 			a.upload = slowLink
@@ -48,7 +48,7 @@ func (d *Dispatcher) MarkUploading(now clock.Instant, requestID uint64) {
 }
 
 // MarkStarted records that the first or further rows of a response are arriving. Further rows show a large response,
-// which the need's other attempts at that upstream would only slow down, so the next Dispatch cancels those that are
+// which the task's other attempts at that upstream would only slow down, so the next Dispatch cancels those that are
 // behind it. One that is ahead can be waiting for a single slow batch. Those at other upstreams go on until their own
 // rows show that they are no faster, as on a shared link.
 func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
@@ -64,35 +64,36 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	}
 	for _, other := range d.attempts {
 		switch {
-		case other.job != a.job:
+		case other.taskState != a.taskState:
 		case a.partCount == 1:
 			a.leaderPartCount = max(a.leaderPartCount, other.partCount)
 		case a.isSuperseded || other.partCount >= a.partCount:
 		case other.Upstream != a.Upstream:
-			// An upstream whose last response did not satisfy the need must not cancel the others again.
-			if a.hasKeptLead(other) && a.job.backoffs[a.Upstream].failureCount == 0 {
+			// An upstream whose last response did not satisfy the task must not cancel the others again.
+			if a.isStillAhead(other) && a.taskState.backoffs[a.Upstream].failureCount == 0 {
 				other.isSuperseded = true
 				a.yieldsAt = a.timeoutAt
 			}
 		default:
-			// An attempt that followed the first part was sent because this one had stalled, and its connection can be faster.
-			other.isSuperseded = other.isSuperseded || other.SentAt < a.firstPartAt || a.hasKeptLead(other)
+			// An attempt that followed the first part was sent because this one had stalled, and its connection can be
+			// faster.
+			other.isSuperseded = other.isSuperseded || other.SentAt < a.firstPartAt || a.isStillAhead(other)
 		}
 	}
 }
 
-// hasKeptLead reports whether a has received as many parts as retry since the first part of retry. It takes two parts
+// isStillAhead reports whether a has received as many parts as retry since the first part of retry. It takes two parts
 // of a, because only those span a whole interval.
-func (a *Attempt) hasKeptLead(retry *Attempt) bool {
+func (a *Attempt) isStillAhead(retry *Attempt) bool {
 	return retry.partCount > 0 && a.partCount-retry.leaderPartCount >= max(retry.partCount-1, 2)
 }
 
-// CompleteAttempt ends an attempt with its response, and says how to follow up a failure. If the need is listed again,
+// CompleteAttempt ends an attempt with its response, and says how to follow up a failure. If the task is listed again,
 // even after a success, its next attempt at that upstream backs off.
 func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, response *exchange.Response) exchange.Advice {
 	d.removeAttempt(attempt)
 	c := &d.controllers[attempt.Upstream]
-	for _, j := range d.jobs {
+	for _, j := range d.taskStates {
 		// Failures while isUnresponsive do not predict the next attempt. Nor do those of the identity once a header has
 		// arrived, and no evidence of the upstream counts until the identity does.
 		isIdentity := (j.key.kind == exchange.FetchGenesis || j.key.kind == exchange.FetchSpec) &&
@@ -105,11 +106,11 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	switch {
 	case response.Err == nil:
 		c.addSuccess(max(now.Sub(attempt.SentAt)-getSizeLatency(&attempt.Request), 0))
-		// The need for a header outlasts its answer. When many processes start, its duplicates would lengthen the upstream's
-		// queue.
+		// The task for a header outlasts its answer. When many processes start, its duplicates would lengthen the
+		// upstream's queue.
 		for _, other := range d.attempts {
 			other.isSuperseded = other.isSuperseded ||
-				(other.isUnmeasured && other.job == attempt.job && other.Kind == exchange.FetchHead)
+				(other.isUnmeasured && other.taskState == attempt.taskState && other.Kind == exchange.FetchHead)
 		}
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
 		c.addRejection()
@@ -117,12 +118,13 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	if response.RetryAfter > 0 {
 		c.retryAfter[attempt.Kind][attempt.Endpoint] = now.Add(min(response.RetryAfter, maxRetryAfter))
 	}
-	backoff, advice := &attempt.job.backoffs[attempt.Upstream], c.negotiation.ObserveResponse(&attempt.Request, response,
+	backoff, advice := &attempt.taskState.backoffs[attempt.Upstream], c.negotiation.ObserveResponse(&attempt.Request,
+		response,
 		now.Sub(0))
 	switch {
 	case advice == exchange.Continue && (response.Progress != nil || backoff.failureCount == 0):
 		*backoff = Backoff{} // Another variant follows at once, unless that has failed before too.
-	case response.Err == nil && attempt.job.isPolled:
+	case response.Err == nil && attempt.taskState.isPolled:
 		*backoff = Backoff{retryAt: now.Add(c.pollInterval + drawDelay(d.random, c.pollInterval))}
 	default:
 		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)
@@ -136,7 +138,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 
 // ResetPacing ends the delays that follow the upstream's successes, because its answers can have changed.
 func (d *Dispatcher) ResetPacing(upstream int) {
-	for _, j := range d.jobs {
+	for _, j := range d.taskStates {
 		if j.backoffs[upstream].followsSuccess {
 			j.backoffs[upstream] = Backoff{}
 		}
@@ -147,7 +149,7 @@ func (d *Dispatcher) ResetPacing(upstream int) {
 // the backoff does not grow. An answer is possible from readyAt.
 func (d *Dispatcher) PostponeAttempt(now clock.Instant, attempt *Attempt, readyAt clock.Instant) {
 	d.removeAttempt(attempt)
-	backoff := &attempt.job.backoffs[attempt.Upstream]
+	backoff := &attempt.taskState.backoffs[attempt.Upstream]
 	*backoff = Backoff{}
 	backoff.AddFailure(now, d.random, min(max(readyAt.Sub(now), MinBackoff/2), maxBackoff), MinBackoff)
 }

@@ -9,18 +9,18 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// getAttemptTime returns when the need's next attempt can go to upstream, and whether the retry budget pays for it.
+// getAttemptTime returns when the task's next attempt can go to upstream, and whether the retry budget pays for it.
 func (d *Dispatcher) getAttemptTime(
-	now clock.Instant, need *Need, j *job, upstream int,
+	now clock.Instant, task *Task, j *taskState, upstream int,
 ) (dueAt clock.Instant, isHedge bool) {
-	allowedAt, last := d.getAllowedTime(now, need, j, upstream), d.findLastAttempt(j)
+	allowedAt, last := d.getAllowedTime(now, task, j, upstream), d.findLastAttempt(j)
 	if last == nil {
 		return allowedAt, false
 	}
 	lostAt := last.yieldsAt
 	for _, a := range d.attempts {
 		switch {
-		case a.job != j || a.Upstream != upstream:
+		case a.taskState != j || a.Upstream != upstream:
 		case a.partCount > 0:
 			lostAt = max(lostAt, a.timeoutAt)
 		case a.upload == slowLink:
@@ -32,38 +32,38 @@ func (d *Dispatcher) getAttemptTime(
 	if isBlocking && last.partCount == 0 {
 		return max(allowedAt, lostAt), false
 	}
-	cost := getSizeLatency(&need.Request)
+	cost := getSizeLatency(&task.Request)
 	if j.key.kind == exchange.LookUpValidators { // Only its first batch is hedged.
 		cost = min(cost, exchange.MaxLookupIDCount*costPerValidator)
 	}
 	delay := min(d.controllers[upstream].getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost))
 	freeAt := max(allowedAt, min(lostAt, d.getRepeatTime(j, last, delay)))
-	if freeAt <= now || !d.canHedge(need, j, upstream) {
+	if freeAt <= now || !d.canHedge(task, j, upstream) {
 		return freeAt, false
 	}
-	hedgeAt := max(allowedAt, d.getSilenceEnd(j, delay), need.DueAt.Add(-hedgeHorizon))
+	hedgeAt := max(allowedAt, d.getSilenceEnd(j, delay), task.DueAt.Add(-hedgeHorizon))
 	return min(hedgeAt, freeAt), hedgeAt < freeAt
 }
 
-// getAllowedTime returns when the backoff and the limits of upstream allow any attempt at the need.
-func (d *Dispatcher) getAllowedTime(now clock.Instant, need *Need, j *job, upstream int) clock.Instant {
+// getAllowedTime returns when the backoff and the limits of upstream allow any attempt at the task.
+func (d *Dispatcher) getAllowedTime(now clock.Instant, task *Task, j *taskState, upstream int) clock.Instant {
 	c := &d.controllers[upstream]
 	allowedAt := max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint])
-	allowedAt = max(allowedAt, d.getConcurrencyWaitEnd(now, upstream, need.DueAt, c.concurrencyLimit))
-	if now < need.YieldsUntil {
+	allowedAt = max(allowedAt, d.getConcurrencyWaitEnd(now, upstream, task.DueAt, c.concurrencyLimit))
+	if now < task.YieldsUntil {
 		waitEnd := d.getConcurrencyWaitEnd(now, upstream, clock.Never, yieldingConcurrency)
-		allowedAt = max(allowedAt, min(need.YieldsUntil, waitEnd))
+		allowedAt = max(allowedAt, min(task.YieldsUntil, waitEnd))
 	}
-	if need.IsOrdered {
-		allowedAt = max(allowedAt, d.getPrecedenceEnd(need, j, upstream))
+	if task.IsOrdered {
+		allowedAt = max(allowedAt, d.getPrecedenceEnd(task, j, upstream))
 	}
 	return allowedAt
 }
 
 // getRepeatTime returns when an attempt follows last although that is not lost, or clock.Never. A server can hold a
 // request that preceded its epoch for ever, and starts that epoch up to three times max-drift after this process. So
-// for minTimeout after a need in flight has become more urgent, each delay is a quarter of the time since then.
-func (d *Dispatcher) getRepeatTime(j *job, last *Attempt, minDelay time.Duration) clock.Instant {
+// for minTimeout after a task in flight has become more urgent, each delay is a quarter of the time since then.
+func (d *Dispatcher) getRepeatTime(j *taskState, last *Attempt, minDelay time.Duration) clock.Instant {
 	if j.advancedAt == 0 || d.hasResponseStarted(j) {
 		return clock.Never
 	}
@@ -74,15 +74,15 @@ func (d *Dispatcher) getRepeatTime(j *job, last *Attempt, minDelay time.Duration
 	return repeatAt
 }
 
-func (d *Dispatcher) hasResponseStarted(j *job) bool {
-	return slices.ContainsFunc(d.attempts, func(a *Attempt) bool { return a.job == j && a.partCount > 0 })
+func (d *Dispatcher) hasResponseStarted(j *taskState) bool {
+	return slices.ContainsFunc(d.attempts, func(a *Attempt) bool { return a.taskState == j && a.partCount > 0 })
 }
 
-// canHedge reports whether upstream can have an attempt beside the need's others.
-func (d *Dispatcher) canHedge(need *Need, j *job, upstream int) bool {
+// canHedge reports whether upstream can have an attempt beside the task's others.
+func (d *Dispatcher) canHedge(task *Task, j *taskState, upstream int) bool {
 	// Polls and repeated hedges leave one token, or they would keep the budget empty for a probe that decides a vote.
 	attemptCount, requiredTokens := d.countAttempts(j, anyUpstream), 1.0
-	if need.IsPolled || attemptCount > 1 {
+	if task.IsPolled || attemptCount > 1 {
 		requiredTokens++
 	}
 	// A lookup can be waiting for one of many batches, and a hedge would start with the first.
@@ -93,24 +93,24 @@ func (d *Dispatcher) canHedge(need *Need, j *job, upstream int) bool {
 	if d.hasResponseStarted(j) && attemptCount > 1 && d.countAttempts(j, upstream) > 0 {
 		return false
 	}
-	return d.controllers[upstream].tokens >= requiredTokens && attemptCount < maxAttemptsPerNeed
+	return d.controllers[upstream].tokens >= requiredTokens && attemptCount < maxAttemptsPerTask
 }
 
 // getSilenceEnd returns when each attempt at j has been without progress for delay. A response that has started also
 // has twice its longest wait for a part.
-func (d *Dispatcher) getSilenceEnd(j *job, delay time.Duration) (end clock.Instant) {
+func (d *Dispatcher) getSilenceEnd(j *taskState, delay time.Duration) (end clock.Instant) {
 	for _, a := range d.attempts {
-		if a.job == j {
+		if a.taskState == j {
 			end = max(end, max(a.SentAt, a.lastPartAt).Add(max(delay, 2*a.longestPartWait)))
 		}
 	}
 	return end
 }
 
-// getPrecedenceEnd returns when each source before upstream has failed at the need, or has left any request unanswered
+// getPrecedenceEnd returns when each source before upstream has failed at the task, or has left any request unanswered
 // for too long.
-func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clock.Instant) {
-	for _, earlier := range need.Sources[:slices.Index(need.Sources, upstream)] {
+func (d *Dispatcher) getPrecedenceEnd(task *Task, j *taskState, upstream int) (end clock.Instant) {
+	for _, earlier := range task.Sources[:slices.Index(task.Sources, upstream)] {
 		c := &d.controllers[earlier]
 		hasFailed := j.backoffs[earlier].failureCount > 0 || c.retryAfter[j.key.kind][j.key.endpoint] > j.listedAt
 		if hasFailed || c.isUnresponsive || c.medianLatency > minTimeout {
@@ -135,7 +135,7 @@ func (d *Dispatcher) getConcurrencyWaitEnd(
 ) clock.Instant {
 	count, nextTimeoutAt := 0, clock.Never
 	for _, a := range d.attempts {
-		yields := limit < maxConcurrency && a.Kind == exchange.FetchDuties && a.job.dueAt > dueAt
+		yields := limit < maxConcurrency && a.Kind == exchange.FetchDuties && a.taskState.dueAt > dueAt
 		if a.Upstream == upstream && a.timeoutAt > now && !yields {
 			count, nextTimeoutAt = count+1, min(nextTimeoutAt, a.timeoutAt)
 		}

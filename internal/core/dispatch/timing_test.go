@@ -13,11 +13,11 @@ import (
 func TestResponseIsHedgedOnceItsRowsStop(t *testing.T) {
 	for _, sources := range [][]int{{0}, {0, 1}} {
 		f := newFixture(2)
-		f.setNeeds(newNeed(1, sources...))
+		f.setTasks(newTask(1, sources...))
 		for range 14 {
 			f.advanceBy(200 * time.Millisecond)
 			f.dispatcher.MarkStarted(f.now, f.sent[0].ID)
-			f.dispatchNeeds()
+			f.dispatchTasks()
 		}
 		f.assertSentCount(t, 1)
 		f.advanceBy(450 * time.Millisecond)
@@ -29,20 +29,20 @@ func TestResponseIsHedgedOnceItsRowsStop(t *testing.T) {
 
 func TestStalledResponseGetsOneHedgeAtItsUpstream(t *testing.T) {
 	f := newFixture(1)
-	f.setNeeds(newNeed(1, 0))
+	f.setTasks(newTask(1, 0))
 	f.dispatcher.MarkStarted(f.now, f.sent[0].ID)
-	f.dispatchNeeds()
+	f.dispatchTasks()
 	f.advanceBy(2900 * time.Millisecond)
 	f.assertSentCount(t, 2)
 }
 
 func TestUnansweredRequestIsRepeatedSoonAfterItsDueTimeAdvances(t *testing.T) {
-	f, need := newFixture(1), newNeed(1, 0)
-	need.DueAt = f.now.Add(time.Minute)
-	f.setNeeds(need)
+	f, task := newFixture(1), newTask(1, 0)
+	task.DueAt = f.now.Add(time.Minute)
+	f.setTasks(task)
 	f.advanceBy(20 * time.Second)
 	firstID := f.sent[0].ID
-	f.setNeeds(newNeed(1, 0))
+	f.setTasks(newTask(1, 0))
 	for step := range 4 {
 		sentCount := len(f.sent)
 		f.advanceBy(400 * time.Millisecond)
@@ -59,17 +59,17 @@ func TestUnansweredRequestIsRepeatedSoonAfterItsDueTimeAdvances(t *testing.T) {
 // Four processes share a limit of 20 requests/s without a burst.
 func TestPollsLeaveMostOfASharedRateLimitUnused(t *testing.T) {
 	const duration, tick, minSpacing = time.Minute, 10 * time.Millisecond, 50 * time.Millisecond
-	poll := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead}, Sources: []int{0}, IsPolled: true}
+	poll := dispatch.Task{Request: exchange.Request{Kind: exchange.FetchHead}, Sources: []int{0}, IsPolled: true}
 	var fixtures []*fixture
 	for range 4 {
 		f := newFixture(1)
-		f.setNeeds(poll)
+		f.setTasks(poll)
 		fixtures = append(fixtures, f)
 	}
 	var busyTime, busyUntil time.Duration
 	for now := time.Duration(0); now < duration; now += tick {
 		for _, f := range fixtures {
-			for f.advanceBy(tick); len(f.inFlight) > 0; f.setNeeds(poll) {
+			for f.advanceBy(tick); len(f.inFlight) > 0; f.setTasks(poll) {
 				statusCode := exchange.StatusTooManyRequests
 				if now >= busyUntil {
 					statusCode, busyUntil, busyTime = 200, now+minSpacing, busyTime+minSpacing
@@ -83,7 +83,7 @@ func TestPollsLeaveMostOfASharedRateLimitUnused(t *testing.T) {
 	}
 }
 
-// completeWithoutDispatch answers the oldest request, and leaves its need listed.
+// completeWithoutDispatch answers the oldest request, and leaves its task listed.
 func (f *fixture) completeWithoutDispatch(statusCode int) {
 	var response exchange.Response
 	if statusCode != 200 {
@@ -95,14 +95,14 @@ func (f *fixture) completeWithoutDispatch(statusCode int) {
 
 func TestUploadIsRepeatedOnlyUntilASecondConnectionIsSlowToo(t *testing.T) {
 	f := newFixture(1)
-	f.setNeeds(newNeed(1, 0))
+	f.setTasks(newTask(1, 0))
 	upload := func(duration time.Duration) {
 		for range duration / time.Second {
 			f.advanceBy(time.Second)
 			for _, request := range f.inFlight {
 				f.dispatcher.MarkUploading(f.now, request.ID)
 			}
-			f.dispatchNeeds()
+			f.dispatchTasks()
 		}
 	}
 	upload(5 * time.Second)
@@ -131,17 +131,17 @@ func TestTrailingResponseOfAnotherUpstreamIsCancelledUnlessItIsFaster(t *testing
 	} {
 		f := newFixture(2)
 		if test.hasLeaderFailed {
-			f.setNeeds(newNeed(1, 0))
+			f.setTasks(newTask(1, 0))
 			f.completeRequest(0, exchange.StatusInternalError)
 			f.advanceBy(dispatch.MinBackoff)
 		}
-		f.setNeeds(newNeed(1, 0, 1))
+		f.setTasks(newTask(1, 0, 1))
 		f.advanceBy(300 * time.Millisecond)
 		leader, hedge := f.inFlight[0], f.inFlight[1]
 		receiveParts := func(request exchange.Request, partCount int) {
 			for range partCount {
 				f.dispatcher.MarkStarted(f.now, request.ID)
-				f.dispatchNeeds()
+				f.dispatchTasks()
 			}
 		}
 		receiveParts(leader, 10)
@@ -161,9 +161,9 @@ func TestTrailingResponseOfAnotherUpstreamIsCancelledUnlessItIsFaster(t *testing
 }
 
 func TestOnlyTheFirstAttemptMayReadTheCommittees(t *testing.T) {
-	f, need := newFixture(1), newNeed(1, 0)
-	need.Request.MayReadCommittees = true
-	f.setNeeds(need)
+	f, task := newFixture(1), newTask(1, 0)
+	task.Request.MayReadCommittees = true
+	f.setTasks(task)
 	f.advanceBy(300 * time.Millisecond)
 	if f.assertSentCount(t, 2); !f.sent[0].MayReadCommittees || f.sent[1].MayReadCommittees {
 		t.Errorf("the requests are %+v, expected MayReadCommittees only in the first", f.sent)

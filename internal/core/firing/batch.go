@@ -17,8 +17,8 @@ const (
 	excludedByLock
 	excludedByFence
 	excludedAsReserved
-	// excludedAsVoided marks an attestation that has not fired, but whose record in another slot may be durable.
-	excludedAsVoided
+	// excludedAsAborted marks an attestation that has not fired, but whose record in another slot may be durable.
+	excludedAsAborted
 	excludedAsRemoved
 	// excludedAsReported produces no event, because the slot already has one for the duty.
 	excludedAsReported
@@ -26,7 +26,7 @@ const (
 
 var exclusionReasons = [excludedAsReported]duty.Reason{
 	excludedByLock: duty.ReasonEpochLocked, excludedByFence: duty.ReasonHistoryUnknown,
-	excludedAsReserved: duty.ReasonAlreadyFired, excludedAsVoided: duty.ReasonReorg,
+	excludedAsReserved: duty.ReasonAlreadyFired, excludedAsAborted: duty.ReasonReorg,
 	excludedAsRemoved: duty.ReasonUnknownValidator,
 }
 

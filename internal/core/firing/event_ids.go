@@ -24,7 +24,7 @@ func (f *Firer) allocateEventID(header *duty.Event) duty.EventID {
 	slotDuration := header.SlotEnd.Sub(header.SlotStart)
 	tick := uint32(min(max(f.now.Wall.Sub(header.SlotStart), 0), slotDuration) * ticksPerSlot / slotDuration)
 	f.cursor.sequence = 1 + max(f.cursor.sequence, tick*uint32(duty.TypeCount)+f.getTypeRank(header.Type, header.Slot))
-	return duty.EventID{Slot: f.cursor.slot, Incarnation: f.cursor.incarnation, Sequence: f.cursor.sequence}
+	return duty.EventID{Slot: f.cursor.slot, Incarnation: f.cursor.processGeneration, Sequence: f.cursor.sequence}
 }
 
 // getTypeRank returns the number of types that are published before dutyType in slot.
@@ -40,7 +40,7 @@ func (f *Firer) getTypeRank(dutyType duty.Type, slot duty.Slot) (rank uint32) {
 
 // allocateAheadID returns the ID of a record that is saved ahead. slot is the cursor's slot or the next one.
 func (f *Firer) allocateAheadID(dutyType duty.Type, slot duty.Slot) duty.EventID {
-	id := duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation, Sequence: sequencesPerAheadRecord}
+	id := duty.EventID{Slot: slot, Incarnation: f.cursor.processGeneration, Sequence: sequencesPerAheadRecord}
 	id.Sequence += f.getTypeRank(dutyType, slot) * sequencesPerType
 	if slot == f.cursor.slot {
 		id.Sequence = max(id.Sequence, (f.cursor.sequence/sequencesPerAheadRecord+2)*sequencesPerAheadRecord)

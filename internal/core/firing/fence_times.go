@@ -100,11 +100,11 @@ func (f *Firer) isRecentRequest(requestedAt clock.Counter) bool {
 	return f.now.Counter.Sub(requestedAt) <= clock.GetMaxHeadAge(f.spec)
 }
 
-func (f *fence) awaitsClock() bool { return !f.pendingLatest.IsZero() }
+func (f *fence) waitsForClock() bool { return !f.pendingLatest.IsZero() }
 
 // mayReach reports whether pending evidence about the clock can extend the fence over the duties of a type and slot.
 func (f *Firer) mayReach(fence *fence, dutyType duty.Type, slot duty.Slot) bool {
-	if !fence.awaitsClock() {
+	if !fence.waitsForClock() {
 		return false
 	}
 	if epoch := f.spec.EpochOf(slot); dutytable.IsUniquePerEpoch(dutyType) && epoch > fence.LastEpoch {
@@ -113,9 +113,9 @@ func (f *Firer) mayReach(fence *fence, dutyType duty.Type, slot duty.Slot) bool 
 	return f.spec.SlotStart(slot).Before(f.addFenceMargin(fence.pendingLatest))
 }
 
-// getDateDelay returns how long the duties of a type and slot still wait for evidence that can extend a fence over
-// them. The end of a holdover is unknown, and causes a step of its own.
-func (f *Firer) getDateDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+// getDateHeaderDelay returns how long the duties of a type and slot still wait for evidence that can extend a fence
+// over them. The end of a holdover is unknown, and causes a step of its own.
+func (f *Firer) getDateHeaderDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
 	for index := range f.fences {
 		switch {
 		case !f.mayReach(&f.fences[index], dutyType, slot):

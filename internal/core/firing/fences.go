@@ -11,11 +11,11 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock dates it again.
+// fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock timestamps it again.
 const fenceRetentionEpochs = 2
 
-// fence bars duties whose history is unknown. It has no times until a clock is in use. Except after a downtime, it
-// bars whole slots: whatever its offsets and its max-drift, another process fires only in a slot that has certainly
+// fence blocks duties whose history is unknown. It has no times until a clock is in use. Except after a downtime, it
+// blocks whole slots: whatever its offsets and its max-drift, another process fires only in a slot that has certainly
 // begun.
 type fence struct {
 	record.Fence
@@ -38,7 +38,8 @@ func (f *Firer) loadFences() {
 	f.fencesLoadedAt = f.now.Counter
 	start := &f.config.Start
 	for _, stored := range start.Fences {
-		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years ahead.
+		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years
+		// ahead.
 		stored.LastEpoch = min(stored.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(stored.DueBefore)))
 		loaded := fence{Fence: stored}
 		if stored.IsDueOnly {
@@ -96,8 +97,8 @@ func (f *Firer) isExempt(fence *fence) bool {
 		slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
 }
 
-// barsEpoch reports whether the fence bars all attestations of its last epoch under the root in use.
-func (f *Firer) barsEpoch(fence *fence) bool {
+// blocksEpoch reports whether the fence blocks all attestations of its last epoch under the root in use.
+func (f *Firer) blocksEpoch(fence *fence) bool {
 	return f.coversEpoch(fence) && fence.permission != permissionGranted
 }
 
@@ -109,7 +110,7 @@ func (f *Firer) coversEpoch(fence *fence) bool {
 	return !ranAtEpochStart && !f.isExempt(fence) && fence.DueBefore.After(f.spec.GenesisTime)
 }
 
-// getFenceEnd returns the start of the first slot in which the fence bars no duty of dutyType.
+// getFenceEnd returns the start of the first slot in which the fence blocks no duty of dutyType.
 func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 	slot := f.spec.SlotAt(fence.DueBefore)
 	// An attestation is slashable, and a standby can have an earlier offset.
@@ -118,13 +119,13 @@ func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 	if mayHaveFired && f.spec.SlotStart(slot).Before(fence.DueBefore) {
 		slot++
 	}
-	if dutytable.IsUniquePerEpoch(dutyType) && f.barsEpoch(fence) {
+	if dutytable.IsUniquePerEpoch(dutyType) && f.blocksEpoch(fence) {
 		slot = max(slot, f.spec.FirstSlot(fence.LastEpoch+1))
 	}
 	return f.spec.SlotStart(slot)
 }
 
-// findFirstUnfencedSlot returns the latest end among the fences that bar no attestation in slot.
+// findFirstUnfencedSlot returns the latest end among the fences that block no attestation in slot.
 func (f *Firer) findFirstUnfencedSlot(slot duty.Slot) (firstSlot duty.Slot) {
 	for index := range f.fences {
 		if endSlot := f.spec.SlotAt(f.getFenceEnd(&f.fences[index], duty.Attester)); endSlot <= slot {
@@ -134,7 +135,7 @@ func (f *Firer) findFirstUnfencedSlot(slot duty.Slot) (firstSlot duty.Slot) {
 	return firstSlot
 }
 
-// markFencedAndLocked excludes the rows that a fence or a lock bars. set is their source, or nil.
+// markFencedAndLocked excludes the rows that a fence or a lock blocks. set is their source, or nil.
 func (f *Firer) markFencedAndLocked(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	rows := exclusions.rows
 	for index := range f.fences {

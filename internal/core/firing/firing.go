@@ -26,9 +26,10 @@ type Schedule interface {
 	GetDuties(dutyType duty.Type, slot duty.Slot) Duties
 	// GetSet returns Duties.Set at a fraction of the cost. Each step asks for it dozens of times.
 	GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set
-	// GetPendingSince returns zero unless the root is disputed or only pending views hold it. Due duties then wait.
-	// It returns clock.Never while the root is contested or suspended, because only the end of the vote ends that wait.
-	GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant
+	// GetWaitingSince returns zero unless the root has a view conflict or only pending views hold it. Due duties then
+	// wait. It returns clock.Never while the root has a pending conflict or an evidence conflict, because only the end
+	// of the vote ends that wait.
+	GetWaitingSince(dutyType duty.Type, slot duty.Slot) clock.Instant
 	// GetRootState judges the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
 	GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) RootState
 	// HasConflictingRoot reports whether an upstream holds a final root other than root for the attesters of epoch.
@@ -48,10 +49,11 @@ type Duties struct {
 	// IsComplete is true if the duties of every managed validator are known.
 	IsComplete bool
 	IsVerified bool
-	// IsDisputed is true if an upstream has left the root.
-	IsDisputed bool
-	// IsSuspended is true if the root would lose the vote by evidence that is not confirmed yet. Its duties do not fire.
-	IsSuspended bool
+	// HasViewConflict is true if an upstream has left the root.
+	HasViewConflict bool
+	// HasEvidenceConflict is true if the root would lose the vote by evidence that is not confirmed yet. Its duties do
+	// not fire.
+	HasEvidenceConflict bool
 }
 
 // RootState relates a dependent root to the root in use.
@@ -150,11 +152,11 @@ type chainState struct {
 	pending []pendingRecord
 	fences  []fence
 	locks   []lock
-	// fencesLoadedAt is when a clock first dated the fences.
+	// fencesLoadedAt is when a clock first timestamped the fences.
 	fencesLoadedAt clock.Counter
 	// savedSets holds the durable attester sets.
 	savedSets []stored.Set
-	// restrictionVersion changes whenever a fence or a lock bars other duties.
+	// restrictionVersion changes whenever a fence or a lock blocks other duties.
 	restrictionVersion int
 }
 
@@ -182,7 +184,7 @@ func (f *Firer) BeginStep(now clock.Reading) {
 }
 
 // ReplaceChain continues on the corrected chain that Schedule.GetSpec now returns, which has the same genesis time. The
-// cursor, the identities and the records stay. Earlier fences counted other epochs, so a new one bars the current
+// cursor, the identities and the records stay. Earlier fences counted other epochs, so a new one blocks the current
 // epoch.
 func (f *Firer) ReplaceChain() {
 	const cause = "the beacon nodes' majority has corrected the chain"
@@ -191,7 +193,7 @@ func (f *Firer) ReplaceChain() {
 		f.config.Start.HistoryLoss = cause
 		return
 	}
-	f.voidRecords(f.cursor.slot+1, duty.ReasonReorg)
+	f.abortRecords(f.cursor.slot+1, duty.ReasonReorg)
 	f.batches, f.effects.Prepare = batchCache{}, nil
 	clear(f.cursor.beforeAddition[:])
 	f.spec = f.schedule.GetSpec()
@@ -212,7 +214,7 @@ func (f *Firer) ApplyListChange(change ListChange) {
 	if !f.applyHandover(change.Handover) && change.Added != nil {
 		f.requestFence(*change.Added, f.now.Counter, "validators were added")
 		if f.cursor.state != cursorUnset {
-			f.keepDutiesBeforeAddition()
+			f.retainDutiesBeforeAddition()
 		}
 	}
 }
@@ -236,7 +238,7 @@ func (f *Firer) FenceReassignedKeys(validators []duty.Validator) {
 
 // Cancel is the last input. Its effects can hold one more commit, to run after the one in flight.
 func (f *Firer) Cancel() {
-	f.voidRecords(f.cursor.slot+1, duty.ReasonCancelled)
+	f.abortRecords(f.cursor.slot+1, duty.ReasonCancelled)
 	f.effects.RefreshesMarker = f.canRefreshMarker()
 	if f.cursor.state == cursorUnset || f.storage.needsRebind {
 		return
@@ -246,7 +248,7 @@ func (f *Firer) Cancel() {
 	}
 }
 
-// ProcessDueWork does whatever is due. It closes at most one slot, and NextDeadline is then the present.
+// ProcessDueWork does whatever is due. It closes at most one slot, and GetNextDeadline is then the present.
 func (f *Firer) ProcessDueWork() {
 	f.spec = f.schedule.GetSpec()
 	if f.spec != nil && f.now.Confirmed {
@@ -266,8 +268,8 @@ func (f *Firer) ProcessDueWork() {
 // GetEffects returns the effects of the current step. They are valid until the next one.
 func (f *Firer) GetEffects() Effects { return f.effects }
 
-// NextDeadline returns the time at which ProcessDueWork next has work without an input.
-func (f *Firer) NextDeadline() clock.Instant {
+// GetNextDeadline returns the time at which ProcessDueWork next has work without an input.
+func (f *Firer) GetNextDeadline() clock.Instant {
 	next := clock.Never
 	if b := &f.background; f.cursor.state != cursorUnset {
 		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt)

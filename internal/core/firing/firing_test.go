@@ -155,15 +155,15 @@ func TestFirstStartAcrossAnEpochStartAttestsUnlessAnUpstreamIsForked(t *testing.
 	}
 }
 
-// A lost event's incarnation is below the true time of this start, which can be maxDrift after its wall clock.
-func TestIncarnationAfterAHistoryLossExceedsEachLostOne(t *testing.T) {
+// A lost event's process generation is below the true time of this start, which can be maxDrift after its wall clock.
+func TestProcessGenerationAfterAHistoryLossExceedsEachLostOne(t *testing.T) {
 	f := newFixture(t, 2*second, 2)
 	latestStart := f.readClock().Latest
 	start := f.newStart(0)
 	start.HistoryLoss = "wiped"
 	f.startProcess(start, 0)
 	f.runUntil(4 * second)
-	if f.incarnation <= uint64(latestStart.UnixNano()) {
-		t.Errorf("the incarnation is %d, expected over %d", f.incarnation, latestStart.UnixNano())
+	if f.processGeneration <= uint64(latestStart.UnixNano()) {
+		t.Errorf("the process generation is %d, expected over %d", f.processGeneration, latestStart.UnixNano())
 	}
 }

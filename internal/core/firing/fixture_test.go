@@ -53,8 +53,8 @@ type fixture struct {
 
 	// events describes each published duty event.
 	events []string
-	// incarnation is that of the last slot event.
-	incarnation uint64
+	// processGeneration is that of the last slot event.
+	processGeneration uint64
 }
 
 // newFixture returns a fixture at time now. The validator attests in the epoch's slot slotIndex.
@@ -120,7 +120,7 @@ func (f *fixture) runUntil(end time.Duration) {
 		}
 		f.firer.ProcessDueWork()
 		f.applyEffects()
-		next := min(time.Duration(f.firer.NextDeadline())-uptimeAtEpochStart, end)
+		next := min(time.Duration(f.firer.GetNextDeadline())-uptimeAtEpochStart, end)
 		if f.operation != nil {
 			next = min(next, f.operationEnd)
 		}
@@ -158,7 +158,7 @@ func (f *fixture) applyEffects() {
 	for _, r := range effects.Publish {
 		header := &r.Header
 		if header.Kind == duty.SlotEvent {
-			f.incarnation = header.ID.Incarnation
+			f.processGeneration = header.ID.Incarnation
 		}
 		if header.Kind != duty.DutyEvent || r.Rows == nil {
 			continue
@@ -185,7 +185,7 @@ func (f *fixture) GetSpec() *duty.ChainSpec                         { return &f.
 func (f *fixture) GetRegistry() *dutyset.Registry                   { return f.registry }
 func (*fixture) IsLookupRecent() bool                               { return true }
 func (*fixture) IsPreviousEpochJustified(duty.Epoch) bool           { return false }
-func (*fixture) GetPendingSince(duty.Type, duty.Slot) clock.Instant { return 0 }
+func (*fixture) GetWaitingSince(duty.Type, duty.Slot) clock.Instant { return 0 }
 func (f *fixture) HasConflictingRoot(duty.Epoch, duty.Root) bool    { return f.hasConflictingRoot }
 
 func (f *fixture) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {

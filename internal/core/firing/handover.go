@@ -24,8 +24,8 @@ type Handover struct {
 // DescribeHandover describes the validators of moved as of the last step. It leaves Unfenced nil without listsUnfenced.
 // ok is false while the records or the end of a fence are unknown.
 func (f *Firer) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (h Handover, ok bool) {
-	isUndated := func(fence fence) bool { return !fence.hasTimes() || fence.awaitsClock() }
-	if !f.canAdvanceCursor() || f.now.Ambiguous || slices.ContainsFunc(f.fences, isUndated) {
+	lacksTimestamp := func(fence fence) bool { return !fence.hasTimes() || fence.waitsForClock() }
+	if !f.canAdvanceCursor() || f.now.Ambiguous || slices.ContainsFunc(f.fences, lacksTimestamp) {
 		return h, false
 	}
 	h.EndSlot = f.cursor.slot
@@ -102,7 +102,7 @@ func (f *Firer) applyHandover(fences []record.Fence) bool {
 		return false
 	}
 	if f.precedesHandover(f.cursor.slot) {
-		f.keepDutiesBeforeAddition()
+		f.retainDutiesBeforeAddition()
 	}
 	return true
 }

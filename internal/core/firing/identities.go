@@ -37,7 +37,7 @@ func newRecordEntry(r *record.Record) identityEntry {
 		slot: r.Header.Slot, validators: r.Rows.Validators, isReserved: r.Header.Status != duty.Missed || r.Header.Voided,
 	}
 	if r.Header.Voided {
-		entry.movedExclusion = excludedAsVoided
+		entry.movedExclusion = excludedAsAborted
 	} else if r.Header.Status == duty.Unconfirmed {
 		entry.movedExclusion = excludedByFence
 	}

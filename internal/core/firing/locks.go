@@ -16,16 +16,16 @@ type lock struct {
 	record.Lock
 	// commit is that of the entry with the current IsConfirmed.
 	commit commitNumber
-	// set is nil while namesSlotsOf holds for no stored set. The lock then bars every attestation of its epoch.
+	// set is nil while referencesSlotsOf holds for no stored set. The lock then blocks every attestation of its epoch.
 	set *dutyset.Set
 	// mayBeStored is true once a commit has carried the lock, even one that failed.
 	mayBeStored bool
 }
 
-// namesSlotsOf reports whether set assigns each of its validators the slot of the lock. A set that is fetched again
-// after a change of the list has another digest, but its root determines the same slots. A validator that only such a
-// set covers was added after the lock, so its own fence blocks the epoch.
-func (l *lock) namesSlotsOf(set *stored.Set) bool {
+// referencesSlotsOf reports whether set assigns each of its validators the slot of the lock. A set that is fetched
+// again after a change of the list has another digest, but its root determines the same slots. A validator that only
+// such a set covers was added after the lock, so its own fence blocks the epoch.
+func (l *lock) referencesSlotsOf(set *stored.Set) bool {
 	hasSameRoot := !l.Root.IsZero() && set.Epoch == l.Epoch && set.Duties.DependentRoot == l.Root
 	return l.Set == set.Digest || hasSameRoot
 }
@@ -59,7 +59,7 @@ func (f *Firer) findLock(epoch duty.Epoch) *lock {
 	return nil
 }
 
-// NeedsJustification reports whether Schedule.IsPreviousEpochJustified(epoch) is awaited.
+// NeedsJustification reports whether Schedule.IsPreviousEpochJustified(epoch) is pending.
 func (f *Firer) NeedsJustification(epoch duty.Epoch) bool {
 	isCurrentEpoch := f.cursor.state != cursorUnset && epoch == f.getEpoch()
 	return isCurrentEpoch && f.findLock(epoch) == nil && len(f.schedule.GetRegistry().GetIndices()) > 0
@@ -71,16 +71,16 @@ func (f *Firer) applySavedSets(sets []stored.Set) {
 	f.savedSets = slices.DeleteFunc(slices.Clone(sets), func(set stored.Set) bool {
 		return set.Endpoint != dutyset.AttesterEndpoint
 	})
-	namesDeletedSet := func(l lock) bool {
+	referencesDeletedSet := func(l lock) bool {
 		return !l.mayBeStored && !slices.ContainsFunc(f.savedSets, func(set stored.Set) bool { return set.Digest == l.Set })
 	}
-	if slices.ContainsFunc(f.locks, namesDeletedSet) {
-		f.locks = slices.DeleteFunc(f.locks, namesDeletedSet)
+	if slices.ContainsFunc(f.locks, referencesDeletedSet) {
+		f.locks = slices.DeleteFunc(f.locks, referencesDeletedSet)
 		f.restrictionVersion++
 	}
 	for index := range f.locks {
 		for _, set := range f.savedSets {
-			if l := &f.locks[index]; l.set == nil && l.namesSlotsOf(&set) {
+			if l := &f.locks[index]; l.set == nil && l.referencesSlotsOf(&set) {
 				l.set = set.Duties
 				f.restrictionVersion++
 			}
@@ -100,9 +100,9 @@ func (f *Firer) canWriteLock(epoch duty.Epoch) bool {
 func (f *Firer) updateLocks() {
 	epoch := f.getEpoch()
 	f.locks = slices.DeleteFunc(f.locks, func(l lock) bool { return l.Epoch < epoch })
-	// No later boot can postpone a fence that awaits the Date headers, and the lock would exempt the epoch from that
+	// No later boot can postpone a fence that waits for the Date headers, and the lock would exempt the epoch from that
 	// boot's fence.
-	if !f.canWriteLock(epoch) || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.awaitsClock() }) {
+	if !f.canWriteLock(epoch) || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.waitsForClock() }) {
 		return
 	}
 	for index := range f.locks {
@@ -117,7 +117,7 @@ func (f *Firer) updateLocks() {
 	}
 	// The lock would name a root that the fence of a downtime does not permit, and bind the store to it.
 	if slices.ContainsFunc(f.fences, func(fence fence) bool {
-		return fence.IsDueOnly && fence.LastEpoch >= epoch && f.barsEpoch(&fence)
+		return fence.IsDueOnly && fence.LastEpoch >= epoch && f.blocksEpoch(&fence)
 	}) {
 		return
 	}
@@ -132,8 +132,8 @@ func (f *Firer) updateLocks() {
 }
 
 // markLocked excludes each attestation that a lock of its epoch does not permit, also of a validator that the set
-// lacks. A lock permits the slot that it names, and a later one unless a fence bars the named slot. Every process that
-// starts after such an attestation has its record, or a fence that bars the named slot.
+// lacks. A lock permits the slot that it names, and a later one unless a fence blocks the named slot. Every process
+// that starts after such an attestation has its record, or a fence that blocks the named slot.
 func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	for index := range f.locks {
 		l := &f.locks[index]

@@ -42,7 +42,7 @@ func (f *Firer) abortRecordsAtDeadline(reason duty.Reason) {
 		if p.Header.Slot != f.cursor.slot || p.isRecovered || !p.canFire() {
 			continue
 		}
-		id := miss.NewID(new(record.NewVoidHeader(p.Header, reason)), false)
+		id := miss.NewID(new(record.NewAbortedHeader(p.Header, reason)), false)
 		// A second record of the type and root, after an addition or a restart, keeps its own ID.
 		isTaken := slices.ContainsFunc(f.pending, func(other pendingRecord) bool { return other.Header.ID == id }) ||
 			slices.ContainsFunc(f.history.recovered, func(other record.Record) bool { return other.Header.ID == id })
@@ -51,7 +51,7 @@ func (f *Firer) abortRecordsAtDeadline(reason duty.Reason) {
 			p.Header.ID = id
 		}
 	}
-	f.voidRecords(f.cursor.slot, reason)
+	f.abortRecords(f.cursor.slot, reason)
 }
 
 // publishMisses runs at the deadline of the cursor's slot. reason applies to the duties that nothing has excluded.
@@ -69,7 +69,7 @@ func (f *Firer) publishMisses(reason duty.Reason) {
 			continue
 		}
 		assigned := f.listUnfiredDuties(dutyType, reason)
-		if dutyType == duty.Attester && miss.IsLastSlotOfEpoch(f.spec, slot) && !f.awaitsVote(dutyType) {
+		if dutyType == duty.Attester && miss.IsLastSlotOfEpoch(f.spec, slot) && !f.waitsForVote(dutyType) {
 			assigned = append(assigned, f.listMovedAttestations()...)
 		}
 		if len(assigned) == 0 {
@@ -93,18 +93,18 @@ func (f *Firer) publishMisses(reason duty.Reason) {
 	}
 }
 
-// awaitsVote reports whether the root of the cursor's slot is undecided. The vote on a disputed root takes a round
-// trip, which the slots of a pause do not wait for.
-func (f *Firer) awaitsVote(dutyType duty.Type) bool {
+// waitsForVote reports whether the root of the cursor's slot is undecided. The vote on a root with a view conflict
+// takes a round trip, which the slots of a pause do not wait for.
+func (f *Firer) waitsForVote(dutyType duty.Type) bool {
 	duties := f.schedule.GetDuties(dutyType, f.cursor.slot)
-	return duties.IsSuspended || f.cursor.resumeAt != 0 && duties.IsDisputed
+	return duties.HasEvidenceConflict || f.cursor.resumeAt != 0 && duties.HasViewConflict
 }
 
 // listUnfiredDuties returns the duties of the cursor's slot that have no record.
 func (f *Firer) listUnfiredDuties(dutyType duty.Type, reason duty.Reason) (unfired []miss.Duties) {
 	slot := f.cursor.slot
 	duties := f.schedule.GetDuties(dutyType, slot)
-	if f.awaitsVote(dutyType) {
+	if f.waitsForVote(dutyType) {
 		return []miss.Duties{{Reason: duty.ReasonUnresolved}}
 	}
 	if dutyType == duty.Attester && duties.Set != nil {

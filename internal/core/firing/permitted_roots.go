@@ -65,8 +65,8 @@ func (f *Firer) assignPermittedRoot(fence *fence) {
 
 func (f *fence) hasPermittedRoot() bool { return f.PermitsAnyRoot || !f.PermittedRoot.IsZero() }
 
-// barsEveryRoot reports whether the fence bars all attestations of its last epoch, whatever the upstreams answer.
-func (f *Firer) barsEveryRoot(fence *fence) bool {
+// blocksEveryRoot reports whether the fence blocks all attestations of its last epoch, whatever the upstreams answer.
+func (f *Firer) blocksEveryRoot(fence *fence) bool {
 	return f.coversEpoch(fence) && !fence.hasPermittedRoot()
 }
 
@@ -77,7 +77,7 @@ func (f *Firer) updateRootPermissions() {
 		if !fence.hasPermittedRoot() || fence.LastEpoch < f.getEpoch() {
 			continue
 		}
-		if !fence.IsHandover && f.coversEpoch(fence) && f.isPermittedRootContested(fence) {
+		if !fence.IsHandover && f.coversEpoch(fence) && f.hasPermittedRootConflict(fence) {
 			f.revokePermittedRoot(fence)
 			continue
 		}
@@ -88,9 +88,9 @@ func (f *Firer) updateRootPermissions() {
 	}
 }
 
-// isPermittedRootContested reports whether an upstream serves another root than the permitted one. After a first start,
+// hasPermittedRootConflict reports whether an upstream serves another root than the permitted one. After a first start,
 // that is the root in use.
-func (f *Firer) isPermittedRootContested(fence *fence) bool {
+func (f *Firer) hasPermittedRootConflict(fence *fence) bool {
 	root := fence.PermittedRoot
 	if inUse := f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(fence.LastEpoch)); fence.PermitsAnyRoot && inUse != nil {
 		root = inUse.DependentRoot
@@ -124,15 +124,15 @@ func (f *Firer) getRootPermission(fence *fence) rootPermission {
 	return permissionPending
 }
 
-// isPermissionPending reports whether only a missing confirmation makes the fence bar the attestations of its last
+// isPermissionPending reports whether only a missing confirmation makes the fence block the attestations of its last
 // epoch.
 func (f *Firer) isPermissionPending(fence *fence) bool {
 	return fence.permission == permissionPending && fence.hasPermittedRoot() && f.coversEpoch(fence)
 }
 
-// awaitsRootConfirmation reports whether the duties of a type and slot can still fire once an upstream answers. They
+// waitsForRootConfirmation reports whether the duties of a type and slot can still fire once an upstream answers. They
 // are reported as missed only at their deadline.
-func (f *Firer) awaitsRootConfirmation(dutyType duty.Type, slot duty.Slot) bool {
+func (f *Firer) waitsForRootConfirmation(dutyType duty.Type, slot duty.Slot) bool {
 	return dutytable.IsUniquePerEpoch(dutyType) && slices.ContainsFunc(f.fences, func(fence fence) bool {
 		isAfterDowntime := fence.LastEpoch == f.spec.EpochOf(slot) && !f.spec.SlotStart(slot).Before(fence.DueBefore)
 		return isAfterDowntime && f.isPermissionPending(&fence)

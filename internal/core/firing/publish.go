@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// voteWaitTimeout is how long a due duty waits after its root became pending, unless the root is contested.
-	// voteWaitMargin is the end of its window in which it no longer waits, in addition to the time that a commit takes.
+	// voteWaitTimeout is how long a due duty waits after its root became pending, unless the root has a pending
+	// conflict. voteWaitMargin is the end of its window in which it no longer waits, in addition to the time that a
+	// commit takes.
 	voteWaitTimeout = time.Second
 	voteWaitMargin  = 100 * time.Millisecond
 )
@@ -44,14 +45,14 @@ func (f *Firer) canPublishNewEvent() bool {
 // getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
 // or that of the fastest upstream, may be orphaned, and a record under it would reserve the identities for good.
 func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	pendingSince := f.schedule.GetPendingSince(dutyType, slot)
-	if pendingSince == 0 {
+	waitingSince := f.schedule.GetWaitingSince(dutyType, slot)
+	if waitingSince == 0 {
 		return 0
 	}
-	if pendingSince == clock.Never && f.schedule.GetDuties(dutyType, slot).IsSuspended {
+	if waitingSince == clock.Never && f.schedule.GetDuties(dutyType, slot).HasEvidenceConflict {
 		return f.getDeadlineDelay(slot)
 	}
-	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getLastCommitDelay(slot))
+	return min(waitingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getLastCommitDelay(slot))
 }
 
 // getLastCommitDelay returns the time until the last commit must start that can end before the deadline of slot.
@@ -59,29 +60,29 @@ func (f *Firer) getLastCommitDelay(slot duty.Slot) time.Duration {
 	return f.getDeadlineDelay(slot) - voteWaitMargin - f.limitCommitEstimate(f.storage.lastDuration)
 }
 
-// hasSuspensionTimedOut reports whether p must be voided, because its root is still suspended, and the duties that
-// follow its ID would miss their deadline. A record that was saved ahead is renumbered instead.
-func (f *Firer) hasSuspensionTimedOut(p *pendingRecord) bool {
+// hasEvidenceConflictTimedOut reports whether p must be aborted, because its root still has an evidence conflict, and
+// the duties that follow its ID would miss their deadline. A record that was saved ahead is renumbered instead.
+func (f *Firer) hasEvidenceConflictTimedOut(p *pendingRecord) bool {
 	return !p.isAhead() && f.getLastCommitDelay(p.Header.Slot) <= 0 &&
-		f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsSuspended
+		f.schedule.GetDuties(p.Header.Type, p.Header.Slot).HasEvidenceConflict
 }
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
 func (f *Firer) getFiringDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return max(f.getDueDelay(dutyType, slot), f.getVoteDelay(dutyType, slot), f.getDateDelay(dutyType, slot))
+	return max(f.getDueDelay(dutyType, slot), f.getVoteDelay(dutyType, slot), f.getDateHeaderDelay(dutyType, slot))
 }
 
 // getCommitDelay returns the time until the duties of a type and slot can be reserved.
 func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	if f.awaitsRootConfirmation(dutyType, slot) {
+	if f.waitsForRootConfirmation(dutyType, slot) {
 		return f.getDeadlineDelay(slot)
 	}
 	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot),
-		f.getDateDelay(dutyType, slot), f.getTakeoverDelay())
+		f.getDateHeaderDelay(dutyType, slot), f.getTakeoverDelay())
 }
 
 // reserveRecords reserves the identities of the duties whose commit is due, for submitCommit to write in this step.
-// It reserves nothing while the disk is busy, so that the duties of a stall are missed but not voided.
+// It reserves nothing while the disk is busy, so that the duties of a stall are missed but not aborted.
 func (f *Firer) reserveRecords() {
 	isAhead := f.config.CommitLead > 0
 	canReserve := f.storage.inFlight == nil && (isAhead || f.canPublishNewEvent())
@@ -139,7 +140,7 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		return false
 	case f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown:
 		return false
-	case f.hasSuspensionTimedOut(p):
+	case f.hasEvidenceConflictTimedOut(p):
 		return true
 	case p.isRecovered:
 		if registry := f.schedule.GetRegistry(); registry.IsLookupPending() && len(registry.GetIndices()) == 0 {
@@ -152,12 +153,12 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 	return f.getFiringDelay(header.Type, header.Slot) <= 0
 }
 
-// hasVoteReopened reports whether the root of p is contested or suspended, or has lost its last lease to evidence that
-// arrived during the commit.
+// hasVoteReopened reports whether the root of p has a pending conflict or an evidence conflict, or has lost its last
+// lease to evidence that arrived during the commit.
 func (f *Firer) hasVoteReopened(p *pendingRecord) bool {
-	pendingSince := f.schedule.GetPendingSince(p.Header.Type, p.Header.Slot)
-	return pendingSince == clock.Never ||
-		(pendingSince > p.reservedAt && !f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsDisputed)
+	waitingSince := f.schedule.GetWaitingSince(p.Header.Type, p.Header.Slot)
+	return waitingSince == clock.Never ||
+		(waitingSince > p.reservedAt && !f.schedule.GetDuties(p.Header.Type, p.Header.Slot).HasViewConflict)
 }
 
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
@@ -171,11 +172,11 @@ func (f *Firer) publishRecords() {
 		}
 		switch header := &p.Header; {
 		case isWaiting:
-			f.voidRecord(p, duty.ReasonDeadline)
+			f.abortRecord(p, duty.ReasonDeadline)
 		case !p.canFire() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse:
-			f.voidRecord(p, duty.ReasonReorg)
-		case f.hasSuspensionTimedOut(p):
-			f.voidRecord(p, duty.ReasonDeadline)
+			f.abortRecord(p, duty.ReasonReorg)
+		case f.hasEvidenceConflictTimedOut(p):
+			f.abortRecord(p, duty.ReasonDeadline)
 		case p.isRecovered:
 			p.IsExpired = !f.canDeliverAgain(&p.Record)
 			f.effects.Publish = append(f.effects.Publish, p.Record)
@@ -211,7 +212,7 @@ func (f *Firer) publishFirstRecord() (isPublished bool) {
 	}
 	switch {
 	case reason != "":
-		f.voidRecord(p, reason)
+		f.abortRecord(p, reason)
 	case p.Rows != storedRows:
 		return false
 	default:
@@ -232,7 +233,7 @@ func (f *Firer) decideAheadRecord(p *pendingRecord) []record.Record {
 		f.markFired(&p.Header)
 		p.Lag = -f.getDueDelay(p.Header.Type, p.Header.Slot)
 	} else {
-		p.Header = record.NewVoidHeader(p.Header, reason)
+		p.Header = record.NewAbortedHeader(p.Header, reason)
 	}
 	var outcomeRows *record.Rows
 	if p.Rows != storedRows {
@@ -250,7 +251,7 @@ func (f *Firer) excludeRows(p *pendingRecord) (reason duty.Reason, aborted []rec
 	p.Rows = parts[firstPart]
 	for part := firstPart + 1; part < len(parts); part++ {
 		if parts[part] != nil {
-			header := record.NewVoidHeader(p.Header, exclusionReasons[part])
+			header := record.NewAbortedHeader(p.Header, exclusionReasons[part])
 			aborted = append(aborted, record.Record{Header: header, Rows: parts[part]})
 		}
 	}
@@ -300,18 +301,19 @@ func (f *Firer) recheckRows(p *pendingRecord) partition {
 	return exclusions.partitionRows()
 }
 
-// voidRecords voids the pending records up to lastSlot. Their identities stay reserved, since they may become durable.
-func (f *Firer) voidRecords(lastSlot duty.Slot, reason duty.Reason) {
+// abortRecords aborts the pending records up to lastSlot. Their identities stay reserved, since they may become
+// durable.
+func (f *Firer) abortRecords(lastSlot duty.Slot, reason duty.Reason) {
 	for index := range f.pending {
 		if p := &f.pending[index]; p.Header.Slot <= lastSlot {
-			f.voidRecord(p, reason)
+			f.abortRecord(p, reason)
 		}
 	}
 	f.pending = slices.DeleteFunc(f.pending, func(p pendingRecord) bool { return p.Header.Slot <= lastSlot })
 }
 
-// voidRecord publishes p without firing it. A recovered record is not aborted, because it can have been delivered.
-func (f *Firer) voidRecord(p *pendingRecord, reason duty.Reason) {
+// abortRecord publishes p without firing it. A recovered record is not aborted, because it can have been delivered.
+func (f *Firer) abortRecord(p *pendingRecord, reason duty.Reason) {
 	switch {
 	case p.isRecovered:
 		p.IsExpired = p.Header.Status == duty.Fired
@@ -324,7 +326,7 @@ func (f *Firer) voidRecord(p *pendingRecord, reason duty.Reason) {
 			outcomeRows = p.Rows.StripDefinitions()
 		}
 		f.setDecisionTimes(p)
-		p.Header = record.NewVoidHeader(p.Header, reason)
+		p.Header = record.NewAbortedHeader(p.Header, reason)
 		f.publishOutcome(p.Record, outcomeRows)
 	}
 }
@@ -351,7 +353,7 @@ func (f *Firer) setDecisionTimes(p *pendingRecord) {
 func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 	if f.isSlotOpen(r.Header.Slot) {
 		f.effects.Publish = append(f.effects.Publish, r)
-		if id := r.Header.ID; id.Incarnation == f.cursor.incarnation {
+		if id := r.Header.ID; id.Incarnation == f.cursor.processGeneration {
 			f.cursor.sequence = max(f.cursor.sequence, id.Sequence)
 		}
 	}

@@ -15,8 +15,8 @@ type historyState struct {
 	isLoaded bool
 	// firstSlot is the cursor's slot when the records were loaded.
 	firstSlot duty.Slot
-	// lastIncarnation is the highest one among the loaded records.
-	lastIncarnation uint64
+	// lastProcessGeneration is the highest one among the loaded records.
+	lastProcessGeneration uint64
 	// recovered holds the stored records of the cursor's slot and of later ones.
 	recovered []record.Record
 }
@@ -41,7 +41,7 @@ func (f *Firer) applyHistory(result record.Result) error {
 	for _, r := range result.History.Records {
 		header := &r.Header
 		if !miss.IsDerivedID(header.ID) {
-			f.history.lastIncarnation = max(f.history.lastIncarnation, header.ID.Incarnation)
+			f.history.lastProcessGeneration = max(f.history.lastProcessGeneration, header.ID.Incarnation)
 		}
 		if r.Rows != nil {
 			f.identities.addEntry(header.Type, newRecordEntry(&r))
@@ -56,24 +56,25 @@ func (f *Firer) applyHistory(result record.Result) error {
 	return nil
 }
 
-// getIncarnationDelay returns the time until the process can have an incarnation. That is Earliest in Unix
+// getProcessGenerationDelay returns the time until the process can have a process generation. That is Earliest in Unix
 // nanoseconds at its first event, and so below true time. After a lost history it must be above the true time of the
-// start, to exceed those that the store has lost. That takes at most 2 × MaxDrift, during which the fence bars every
+// start, to exceed those that the store has lost. That takes at most 2 × MaxDrift, during which the fence blocks every
 // duty.
-func (f *Firer) getIncarnationDelay() (delay time.Duration) {
+func (f *Firer) getProcessGenerationDelay() (delay time.Duration) {
 	for index := range f.fences {
-		if fence := &f.fences[index]; fence.IsGlobal() && !fence.IsDueOnly && f.cursor.incarnation == 0 {
+		if fence := &f.fences[index]; fence.IsGlobal() && !fence.IsDueOnly && f.cursor.processGeneration == 0 {
 			delay = max(delay, fence.DueBefore.Sub(f.now.Earliest))
 		}
 	}
 	return min(delay, f.startedAt.Add(2*f.config.MaxDrift).Sub(f.now.Counter))
 }
 
-func (f *Firer) assignIncarnation() {
-	if f.cursor.incarnation == 0 {
-		// The random part keeps incarnations distinct if a restored disk and a wrong clock repeat the same maximum.
-		f.cursor.incarnation = max(uint64(max(f.now.Earliest.UnixNano(), 0)),
-			f.history.lastIncarnation) + 1 + f.config.Random.Uint64N(1<<20)
+func (f *Firer) assignProcessGeneration() {
+	if f.cursor.processGeneration == 0 {
+		// The random part keeps process generations distinct if a restored disk and a wrong clock repeat the same
+		// maximum.
+		f.cursor.processGeneration = max(uint64(max(f.now.Earliest.UnixNano(), 0)),
+			f.history.lastProcessGeneration) + 1 + f.config.Random.Uint64N(1<<20)
 	}
 }
 

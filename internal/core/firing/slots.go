@@ -31,14 +31,14 @@ const (
 
 // slotCursor is the slot whose deadline comes next. It never moves back.
 type slotCursor struct {
-	state       cursorState
-	slot        duty.Slot
-	incarnation uint64
+	state             cursorState
+	slot              duty.Slot
+	processGeneration uint64
 	// sequence is the highest sequence number in the slot that this process has published, or assigned without a lead.
 	sequence uint32
 	// aheadIDs holds the IDs of the records that were saved ahead for the slot and for the next one.
 	aheadIDs []duty.EventID
-	// beforeAddition holds each type's duties from before the slot's last addition whose fence bars that type.
+	// beforeAddition holds each type's duties from before the slot's last addition whose fence blocks that type.
 	beforeAddition [duty.TypeCount]Duties
 	// resumeAt is bufferedEventDelay after a pause. It is zero once the cursor has caught up.
 	resumeAt clock.Instant
@@ -89,7 +89,7 @@ func (f *Firer) advanceCursor() {
 	if !f.canAdvanceCursor() || f.now.Elapsed < f.cursor.resumeAt {
 		return
 	}
-	if f.cursor.state == cursorBeforeSlot && f.getStartDelay(f.cursor.slot) <= 0 && f.getIncarnationDelay() <= 0 {
+	if f.cursor.state == cursorBeforeSlot && f.getStartDelay(f.cursor.slot) <= 0 && f.getProcessGenerationDelay() <= 0 {
 		f.openSlot()
 	}
 	isInWindow := f.getDeadlineDelay(f.cursor.slot) > 0
@@ -104,7 +104,7 @@ func (f *Firer) advanceCursor() {
 	if f.cursor.state == cursorInSlot && isInWindow {
 		f.publishRecords()
 	}
-	if f.cursor.incarnation != 0 && isInWindow {
+	if f.cursor.processGeneration != 0 && isInWindow {
 		f.reserveRecords()
 	}
 	f.prepareBatches()
@@ -116,7 +116,8 @@ func (f *Firer) getCursorDeadline() clock.Instant {
 		return cmp.Or(f.cursor.closedAt, clock.Never)
 	}
 	now := f.now.Elapsed
-	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getIncarnationDelay()), now.Add(f.getTakeoverDelay()),
+	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getProcessGenerationDelay()),
+		now.Add(f.getTakeoverDelay()),
 		now.Add(f.getDeadlineDelay(f.cursor.slot)))
 	if len(f.pending) > 0 {
 		next = next.GetNext(now, now.Add(f.getLastCommitDelay(f.cursor.slot)), f.pending[0].reservedAt.Add(voteWaitTimeout))
@@ -136,7 +137,7 @@ func (f *Firer) getCursorDeadline() clock.Instant {
 }
 
 func (f *Firer) openSlot() {
-	f.assignIncarnation()
+	f.assignProcessGeneration()
 	f.cursor.state = cursorInSlot
 	f.effects.Publish = append(f.effects.Publish, record.Record{Header: f.newHeader(duty.SlotEvent, f.cursor.slot)})
 	f.resumeRecoveredRecords()
@@ -148,7 +149,7 @@ func (f *Firer) closeSlot() {
 	if f.storage.lastError != nil {
 		reason = duty.ReasonStoreError
 	}
-	f.storage.hasMissedDeadline = f.awaitsSlowSync()
+	f.storage.hasMissedDeadline = f.waitsForSlowSync()
 	publishedCount := len(f.effects.Publish)
 	f.abortRecordsAtDeadline(reason)
 	if s := &f.storage; s.inFlight != nil && s.hasBlockedWrite && f.now.Elapsed.Sub(s.submittedAt) > duty.LateThreshold {
@@ -185,9 +186,9 @@ func (f *Firer) skipUnknownEpochs() {
 	f.cursor.slot, f.storage.outcomes.droppedUntil = endSlot, f.spec.SlotStart(endSlot)
 }
 
-// keepDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time
-// bars.
-func (f *Firer) keepDutiesBeforeAddition() {
+// retainDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time
+// blocks.
+func (f *Firer) retainDutiesBeforeAddition() {
 	if !f.spec.SlotStart(f.cursor.slot).Before(f.addFenceMargin(f.now.Accepted.Latest)) {
 		return
 	}
@@ -199,7 +200,7 @@ func (f *Firer) keepDutiesBeforeAddition() {
 }
 
 // hasUnknownDuties reports whether a duty of the cursor's slot that could have fired is unknown. A validator that is
-// added one round trip before the deadline is still unresolved then, but its fence bars its duties anyway.
+// added one round trip before the deadline is still unresolved then, but its fence blocks its duties anyway.
 func (f *Firer) hasUnknownDuties(dutyType duty.Type, duties Duties) bool {
 	before := f.cursor.beforeAddition[dutyType]
 	hasLostSet := before.Set != nil && duties.Set == nil
@@ -208,7 +209,7 @@ func (f *Firer) hasUnknownDuties(dutyType duty.Type, duties Duties) bool {
 
 // newHeader returns the header of an event of slot, with sequence number 0.
 func (f *Firer) newHeader(kind duty.EventKind, slot duty.Slot) duty.Event {
-	header := record.NewHeader(f.spec, kind, duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation})
+	header := record.NewHeader(f.spec, kind, duty.EventID{Slot: slot, Incarnation: f.cursor.processGeneration})
 	header.Deadline = f.now.GetDeadline(header.SlotEnd)
 	return header
 }

@@ -17,8 +17,8 @@ const (
 	takeoverDelay = time.Second
 	// markerRefreshInterval bounds the part of a downtime that a killed process still ran in.
 	markerRefreshInterval = takeoverDelay / 4
-	// standbyClockMargin extends the fence of a downtime over later duties of its last slot, which a standby with a fast
-	// clock can have fired. With 4.5 s, it would block a duty that is due 6 s after the start.
+	// standbyClockMargin extends the fence of a downtime over later duties of its last slot, which a standby with a
+	// fast clock can have fired. With 4.5 s, it would block a duty that is due 6 s after the start.
 	standbyClockMargin = 4 * time.Second
 
 	standbyCause = "a standby may have run while this node was stopped"
@@ -60,7 +60,7 @@ func (f *Firer) getTakeoverRemainder(fence *record.Fence, at clock.Counter) time
 	return clock.Counter(fence.Clock.Counter).Add(takeoverDelay).Sub(at)
 }
 
-// getTakeoverDelay returns the time until the process can fire and lock. The fence itself bars that period, unless a
+// getTakeoverDelay returns the time until the process can fire and lock. The fence itself blocks that period, unless a
 // step or a time source has since corrected a slow clock.
 func (f *Firer) getTakeoverDelay() time.Duration {
 	var delay time.Duration
@@ -100,7 +100,7 @@ func (f *Firer) getUncountedDowntime() time.Duration {
 	return max(f.now.Accepted.Latest.Sub(time.Unix(0, int64(former.LatestOffset)+int64(f.now.Counter))), 0)
 }
 
-// requestStandbyFence bars what a standby can have fired since the previous process stopped.
+// requestStandbyFence blocks what a standby can have fired since the previous process stopped.
 func (f *Firer) requestStandbyFence() {
 	f.marker.isContinuous = false
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
@@ -109,13 +109,13 @@ func (f *Firer) requestStandbyFence() {
 	f.requestFence(standby, f.startedAt, standbyCause)
 }
 
-// fenceMovedAttestations bars the validators that only a set which is not in use assigns to a slot of a downtime inside
-// an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B moves
-// the attestation to slot 7. That takes a standby without an epoch fence, such as one of an earlier release. The new
-// fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
+// fenceMovedAttestations blocks the validators that only a set which is not in use assigns to a slot of a downtime
+// inside an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B
+// moves the attestation to slot 7. That takes a standby without an epoch fence, such as one of an earlier release. The
+// new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
 func (f *Firer) fenceMovedAttestations() {
 	for index := range f.fences {
-		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.barsEveryRoot(standby) {
+		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.blocksEveryRoot(standby) {
 			continue
 		}
 		for _, set := range f.schedule.ListKnownSets() {
@@ -125,7 +125,7 @@ func (f *Firer) fenceMovedAttestations() {
 				continue
 			}
 			standby.checkedSets = append(standby.checkedSets, set.Duties)
-			// This fence bars whole slots, so it ends before the slot in which other duties can follow the downtime.
+			// This fence blocks whole slots, so it ends before the slot in which other duties can follow the downtime.
 			dueBefore := f.spec.SlotStart(f.spec.SlotAt(standby.DueBefore))
 			moved := record.Fence{
 				DueBefore: dueBefore, LastEpoch: set.Epoch, Indices: f.listMovedValidators(standby, set.Duties),
@@ -165,9 +165,9 @@ func (f *Firer) listMovedValidators(standby *fence, replaced *dutyset.Set) []dut
 	return moved
 }
 
-// barsMovedAttestations reports whether a fence of fenceMovedAttestations names a validator that has yet to attest by
+// blocksMovedAttestations reports whether a fence of fenceMovedAttestations names a validator that has yet to attest by
 // inUse. Such a fence has no clock, and accompanies the fence of a downtime.
-func (f *Firer) barsMovedAttestations(inUse *dutyset.Set) bool {
+func (f *Firer) blocksMovedAttestations(inUse *dutyset.Set) bool {
 	epoch := f.getEpoch()
 	if !slices.ContainsFunc(f.fences, func(standby fence) bool {
 		return standby.IsDueOnly && standby.LastEpoch == epoch
@@ -175,8 +175,8 @@ func (f *Firer) barsMovedAttestations(inUse *dutyset.Set) bool {
 		return false
 	}
 	return slices.ContainsFunc(f.fences, func(moved fence) bool {
-		isBarred := func(index duty.ValidatorIndex) bool { return moved.CoversValidator(index, duty.PublicKey{}) }
+		isBlocked := func(index duty.ValidatorIndex) bool { return moved.CoversValidator(index, duty.PublicKey{}) }
 		return moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && !moved.IsHandover && moved.LastEpoch == epoch &&
-			slices.ContainsFunc(inUse.ListValidators(f.cursor.slot, f.spec.FirstSlot(epoch+1)), isBarred)
+			slices.ContainsFunc(inUse.ListValidators(f.cursor.slot, f.spec.FirstSlot(epoch+1)), isBlocked)
 	})
 }

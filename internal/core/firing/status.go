@@ -13,9 +13,9 @@ type Status struct {
 	// OperationAge is how long the operation of the commit queue has been in flight, or zero.
 	OperationAge             time.Duration
 	HasCommitted, HasStarted bool
-	// Fences holds the fences that still bar a duty.
+	// Fences holds the fences that still block a duty.
 	Fences []FenceStatus
-	// IsSlotFenced is true if a fence bars every duty of the cursor's slot.
+	// IsSlotFenced is true if a fence blocks every duty of the cursor's slot.
 	IsSlotFenced bool
 	// PrecedesHandover is true until the first slot of validators that a handover has added.
 	PrecedesHandover bool
@@ -26,13 +26,15 @@ type Status struct {
 	Epoch       duty.Epoch
 	IsJustified bool
 	// IsLocked is true if Epoch has a lock, and IsLockConfirmed once that would exempt from the fence of a reboot.
-	// IsLockUnusable is true if it names a damaged set or another root than the one in use, and so bars attestations.
+	// IsLockUnusable is true if it names a damaged set or another root than the one in use, and so blocks attestations.
 	IsLocked, IsLockConfirmed, IsLockUnusable bool
-	// BarsMovedAttestations is true while a remaining attestation is fenced because another root put it in a downtime.
-	BarsMovedAttestations bool
+	// BlocksMovedAttestations is true while a remaining attestation is fenced because another root put it in a
+	// downtime.
+	BlocksMovedAttestations bool
 	// HasMissedDeadline is true if a slow sync has cost duties of the previous slot.
 	HasMissedDeadline bool
-	// HasRecordInFlight is true from the submission of a record as fired until its publication, while a clock is in use.
+	// HasRecordInFlight is true from the submission of a record as fired until its publication, while a clock is in
+	// use.
 	HasRecordInFlight bool
 	// IsCatchingUp is true while the cursor is over an epoch behind the clock.
 	IsCatchingUp bool
@@ -43,8 +45,8 @@ type Status struct {
 	Uptime time.Duration
 }
 
-// FenceStatus describes a fence. End is the start of the first slot in which it bars nothing, and ProposalEnd that of
-// the first in which it bars only attestations.
+// FenceStatus describes a fence. End is the start of the first slot in which it blocks nothing, and ProposalEnd that of
+// the first in which it blocks only attestations.
 type FenceStatus struct {
 	End, ProposalEnd time.Time
 	IsGlobal         bool
@@ -76,7 +78,7 @@ func (f *Firer) GetStatus() Status {
 	for index := range f.fences {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]
-		if fence.IsHandover && !f.barsEpoch(fence) { // It blocks only duties of the old node.
+		if fence.IsHandover && !f.blocksEpoch(fence) { // It blocks only duties of the old node.
 			continue
 		}
 		end := f.getFenceEnd(fence, duty.Attester)
@@ -86,7 +88,7 @@ func (f *Firer) GetStatus() Status {
 				new(fence.Fence).CoversValidator,
 			})
 		}
-		if fence.IsGlobal() && f.barsEveryType(fence, f.cursor.slot) {
+		if fence.IsGlobal() && f.blocksEveryType(fence, f.cursor.slot) {
 			status.IsSlotFenced = true
 		}
 	}
@@ -95,11 +97,11 @@ func (f *Firer) GetStatus() Status {
 		status.IsLocked, status.IsLockConfirmed = true, l.IsConfirmed && f.isDurable(l.commit)
 		status.IsLockUnusable = l.set == nil || inUse != nil && inUse.DependentRoot != l.set.DependentRoot
 	}
-	status.BarsMovedAttestations = inUse != nil && f.barsMovedAttestations(inUse)
+	status.BlocksMovedAttestations = inUse != nil && f.blocksMovedAttestations(inUse)
 	return status
 }
 
-func (f *Firer) barsEveryType(fence *fence, slot duty.Slot) bool {
+func (f *Firer) blocksEveryType(fence *fence, slot duty.Slot) bool {
 	for dutyType := range duty.TypeCount {
 		if !f.getFenceEnd(fence, dutyType).After(f.spec.SlotStart(slot)) {
 			return false

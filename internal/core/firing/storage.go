@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// writeRetryDelay separates attempts to commit reserved duties, and idleRetryDelay all other attempts after an error.
+	// writeRetryDelay separates attempts to commit reserved duties, and idleRetryDelay all other attempts after an
+	// error.
 	writeRetryDelay = 100 * time.Millisecond
 	idleRetryDelay  = 500 * time.Millisecond
 )
@@ -44,7 +45,8 @@ type storageState struct {
 	// started is the last commit that has started, durable the last that has succeeded, and requested the last that
 	// is needed even without a record or a lock.
 	started, durable, requested commitNumber
-	// lastDuration is that of the last commit without a pause, and lastSlot the cursor's slot at the last commit's start.
+	// lastDuration is that of the last commit without a pause, and lastSlot the cursor's slot at the last commit's
+	// start.
 	lastDuration time.Duration
 	lastSlot     duty.Slot
 	// pauseEndedAt is when the last pause ended, or zero.
@@ -72,9 +74,9 @@ func (s *storageState) requestCommit() commitNumber {
 
 func (f *Firer) isDurable(commit commitNumber) bool { return commit <= f.storage.durable }
 
-// awaitsSlowSync reports whether duties of the cursor's slot wait for a sync that is slow, or that has followed a slow
-// one.
-func (f *Firer) awaitsSlowSync() bool {
+// waitsForSlowSync reports whether duties of the cursor's slot wait for a sync that is slow, or that has followed a
+// slow one.
+func (f *Firer) waitsForSlowSync() bool {
 	s := &f.storage
 	if s.inFlight == nil || s.submittedAt < s.pauseEndedAt {
 		return false
@@ -103,7 +105,7 @@ func (f *Firer) getNarrowestWindow() time.Duration {
 func (f *Firer) hasUnreservedDuties() bool {
 	for dutyType := range duty.TypeCount {
 		slot := f.cursor.slot
-		if f.hasDuties(dutyType, slot) && !f.schedule.GetDuties(dutyType, slot).IsSuspended &&
+		if f.hasDuties(dutyType, slot) && !f.schedule.GetDuties(dutyType, slot).HasEvidenceConflict &&
 			f.ensureBatch(dutyType, slot).parts[notExcluded] != nil {
 			return true
 		}

@@ -27,7 +27,7 @@ type head struct {
 // ApplyHead records the slot of the upstream's head, whichever chain that is of.
 func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	h := &t.nodes[upstream].head
-	followsClosely := h.isKnown && h.slot < slot && slot < h.slot+quorum.LagLimit
+	followsClosely := h.isKnown && h.slot < slot && slot < h.slot+quorum.OutOfSyncSlots
 	if !h.isKnown || h.slot != slot {
 		*h = head{slot, now.Counter, true}
 	}
@@ -47,7 +47,7 @@ func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	if isOfThisChain && isPast(*h, t.spec, now) && !t.IsOnOtherFork(upstream, t.spec.EpochOf(slot)) {
 		t.newestForkSlot = max(t.newestForkSlot, slot)
 	}
-	if isOfThisChain && slotInUse+quorum.LagLimit <= t.newestCurrentSlot {
+	if isOfThisChain && slotInUse+quorum.OutOfSyncSlots <= t.newestCurrentSlot {
 		t.nodes[upstream].laggingUntil = t.epoch + 2
 	} else if followsClosely && isCurrent(*h, ownSpec, now) {
 		t.nodes[upstream].laggingUntil = 0 // It has caught up, as after a restart.

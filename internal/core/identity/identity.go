@@ -1,7 +1,7 @@
 // Package identity decides which chain the process follows and which spec it uses, and knows which upstreams serve it.
 //
 // Invariant: an upstream counts as having shown this chain only while its own genesis and slot parameters match the
-// spec in use. Data from any other is held or dropped.
+// spec in use. Data from any other is buffered or dropped.
 //
 // A chain is first adopted, so that requests can be sent, and then bound, after which slots are published.
 // Duties are fetched only once a recent head has proven its slot duration.
@@ -30,7 +30,7 @@ type Config struct {
 	// StoredSpec is the spec of the previous process, or nil. IsStoredSpecConfirmed is its GetReportedSpec result.
 	StoredSpec            *duty.ChainSpec
 	IsStoredSpecConfirmed bool
-	// IsStoreBound is true if a commit has named a chain, and HasStoredProposers if a set of proposers is stored.
+	// IsStoreBound is true if a commit has reported a chain, and HasStoredProposers if a set of proposers is stored.
 	IsStoreBound, HasStoredProposers bool
 	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
 	StoredHeadSlot duty.Slot
@@ -67,11 +67,12 @@ type Tracker struct {
 	// reported is the spec as the upstreams give it, and spec is that with Config.DutyOffsets. Both are nil at first,
 	// and reported stays nil while spec is that of useNamedNetwork.
 	reported, spec *duty.ChainSpec
-	// isConfirmed is true if the chain is bound, and the configuration or a majority has named its genesis.
+	// isConfirmed is true if the chain is bound, and the configuration or a majority has reported its genesis.
 	isBound, isConfirmed bool
 	// isSlotDurationProven is true once the configuration or a head of recentFit has supported the spec in use.
 	isSlotDurationProven bool
-	// hasHadProposers and newestCurrentSlot, the newest head that was current, are the evidence for the slot parameters.
+	// hasHadProposers and newestCurrentSlot, the newest head that was current, are the evidence for the slot
+	// parameters.
 	hasHadProposers   bool
 	newestCurrentSlot duty.Slot
 	// newestForkSlot is the newest head of an upstream that agreed on the forks up to that head.
@@ -154,8 +155,8 @@ func (t *Tracker) GetState(upstream int) State {
 	}
 }
 
-// IsAnotherGenesisServed reports whether an upstream has named another genesis than that of the spec in use, which must
-// not be nil.
+// IsAnotherGenesisServed reports whether an upstream has reported another genesis than that of the spec in use, which
+// must not be nil.
 func (t *Tracker) IsAnotherGenesisServed() bool {
 	return slices.ContainsFunc(t.nodes, t.hasOtherGenesis)
 }
@@ -226,9 +227,9 @@ func (t *Tracker) IsSpecCurrent(upstream int) bool {
 	return n.parameters != nil && n.specSentAt >= n.specNeededSince
 }
 
-// GetNeeds reports which parts of the upstream's identity must be requested. Those that exclude the upstream are
-// polled.
-func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needsSpec bool) {
+// GetRequiredRequests reports which parts of the upstream's identity must be requested. Those that exclude the upstream
+// are polled.
+func (t *Tracker) GetRequiredRequests(upstream int, now clock.Instant) (needsGenesis, needsSpec bool) {
 	n := &t.nodes[upstream]
 	needsGenesis, needsSpec = n.genesis.ValidatorsRoot.IsZero(), !t.IsSpecCurrent(upstream)
 	if t.GetState(upstream) == Foreign || (n.spec != nil && !t.config.permitsSpec(n.spec)) {
@@ -242,8 +243,8 @@ func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needs
 	return needsGenesis, needsSpec
 }
 
-// NextDeadline returns when the last SelectChain stops waiting for a majority or for a head.
-func (t *Tracker) NextDeadline() clock.Instant { return t.deadline }
+// GetNextDeadline returns when the last SelectChain stops waiting for a majority or for a head.
+func (t *Tracker) GetNextDeadline() clock.Instant { return t.deadline }
 
 // CheckInvariants returns an error if the spec in use is not of the required chain, or an upstream of another chain
 // counts as having shown this one.

@@ -18,10 +18,10 @@ import (
 // the fork would otherwise, while the others restart, make them count as being on another fork.
 func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) bool) {
 	t.epoch, t.possibleGloasEpoch = epoch, duty.FarFutureEpoch
-	isDisputed := t.reported != nil && slices.ContainsFunc(t.nodes, func(n node) bool {
+	hasConflict := t.reported != nil && slices.ContainsFunc(t.nodes, func(n node) bool {
 		return n.spec != nil && *n.spec != *t.reported
 	})
-	if !isDisputed {
+	if !hasConflict {
 		return
 	}
 	getLastSpec := func(upstream int) *duty.ChainSpec {
@@ -37,7 +37,7 @@ func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) 
 		return getLastSpec(upstream)
 	}
 	voted := *t.voteOnParameters(t.reported, getVote)
-	if t.takesBackForkByMinority(&voted, getVote) {
+	if t.removesForkByMinority(&voted, getVote) {
 		return
 	}
 	configured := t.voteOnParameters(t.reported, getLastSpec)
@@ -72,9 +72,9 @@ func (t *Tracker) UpdateSlotDuration(instant time.Time) {
 // spec. If it precedes that of the spec in use, either the fork has been postponed or the voters have missed it.
 func (t *Tracker) GetPossibleGloasEpoch() duty.Epoch { return t.possibleGloasEpoch }
 
-// takesBackForkByMinority reports whether voted lacks a fork that has had a block, while no majority of the configured
+// removesForkByMinority reports whether voted lacks a fork that has had a block, while no majority of the configured
 // upstreams does.
-func (t *Tracker) takesBackForkByMinority(voted *duty.ChainSpec, getVote func(upstream int) *duty.ChainSpec) bool {
+func (t *Tracker) removesForkByMinority(voted *duty.ChainSpec, getVote func(upstream int) *duty.ChainSpec) bool {
 	provenEpoch := min(t.epoch, t.reported.EpochOf(t.newestForkSlot))
 	lacksFork := func(spec *duty.ChainSpec) bool {
 		return spec != nil && countStartedForks(spec, provenEpoch) < countStartedForks(t.reported, provenEpoch)

@@ -59,8 +59,8 @@ func (c Chain) getGenesis() Chain {
 type election struct {
 	// leader is nil if no upstream serves a permitted chain.
 	leader *duty.ChainSpec
-	// genesisCount is the number of upstreams with the leader's genesis, and chainCount of those with its slot parameters
-	// too.
+	// genesisCount is the number of upstreams with the leader's genesis, and chainCount of those with its slot
+	// parameters too.
 	genesisCount, chainCount int
 	// fit is the best one of the leader's heads.
 	fit headFit
@@ -101,10 +101,10 @@ func (t *Tracker) isMajority(upstreamCount int) bool { return 2*upstreamCount > 
 func (t *Tracker) SelectChain(now *clock.Reading, hasProposers bool) (isReplaced bool) {
 	t.hasHadProposers = t.hasHadProposers || hasProposers
 	t.deadline = clock.Never
-	isDisputed := slices.ContainsFunc(t.nodes, func(n node) bool {
+	hasConflict := slices.ContainsFunc(t.nodes, func(n node) bool {
 		return n.spec != nil && t.reported != nil && NewChain(n.spec) != NewChain(t.spec)
 	})
-	if !t.isConfirmed || isDisputed {
+	if !t.isConfirmed || hasConflict {
 		isReplaced = t.followElection(t.electChain(now), now)
 	}
 	if t.spec != nil && !t.isSlotDurationProven {
@@ -151,7 +151,7 @@ func (t *Tracker) useNamedNetwork(now *clock.Reading) {
 	}
 }
 
-// selectUnboundChain follows the leader once a majority has named it or the wait for one is over. Nothing has been
+// selectUnboundChain follows the leader once a majority has reported it or the wait for one is over. Nothing has been
 // published under another chain, so a change costs nothing.
 func (t *Tracker) selectUnboundChain(e election, now *clock.Reading) (isReplaced bool) {
 	isNamed, hasMajority := NewChain(e.leader) == t.config.Required, t.isMajority(e.chainCount)

@@ -42,7 +42,7 @@ type Source struct {
 	// Set is nil if Registry has no validator that the chain knows.
 	Set      *dutyset.Set
 	Registry *dutyset.Registry
-	// Fences dates the additions to Registry and the history losses.
+	// Fences has the timestamps of the additions to Registry and the history losses.
 	Fences []record.Fence
 	// IsLookupRecent is true if the validators that a lookup has not found have no duties.
 	IsLookupRecent bool

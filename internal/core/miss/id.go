@@ -8,9 +8,9 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// firstIncarnation is above each incarnation of a process, which is a time in Unix nanoseconds. So the misses of a slot
-// follow its firings, as they do in time.
-const firstIncarnation = 0xf << 60
+// firstProcessGeneration is above each process generation of a process, which is a time in Unix nanoseconds. So the
+// misses of a slot follow its firings, as they do in time.
+const firstProcessGeneration = 0xf << 60
 
 // reasonOrder is part of the stored IDs, so a new reason is appended. The reasons of a gap come first: a subscriber
 // that has received a live miss which the store then lost does not receive the derived one too.
@@ -20,10 +20,10 @@ var reasonOrder = []duty.Reason{
 }
 
 // IsDerivedID reports whether id is a result of NewID.
-func IsDerivedID(id duty.EventID) bool { return id.Incarnation >= firstIncarnation }
+func IsDerivedID(id duty.EventID) bool { return id.Incarnation >= firstProcessGeneration }
 
 // NewID returns the ID of a miss, which isUnknown if it has no rows. IDs sort by type, then by reason. The low 40 bits
-// of the incarnation are a digest of the root.
+// of the process generation are a digest of the root.
 func NewID(header *duty.Event, isUnknown bool) duty.EventID {
 	const fnvOffset, fnvPrime = 14695981039346656037, 1099511628211
 	digest := uint64(fnvOffset)
@@ -36,8 +36,8 @@ func NewID(header *duty.Event, isUnknown bool) duty.EventID {
 	} else if !header.Voided {
 		order++
 	}
-	incarnation := firstIncarnation | order<<40 | (digest^digest>>40)&(1<<40-1)
-	return duty.EventID{Slot: header.Slot, Incarnation: incarnation, Sequence: 1}
+	processGeneration := firstProcessGeneration | order<<40 | (digest^digest>>40)&(1<<40-1)
+	return duty.EventID{Slot: header.Slot, Incarnation: processGeneration, Sequence: 1}
 }
 
 // getGapSequence returns the sequence in the IDs of a gap's misses in slot: 1, or a digest of the processes that saved

@@ -210,9 +210,9 @@ func TestGapMissOfAStandbyHasAnotherIDThanThatAfterASavedFiring(t *testing.T) {
 		misses, _ := (&GapSlot{Timing: Timing{Spec: newSpec()}, Slot: 5, Records: records}).DeriveMisses()
 		return record.SelectType(misses, duty.Attester)[0].Header.ID
 	}
-	newProposal := func(slot duty.Slot, incarnation uint64) record.Record {
+	newProposal := func(slot duty.Slot, processGeneration uint64) record.Record {
 		proposal := newRecord(duty.Proposer, slot, duty.Fired, newRows(1))
-		proposal.Header.ID = duty.EventID{Slot: slot, Incarnation: incarnation, Sequence: 1}
+		proposal.Header.ID = duty.EventID{Slot: slot, Incarnation: processGeneration, Sequence: 1}
 		return proposal
 	}
 	primaryID := getMissID(newProposal(5, 100))

@@ -19,9 +19,9 @@ type Resolver struct {
 	spec     *duty.ChainSpec
 	registry *dutyset.Registry
 	// storedSets holds the sets that were in use at the stop. They are of one branch.
-	storedSets []stored.Set
-	fences     []record.Fence
-	lookupDate stored.LookupDate
+	storedSets      []stored.Set
+	fences          []record.Fence
+	lookupTimestamp stored.LookupTimestamp
 	// pending holds the keys without a set. endEpoch is that of the process's first slot.
 	pending  []Key
 	endEpoch duty.Epoch
@@ -35,7 +35,7 @@ func NewResolver(start *stored.Start) *Resolver {
 	}
 	sets := slices.DeleteFunc(slices.Clone(start.Sets), func(set stored.Set) bool { return set.IsOrphaned })
 	return &Resolver{
-		registry: start.List.Registry, storedSets: sets, fences: start.Fences, lookupDate: start.LookupDate,
+		registry: start.List.Registry, storedSets: sets, fences: start.Fences, lookupTimestamp: start.LookupTimestamp,
 	}
 }
 
@@ -100,7 +100,7 @@ func (r *Resolver) Resolve(getVerifiedSet VerifiedSets) (sources []Source, isDon
 // isLookupRecent is true up to the epoch after the stop, because no deposit is activated sooner.
 func (r *Resolver) isLookupRecent(epoch duty.Epoch) bool {
 	isStored := slices.ContainsFunc(r.storedSets, func(set stored.Set) bool { return set.Epoch >= epoch })
-	return isStored || r.lookupDate.IsKnown && epoch <= r.lookupDate.Epoch+1
+	return isStored || r.lookupTimestamp.IsKnown && epoch <= r.lookupTimestamp.Epoch+1
 }
 
 // findCanonicalSet prefers the stored set, because one that this process has fetched lacks the removed validators.

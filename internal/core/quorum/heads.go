@@ -10,8 +10,8 @@ import (
 type HeadVoter struct {
 	// Branch holds its last heads in the order of slots. It is not empty, and a root is zero if it is unknown.
 	Branch []duty.Block
-	// IsStalled is true if it has missed a block that another upstream has imported on top of its head.
-	IsStalled bool
+	// IsLagging is true if it has missed a block that another upstream has imported on top of its head.
+	IsLagging bool
 	// IsPolled is true if it has no working event stream, so that its head can be a lease duration old.
 	IsPolled bool
 }
@@ -19,7 +19,7 @@ type HeadVoter struct {
 func (v *HeadVoter) getHead() duty.Block { return v.Branch[len(v.Branch)-1] }
 
 // ChooseHead returns the newest block that most voters have had as their head. A tie goes to the first voter that has
-// not stalled. If no block wins, the result is the first voter's head. It is zero without voters.
+// not lagging. If no block wins, the result is the first voter's head. It is zero without voters.
 func ChooseHead(voters []HeadVoter) (winner duty.Block) {
 	for index := range voters {
 		for _, block := range voters[index].Branch {
@@ -35,22 +35,22 @@ func ChooseHead(voters []HeadVoter) (winner duty.Block) {
 	return winner
 }
 
-// winsHeadVote counts the votes on a block of holder. A voter abstains if it names no block, is LagLimit slots behind,
-// or is polled and was last seen on the branch of holder.
-func winsHeadVote(voters []HeadVoter, holder *HeadVoter, block duty.Block) bool {
+// winsHeadVote counts the votes on a block of holder. A voter abstains if it names no block, is OutOfSyncSlots slots
+// behind, or is polled and was last seen on the branch of holder.
+func winsHeadVote(voters []HeadVoter, proposedBy *HeadVoter, block duty.Block) bool {
 	balance, tieVote := 0, 0
 	for index := range voters {
 		v, vote := &voters[index], -1
 		switch head := v.getHead(); {
 		case slices.Contains(v.Branch, block):
 			vote = 1
-		case head.Root.IsZero(), head.Slot+LagLimit <= block.Slot:
+		case head.Root.IsZero(), head.Slot+OutOfSyncSlots <= block.Slot:
 			vote = 0
-		case v.IsPolled && slices.Contains(holder.Branch, head):
+		case v.IsPolled && slices.Contains(proposedBy.Branch, head):
 			vote = 0
 		}
 		balance += vote
-		if tieVote == 0 && (!v.IsStalled || vote > 0) {
+		if tieVote == 0 && (!v.IsLagging || vote > 0) {
 			tieVote = vote
 		}
 	}

@@ -1,12 +1,13 @@
 // Package quorum chooses the root in use for one epoch boundary, by a pure function of the upstreams' reports, the
 // time and the previous choice.
+// A view is one upstream's state in package chainview. A winning view is a leased view that votes for the chosen root.
 //
 // Invariants:
 //
 //  1. The root in use changes only to one that a leased view holds.
-//  2. A suspended root stays suspended until a leased view wins the vote for it, or later answers refute all
-//     evidence against it. Time, flags and failures change nothing.
-//  3. An impaired view can make a root unusable, but cannot elect one against a healthy view.
+//  2. A root with an evidence conflict retains its evidence conflict until a leased view wins the vote for it, or later
+//     answers refute all evidence against it. Time, flags and failures change nothing.
+//  3. A degraded view can make a root unusable, but cannot elect one against a healthy view.
 package quorum
 
 import (
@@ -20,26 +21,27 @@ import (
 	"bifrost.internal/dutyd/internal/core/chainview"
 )
 
-// LagLimit is the number of slots by which a view must be behind another to lose its vote. No rule can do without
+// OutOfSyncSlots is the number of slots by which a view must be behind another to lose its vote. No rule can do without
 // such a limit, because empty slots beside a fork look like a frozen upstream beside a reorg.
-const LagLimit = chainview.LagLimit
+const OutOfSyncSlots = chainview.OutOfSyncSlots
 
 // State says how well the views confirm the root in use.
 type State uint8
 
-// The states of a choice. Queries are answered only in Verified. Duties fire in all of them but Suspended and Orphaned.
+// The states of a choice. Queries are answered only in Verified. Duties fire in all of them but EvidenceConflict and
+// OrphanedAncestor.
 const (
 	// Unverified means that no view confirms the root, as in an outage.
 	Unverified State = iota
-	// Awaiting means that only pending views hold the root, and that an answer is expected.
-	Awaiting
-	// Disputed means that a view has moved to another root, and that no winning view has had a block since,
-	// or that the root is contested.
-	Disputed
-	// Suspended means that evidence has contradicted the root, and that no later answer has confirmed it.
-	Suspended
-	// Orphaned means that the root descends from one that the vote has replaced.
-	Orphaned
+	// Pending means that only pending views hold the root, and that an answer is expected.
+	Pending
+	// ViewConflict means that a view has moved to another root, and that no winning view has had a block since,
+	// or that the root has a pending conflict.
+	ViewConflict
+	// EvidenceConflict means that evidence has contradicted the root, and that no later answer has confirmed it.
+	EvidenceConflict
+	// OrphanedAncestor means that the root descends from one that the vote has replaced.
+	OrphanedAncestor
 	// Verified means that leased views have won the vote for the root.
 	Verified
 )
@@ -51,27 +53,28 @@ type Choice struct {
 	Root duty.Root
 	// IsFinal is true if a winning view's head has passed the boundary.
 	IsFinal bool
-	// IsDecided is true if Root has supporters, and the answers of the awaited views cannot outvote them.
+	// IsDecided is true if Root has winning views, and the answers of the pending views cannot outvote them.
 	IsDecided bool
-	// IsContested is true if a view contradicts Root or it is an old head of a minority, and the answers of the awaited
-	// views can still replace it.
-	IsContested bool
+	// HasPendingConflict is true if a view contradicts Root or it is an old head of a minority, and the answers of the
+	// pending views can still replace it.
+	HasPendingConflict bool
 	// IsRestored is true if Root comes from the store, and no view has supported it since the start.
 	IsRestored bool
-	// DependsOnStall is true if another root would win a tie once the stalled views have caught up.
-	DependsOnStall bool
+	// DependsOnLag is true if another root would win a tie once the lagging views have caught up.
+	DependsOnLag bool
 	// Ancestor is the previous boundary's root in use when a view last confirmed Root, or zero.
 	Ancestor duty.Root
-	// PendingSince is when the state became Awaiting, Disputed or Suspended, and zero in the others.
-	PendingSince clock.Instant
-	// LeaseEnd is when the last lease of a supporter ends.
+	// WaitingSince is when the state became Pending, ViewConflict or EvidenceConflict, and zero in the others.
+	WaitingSince clock.Instant
+	// LeaseEnd is when the last lease of a winning view ends.
 	LeaseEnd clock.Instant
-	// Supporters holds the leased views that vote for Root, and Voters all that vote.
-	Supporters, Voters UpstreamSet
-	// supportedSlot is the slot of the supporters' newest head.
-	supportedSlot duty.Slot
-	// isContradicted is true if, during this suspension, a view has left Root or its ancestor, or the vote has been
-	// undecidable. Only a supporter ends such a suspension. One by rivals also ends when they are refuted.
+	// VotesFor holds the leased views that vote for Root, and Voters all that vote.
+	VotesFor, Voters UpstreamSet
+	// winnerHeadSlot is the slot of the winning views' newest head.
+	winnerHeadSlot duty.Slot
+	// isContradicted is true if, during this evidence conflict, a view has left Root or its ancestor, or the vote has
+	// been undecidable. Only a winning view ends such an evidence conflict. One by candidate roots also ends when they
+	// are refuted.
 	isContradicted bool
 }
 
@@ -96,87 +99,88 @@ type Election struct {
 	Previous       Choice
 	Now            clock.Instant
 	Slot           duty.Slot
-	// silentVoters holds the absent views that RetainAbsentVotes has given a vote, and that can have been stopped:
-	// they announce no heads.
+	// silentVoters holds the unreachable views that RetainUnreachableVotes has given a vote, and that can have been
+	// stopped: they announce no heads.
 	silentVoters UpstreamSet
 }
 
 // ChooseRoot returns the next choice.
 func (e *Election) ChooseRoot() Choice {
-	var buffer [32]ballot
-	ballots := e.castBallots(buffer[:0])
-	winner := e.selectWinner(ballots)
+	var buffer [32]vote
+	votes := e.collectVotes(buffer[:0])
+	winner := e.selectWinner(votes)
 	next := Choice{Root: winner}
 	if next.Root == e.Previous.Root {
 		next.IsFinal, next.Ancestor = e.Previous.IsFinal, e.Previous.Ancestor
 	}
-	supportedSlot, isAwaiting, isReorged := e.countSupporters(ballots, &next)
-	isMerelyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged
-	isUndecidable := e.lacksMandate(ballots, &next) || e.isChangeUndecidable(&next, isMerelyBehind) ||
-		e.replacesAbsentHealthyView(&next)
+	winnerHeadSlot, hasPendingVote, isReorged := e.countVotesFor(votes, &next)
+	isOnlyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged
+	isUndecidable := e.lacksRequiredVotes(votes, &next) || e.isChangeUndecidable(&next, isOnlyBehind) ||
+		e.replacesUnreachableHealthyView(&next)
 	switch {
-	case isUndecidable, isMerelyBehind:
+	case isUndecidable, isOnlyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
 		next = Choice{
-			State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor,
+			State: ViewConflict, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor,
 			Voters: next.Voters,
 		}
-	case e.isDisputed(ballots, &next, supportedSlot):
-		next.State = Disputed
-	case next.Supporters != 0:
+	case e.hasViewConflict(votes, &next, winnerHeadSlot):
+		next.State = ViewConflict
+	case next.VotesFor != 0:
 		next.State = Verified
-	case isAwaiting:
-		next.State = Awaiting
+	case hasPendingVote:
+		next.State = Pending
 	}
-	next.IsDecided = next.Supporters != 0 &&
-		(!isAwaiting || 2*next.Supporters.countUpstreams() > next.Voters.countUpstreams())
+	next.IsDecided = next.VotesFor != 0 &&
+		(!hasPendingVote || 2*next.VotesFor.countUpstreams() > next.Voters.countUpstreams())
 	if !next.IsDecided && (next.Root != e.Previous.Root || !e.Previous.IsFinal) {
-		next.IsFinal = false // The awaited views may yet outvote the root, also with a provisional one.
+		next.IsFinal = false // The pending views may yet outvote the root, also with a provisional one.
 	}
-	if next.Supporters != 0 && (next.Ancestor.IsZero() || e.holdsEarlierRoot(next.Supporters)) {
+	if next.VotesFor != 0 && (next.Ancestor.IsZero() || e.hasEarlierRoot(next.VotesFor)) {
 		next.Ancestor = e.Earlier.Root
-	} else if e.EarlierReports == nil && e.Previous.State == Orphaned && next.Root == e.Previous.Root {
+	} else if e.EarlierReports == nil && e.Previous.State == OrphanedAncestor && next.Root == e.Previous.Root {
 		next.Ancestor = unknownRoot // The vote that has replaced the ancestor has ended.
 	}
-	next.IsContested = e.isContested(ballots, &next, supportedSlot) || e.isOldHeadUndecided(&next)
-	next.IsRestored = e.Previous.IsRestored && next.Root == e.Previous.Root && next.Supporters == 0
-	isHeldByStalls := e.isHeldOnlyByStalledViews(&next)
-	next.DependsOnStall = isHeldByStalls || e.dependsOnStall(ballots)
+	next.HasPendingConflict = e.hasPendingConflict(votes, &next, winnerHeadSlot) || e.isOldHeadUndecided(&next)
+	next.IsRestored = e.Previous.IsRestored && next.Root == e.Previous.Root && next.VotesFor == 0
+	isOnlyOnLaggingViews := e.isReportedOnlyByLaggingViews(&next)
+	next.DependsOnLag = isOnlyOnLaggingViews || e.dependsOnLag(votes)
 	switch {
-	case e.isOrphaned(&next):
-		next.State = Orphaned
-	case e.staysSuspended(&next):
-		next.State = Suspended
-	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, e.dependsOnAmbiguousStall(ballots, winner),
-		e.isHeldOnlyByFlags(ballots, &next), e.isAbandoned(&next), e.hasLostAllHolders(&next),
-		e.mayBeInvalid(next.Root), e.dependsOnSilentVoters(ballots, winner),
-		next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
-		next.State = Suspended
-	case next.IsContested:
-		next.State = Disputed
+	case e.hasOrphanedAncestor(&next):
+		next.State = OrphanedAncestor
+	case e.retainsEvidenceConflict(&next):
+		next.State = EvidenceConflict
+	case e.hasEvidenceConflict(votes, winner, &next), isUndecidable, isOnlyOnLaggingViews, e.dependsOnAmbiguousLag(votes,
+		winner),
+		e.isReportedOnlyByFlaggedViews(votes, &next), e.isRewound(&next), e.isLeftByAllViews(&next),
+		e.mayBeInvalid(next.Root), e.dependsOnSilentVoters(votes, winner),
+		next.IsRestored && (next.HasPendingConflict || e.hasCandidate(&next)) && e.hasValidatedCandidate(next.Root):
+		next.State = EvidenceConflict
+	case next.HasPendingConflict:
+		next.State = ViewConflict
 	}
-	if next.State == Suspended {
+	if next.State == EvidenceConflict {
 		wasContradicted := e.Previous.isContradicted || e.Earlier.isContradicted
-		next.isContradicted = wasContradicted || isUndecidable || e.hasDeparture(next.Root)
+		next.isContradicted = wasContradicted || isUndecidable || e.hasViewLeftRoot(next.Root)
 	}
-	if next.State == Awaiting || next.State == Disputed || next.State == Suspended {
-		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
+	if next.State == Pending || next.State == ViewConflict || next.State == EvidenceConflict {
+		next.WaitingSince = cmp.Or(e.Previous.WaitingSince, e.Now)
 	}
 	return next
 }
 
-// isChangeUndecidable reports whether next has won against the previous root, and either can be an orphan. Supporters
-// that are stalled or replay old blocks can be on an old branch, or can have left a fork. A majority that is merely
+// isChangeUndecidable reports whether next has won against the previous root, and either can be an orphan. Winning
+// views that are lagging or replay old blocks can be on an old branch, or can have left a fork. A majority that is only
 // behind, but has not moved back, can be frozen, or in empty slots beside a fork. A block in the last slot before the
 // boundary is no ancestor of the previous root.
-func (e *Election) isChangeUndecidable(next *Choice, isMerelyBehind bool) bool {
-	return next.Root != e.Previous.Root && e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
-		if isMerelyBehind {
-			isFrozen := r.IsStalled && r.HeadSlot+LagLimit <= e.Slot
+func (e *Election) isChangeUndecidable(next *Choice, isOnlyBehind bool) bool {
+	return next.Root != e.Previous.Root && e.matchesAll(next.VotesFor, func(r *chainview.UpstreamRoot) bool {
+		if isOnlyBehind {
+			isFrozen := r.IsLagging && r.HeadSlot+OutOfSyncSlots <= e.Slot
 			return (r.HasNeverPassed || r.IsLastBlock) && !r.MayBeReplayed && !isFrozen &&
-				2*next.Supporters.countUpstreams() > len(e.Reports)
+				2*next.VotesFor.countUpstreams() > len(e.Reports)
 		}
-		return (r.MayBeReplayed && e.Previous.IsFinal) || r.IsOnStalledBranch || r.IsCatchingUp
+		return (r.MayBeReplayed && e.Previous.IsFinal) || r.IsOnLaggingBranch || r.IsCatchingUp
 	})
 }
 
@@ -190,9 +194,9 @@ func (e *Election) matchesAll(upstreams UpstreamSet, predicate func(*chainview.U
 	return true
 }
 
-// holdsEarlierRoot reports whether one of upstreams holds the previous boundary's root in use. Only such a view links a
+// hasEarlierRoot reports whether one of upstreams holds the previous boundary's root in use. Only such a view links a
 // root to another ancestor.
-func (e *Election) holdsEarlierRoot(upstreams UpstreamSet) bool {
+func (e *Election) hasEarlierRoot(upstreams UpstreamSet) bool {
 	for index := range e.EarlierReports {
 		if upstreams.Contains(index) && e.EarlierReports[index].Root == e.Earlier.Root {
 			return true
@@ -201,74 +205,75 @@ func (e *Election) holdsEarlierRoot(upstreams UpstreamSet) bool {
 	return e.EarlierReports == nil
 }
 
-func (e *Election) isOrphaned(next *Choice) bool {
+func (e *Election) hasOrphanedAncestor(next *Choice) bool {
 	return next.Ancestor == unknownRoot ||
 		(!next.Ancestor.IsZero() && !e.Earlier.Root.IsZero() && next.Ancestor != e.Earlier.Root)
 }
 
-// countSupporters sets the voters, supporters, lease and finality of next. It returns the supporters' newest head slot,
-// whether a view's answer is expected, and whether a chain_reorg has taken a supporter back before the boundary.
-func (e *Election) countSupporters(
-	ballots []ballot, next *Choice,
-) (supportedSlot duty.Slot, isAwaiting, isReorged bool) {
-	for index, b := range ballots {
+// countVotesFor sets Voters, VotesFor, LeaseEnd and IsFinal of next. It returns the winning views' newest head
+// slot, whether a view's answer is expected, and whether a chain_reorg has taken a winning view back before the
+// boundary.
+func (e *Election) countVotesFor(
+	votes []vote, next *Choice,
+) (winnerHeadSlot duty.Slot, hasPendingVote, isReorged bool) {
+	for index, b := range votes {
 		r := &e.Reports[index]
 		if b.isCounted {
 			next.Voters |= 1 << index
 		}
 		if b.isCounted && b.isLeased && b.root == next.Root {
-			next.Supporters |= 1 << index
+			next.VotesFor |= 1 << index
 			next.IsFinal, next.LeaseEnd = next.IsFinal || r.IsFinal, max(next.LeaseEnd, r.LeaseEnd)
-			supportedSlot, isReorged = max(supportedSlot, r.HeadSlot), isReorged || r.IsReorged
+			winnerHeadSlot, isReorged = max(winnerHeadSlot, r.HeadSlot), isReorged || r.IsReorged
 		}
-		isAwaiting = isAwaiting || e.isAwaited(ballots, index)
+		hasPendingVote = hasPendingVote || e.isVotePending(votes, index)
 	}
-	next.supportedSlot = supportedSlot
-	return supportedSlot, isAwaiting, isReorged
+	next.winnerHeadSlot = winnerHeadSlot
+	return winnerHeadSlot, hasPendingVote, isReorged
 }
 
 // selectWinner returns the root with the most votes. A tie goes to the earliest upstream whose root has a voter that is
-// not stalled.
-func (e *Election) selectWinner(ballots []ballot) duty.Root {
-	winner, winnerCount, isWinnerStalled := e.Previous.Root, 0, false
-	for _, b := range ballots {
-		count, isStalled := 0, true
-		for _, other := range ballots {
+// not lagging.
+func (e *Election) selectWinner(votes []vote) duty.Root {
+	winner, winnerCount, isWinnerLagging := e.Previous.Root, 0, false
+	for _, b := range votes {
+		count, isLagging := 0, true
+		for _, other := range votes {
 			if b.isCounted && other.isCounted && other.root == b.root {
 				count++
-				isStalled = isStalled && other.isStalled
+				isLagging = isLagging && other.isLagging
 			}
 		}
-		if count > winnerCount || (count == winnerCount && isWinnerStalled && !isStalled) {
-			winner, winnerCount, isWinnerStalled = b.root, count, isStalled
+		if count > winnerCount || (count == winnerCount && isWinnerLagging && !isLagging) {
+			winner, winnerCount, isWinnerLagging = b.root, count, isLagging
 		}
 	}
 	return winner
 }
 
-// dependsOnStall reports whether the winner differs between counting every stall and counting none.
-func (e *Election) dependsOnStall(ballots []ballot) bool {
-	if !slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool { return r.IsStalled }) {
+// dependsOnLag reports whether the winner differs between counting every lag and counting none.
+func (e *Election) dependsOnLag(votes []vote) bool {
+	if !slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool { return r.IsLagging }) {
 		return false
 	}
-	var withStalls, withoutStalls [32]ballot
-	for index, b := range ballots {
-		withStalls[index], withoutStalls[index] = b, b
-		withStalls[index].isStalled, withoutStalls[index].isStalled = e.Reports[index].IsStalled, false
+	var withLag, withoutLag [32]vote
+	for index, b := range votes {
+		withLag[index], withoutLag[index] = b, b
+		withLag[index].isLagging, withoutLag[index].isLagging = e.Reports[index].IsLagging, false
 	}
-	return e.selectWinner(withStalls[:len(ballots)]) != e.selectWinner(withoutStalls[:len(ballots)])
+	return e.selectWinner(withLag[:len(votes)]) != e.selectWinner(withoutLag[:len(votes)])
 }
 
-// isDisputed reports whether a view has left the winning root, and no supporter has had a block since. Until then
-// the supporters may only be slower to follow a reorg. A provisional root behind their head is merely an old one.
-func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
-	for index, b := range ballots {
+// hasViewConflict reports whether a view has left the winning root, and no winning view has had a block since. Until
+// then the winning views may only be slower to follow a reorg. A provisional root behind their head is only an old one.
+func (e *Election) hasViewConflict(votes []vote, next *Choice, winnerHeadSlot duty.Slot) bool {
+	for index, b := range votes {
 		r := &e.Reports[index]
-		isPresent := b.rank != rankAbsent || (e.Earlier.State == Disputed && e.holdsReplacedAncestor(index))
-		hasRival := !getRivalRoot(r, next).IsZero() && !r.Rival.IsProvisional && !r.Rival.MayBeOldHead &&
-			2*next.Supporters.countUpstreams() <= len(ballots)
-		if isPresent && ((isDissenting(r, next, supportedSlot) && supportedSlot <= r.AdoptedSlot) ||
-			(hasRival && supportedSlot <= r.Rival.Slot)) {
+		isReachable := b.rank != rankUnreachable || (e.Earlier.State == ViewConflict && e.hasReplacedAncestor(index))
+		hasCandidate := !getCandidateRoot(r, next).IsZero() && !r.Candidate.IsProvisional && !r.Candidate.MayBeOldHead &&
+			2*next.VotesFor.countUpstreams() <= len(votes)
+		if isReachable && ((hasLeftWinningRoot(r, next, winnerHeadSlot) && winnerHeadSlot <= r.AdoptedSlot) ||
+			(hasCandidate && winnerHeadSlot <= r.Candidate.Slot)) {
 			return true
 		}
 	}
@@ -276,21 +281,22 @@ func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty
 }
 
 // isOldHeadUndecided reports whether the root of next is an old head of a minority, and another upstream's first root
-// is awaited. After a start, nothing has shown whether the slots since that head were empty.
+// is pending. After a start, nothing has shown whether the slots since that head were empty.
 func (e *Election) isOldHeadUndecided(next *Choice) bool {
-	isOldHead := e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
+	isOldHead := e.matchesAll(next.VotesFor, func(r *chainview.UpstreamRoot) bool {
 		return !r.IsFinal && r.HeadSlot+1 < e.Slot && !r.IsLastBlock
 	})
-	return next.Supporters != 0 && !next.IsFinal && 2*next.Supporters.countUpstreams() <= len(e.Reports) && isOldHead &&
+	return next.VotesFor != 0 && !next.IsFinal && 2*next.VotesFor.countUpstreams() <= len(e.Reports) && isOldHead &&
 		slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-			return r.LeaseState == chainview.Awaited && r.IsFirstRootAwaited
+			return r.LeaseState == chainview.Pending && r.IsFirstRootPending
 		})
 }
 
-// isDissenting reports whether r has left the root of next, whose supporters' newest head is in supportedSlot.
-func isDissenting(r *chainview.UpstreamRoot, next *Choice, supportedSlot duty.Slot) bool {
-	hasLeft := !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
-	return hasLeft && (!mayPrecede(r, next.Root) || r.HeadSlot >= supportedSlot)
+// hasLeftWinningRoot reports whether r has left the root of next, whose winning views' newest head is in
+// winnerHeadSlot.
+func hasLeftWinningRoot(r *chainview.UpstreamRoot, next *Choice, winnerHeadSlot duty.Slot) bool {
+	hasLeft := !r.Root.IsZero() && (r.Root != next.Root || r.IsOrphaned)
+	return hasLeft && (!mayPrecede(r, next.Root) || r.HeadSlot >= winnerHeadSlot)
 }
 
 // mayPrecede reports whether the root of r can be an ancestor of another root of its boundary: it is provisional, slots
@@ -314,15 +320,15 @@ func (e *Election) CheckInvariants(next *Choice) error {
 	return nil
 }
 
-// Suspend follows ChooseRoot if the root is unusable for a reason that the reports do not show.
-func (e *Election) Suspend(next *Choice) {
-	if next.State != Orphaned {
-		next.State = Suspended
-		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
+// MarkEvidenceConflict follows ChooseRoot if the root is unusable for a reason that the reports do not show.
+func (e *Election) MarkEvidenceConflict(next *Choice) {
+	if next.State != OrphanedAncestor {
+		next.State = EvidenceConflict
+		next.WaitingSince = cmp.Or(e.Previous.WaitingSince, e.Now)
 	}
 }
 
 // CanFire reports whether duties that depend on root fire.
 func (c *Choice) CanFire(root duty.Root) bool {
-	return root == c.Root && !root.IsZero() && c.State != Orphaned
+	return root == c.Root && !root.IsZero() && c.State != OrphanedAncestor
 }

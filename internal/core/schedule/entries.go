@@ -89,7 +89,8 @@ func (s *Schedule) getLeaseEnd(duties *epochDuties) clock.Instant {
 	}
 	choice, limit := s.chain.GetChoice(boundary), clock.Never
 	if choice == nil {
-		// The vote has ended. Unless an event or a branch check links the set to the next root, only its last lease remains.
+		// The vote has ended. Unless an event or a branch check links the set to the next root, only its last lease
+		// remains.
 		choice = s.chain.GetChoice(boundary + 1)
 		if choice == nil || (choice.Root != duties.activeSet.descendant && choice.Root != duties.lastNextRoot) {
 			return 0
@@ -104,13 +105,13 @@ func (s *Schedule) getLeaseEnd(duties *epochDuties) clock.Instant {
 }
 
 // AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch. A set under a
-// suspended root is stored as orphaned, so that a restart uses it only if a new vote elects that root.
+// root with an evidence conflict is stored as orphaned, so that a restart uses it only if a new vote elects that root.
 func (s *Schedule) AppendStoredSets(sets []stored.Set) []stored.Set {
 	for _, duties := range s.duties {
 		for _, k := range duties.sets {
 			if duties.epoch >= s.epoch && !k.isUnkeyed {
 				isInUse := k == duties.activeSet &&
-					(duties.IsRootless || s.chain.GetChoice(duties.Boundary).State != quorum.Suspended)
+					(duties.IsRootless || s.chain.GetChoice(duties.Boundary).State != quorum.EvidenceConflict)
 				isFinal := isInUse && s.isSetFinal(duties)
 				sets = append(sets, stored.Set{
 					Endpoint: duties.endpoint, Epoch: duties.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: !isInUse,

@@ -90,7 +90,7 @@ func (s *Schedule) AppendFetches(
 func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 	registry, previous := s.getRequestRegistry(), s.findReusableDuties(duties)
 	switch {
-	case s.validators.anticipated != nil && (duties.sets != nil || duties.epoch > s.epoch):
+	case s.validators.speculative != nil && (duties.sets != nil || duties.epoch > s.epoch):
 		return false
 	case duties.epoch < s.epoch || len(registry.GetIndices()) == 0 || s.sharesEarlierVote(duties):
 		return false
@@ -176,7 +176,7 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	return fetch
 }
 
-// hasCheckedKeys reports whether an attester response has named the public keys of registry. The first set of its
+// hasCheckedKeys reports whether an attester response has reported the public keys of registry. The first set of its
 // validators cannot be from the committees, so any set shows that.
 func (s *Schedule) hasCheckedKeys(registry *dutyset.Registry) bool {
 	hasSameMembers := func(k *keyedSet) bool { return k.HasMembersOf(registry) }

@@ -16,8 +16,8 @@ type lookupRenewal struct {
 	base *dutyset.Registry
 	// minoritySources holds the upstreams that have answered a lookup, and have not been part of a majority since.
 	minoritySources quorum.UpstreamSet
-	// mismatchSources holds the upstreams whose rows have contradicted the registry's public keys since the last renewal,
-	// and answered those that have answered a renewal. Both are of the current epoch.
+	// mismatchSources holds the upstreams whose rows have contradicted the registry's public keys since the last
+	// renewal, and answered those that have answered a renewal. Both are of the current epoch.
 	mismatchSources, answered quorum.UpstreamSet
 }
 
@@ -31,22 +31,23 @@ func (s *Schedule) RecordLookupSource(upstream int) {
 	s.validators.renewal.minoritySources |= 1 << upstream
 }
 
-// ReviewSources requests again what the outvoted upstreams have answered, and renews the lookup if they may have
-// answered it, or if supporters contradict it. supporters confirm the root of the current epoch's attestations.
-func (s *Schedule) ReviewSources(now clock.Instant, supporters, outvoted quorum.UpstreamSet) {
-	s.withdrawSyncVotes(outvoted, now)
+// RefetchFromOutvoted requests again what the outvoted upstreams have answered, and renews the lookup if they may have
+// answered it, or if the upstreams in votesFor contradict it. These confirm the root of the current epoch's
+// attestations.
+func (s *Schedule) RefetchFromOutvoted(now clock.Instant, votesFor, outvoted quorum.UpstreamSet) {
+	s.removeSyncVotes(outvoted, now)
 	v, r := &s.validators, &s.validators.renewal
-	if 2*bits.OnesCount32(uint32(supporters)) > s.upstreamCount {
-		r.minoritySources &^= supporters
+	if 2*bits.OnesCount32(uint32(votesFor)) > s.upstreamCount {
+		r.minoritySources &^= votesFor
 	}
 	if r.minoritySources&outvoted != 0 {
 		r.minoritySources, r.answered, v.hasLookup = 0, 0, false
 		s.startRenewal(now)
 	}
 	// A later upstream's mismatch counts only if the earlier ones do not win the vote against it.
-	dissenters := r.mismatchSources & supporters
-	if dissenters != 0 && (dissenters == supporters || isDecisive(dissenters, s.upstreamCount)) &&
-		supporters&^r.answered != 0 {
+	votesAgainst := r.mismatchSources & votesFor
+	if votesAgainst != 0 && (votesAgainst == votesFor || isDecisive(votesAgainst, s.upstreamCount)) &&
+		votesFor&^r.answered != 0 {
 		s.startRenewal(now)
 	}
 }

@@ -72,7 +72,8 @@ type epochDuties struct {
 	// missingSince is when the entry was first seen without a set in use, and with a confirmed validator to request
 	// it for. It is zero while a set is in use.
 	missingSince clock.Instant
-	// lastLeaseEnd is that of activeSet in the last vote on its boundary, and lastNextRoot the next boundary's root then.
+	// lastLeaseEnd is that of activeSet in the last vote on its boundary, and lastNextRoot the next boundary's root
+	// then.
 	lastLeaseEnd clock.Instant
 	lastNextRoot duty.Root
 }
@@ -80,7 +81,7 @@ type epochDuties struct {
 // keyedSet is a set with the roots under which it is valid.
 type keyedSet struct {
 	*dutyset.Set
-	// isUnkeyed is true while DependentRoot is what the v1 proposer endpoint has named, a later block of the branch.
+	// isUnkeyed is true while DependentRoot is what the v1 proposer endpoint has reported, a later block of the branch.
 	isUnkeyed bool
 	// descendant is zero, or the next boundary's root on the set's branch. It stands in for a vote on DependentRoot
 	// that has ended.
@@ -144,12 +145,12 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 	added := &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < epoch}
 	s.keySet(duties, added)
 	s.RecheckValidators(set.ListOmitted(registry))
-	s.addRecheck(set.ListDoubted(), false)
+	s.addRecheck(set.ListUnconfirmed(), false)
 	index := slices.IndexFunc(duties.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot })
 	if index >= 0 {
 		// An equal set would only make the firing path prepare its batches again.
-		held := duties.sets[index]
-		if held == duties.activeSet && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
+		existing := duties.sets[index]
+		if existing == duties.activeSet && len(existing.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
 			return
 		}
 		duties.sets = slices.Delete(duties.sets, index, index+1)
@@ -177,7 +178,7 @@ func (s *Schedule) keySet(duties *epochDuties, k *keyedSet) {
 
 // ApplyRootsInUse applies the roots in use to each entry.
 func (s *Schedule) ApplyRootsInUse(now clock.Instant) {
-	s.endAnticipation()
+	s.endSpeculation()
 	for _, duties := range s.duties {
 		s.reuseSyncSet(duties)
 		for _, k := range duties.sets {

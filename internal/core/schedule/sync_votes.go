@@ -22,8 +22,8 @@ type syncVotes struct {
 	sets []*dutyset.Set
 	// votedAt is the time of the last vote. It is zero once the winner is in use.
 	votedAt clock.Instant
-	// isConfirmed is true if the upstreams that have not voted for the committee in use can neither outvote nor complete
-	// it.
+	// isConfirmed is true if the upstreams that have not voted for the committee in use can neither outvote nor
+	// complete it.
 	isConfirmed bool
 }
 
@@ -42,7 +42,7 @@ func isDecisive(voters quorum.UpstreamSet, upstreamCount int) bool {
 
 // findWinner returns the committee of most upstreams, or in a tie the earliest one with rows, with those upstreams.
 // Only the responses that cover most validators of registry count.
-func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set, supporters quorum.UpstreamSet) {
+func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set, votesFor quorum.UpstreamSet) {
 	minUncoveredCount := math.MaxInt
 	for _, set := range v.sets {
 		if set != nil {
@@ -59,12 +59,12 @@ func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set,
 				agreeing |= 1 << upstream
 			}
 		}
-		lead := bits.OnesCount32(uint32(agreeing)) - bits.OnesCount32(uint32(supporters))
+		lead := bits.OnesCount32(uint32(agreeing)) - bits.OnesCount32(uint32(votesFor))
 		if lead > 0 || (lead == 0 && winner != nil && winner.GetDutyCount() == 0) {
-			winner, supporters = set, agreeing
+			winner, votesFor = set, agreeing
 		}
 	}
-	return winner, supporters
+	return winner, votesFor
 }
 
 // completeWinner returns the first committee of winners that cannot lack an exited member, or else winner.
@@ -130,9 +130,9 @@ func (s *Schedule) isSyncVoteOfAll(epoch duty.Epoch, set *dutyset.Set) bool {
 func (s *Schedule) isSyncCommitteeInUse(epoch duty.Epoch, set *dutyset.Set) bool {
 	periodLength := duty.Epoch(s.spec.EpochsPerSyncCommitteePeriod)
 	return slices.ContainsFunc(s.duties, func(duties *epochDuties) bool {
-		held := duties.activeSet
-		isOfPeriod := duties.syncVotes != nil && held != nil && duties.epoch/periodLength == epoch/periodLength
-		return isOfPeriod && held.CoversRegistry(s.validators.registry) && held.HasSameSyncCommittee(set)
+		existing := duties.activeSet
+		isOfPeriod := duties.syncVotes != nil && existing != nil && duties.epoch/periodLength == epoch/periodLength
+		return isOfPeriod && existing.CoversRegistry(s.validators.registry) && existing.HasSameSyncCommittee(set)
 	})
 }
 
@@ -145,16 +145,16 @@ func (s *Schedule) RestoreSyncSet(epoch duty.Epoch, set *dutyset.Set, isConfirme
 }
 
 // ElectSyncCommittees adds the winner of each vote that has a new response, once no expected response can change it.
-// One is expected from each of awaited, whose roots are unknown, and for chainview.AnswerTimeout from each of
-// supporters. It returns when that timeout next ends.
+// One is expected from each of pending, whose roots are unknown, and for chainview.AnswerTimeout from each of
+// winning views. It returns when that timeout next ends.
 func (s *Schedule) ElectSyncCommittees(
-	now clock.Instant, supporters, awaited quorum.UpstreamSet,
+	now clock.Instant, votesFor, pending quorum.UpstreamSet,
 ) (nextDeadline clock.Instant) {
 	nextDeadline = clock.Never
 	for _, duties := range s.duties {
 		v, registry := duties.syncVotes, s.validators.registry
-		held := duties.activeSet
-		if v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch && held != nil && !held.CoversRegistry(registry) &&
+		existing := duties.activeSet
+		if v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch && existing != nil && !existing.CoversRegistry(registry) &&
 			v.listVoters(registry) != 0 {
 			v.votedAt = now // An earlier vote covers the list again, so its upstream is not asked.
 		}
@@ -163,9 +163,9 @@ func (s *Schedule) ElectSyncCommittees(
 		}
 		winner, winners := v.findWinner(registry)
 		isConfirmed, expected, timeoutAt := isDecisive(winners,
-			s.upstreamCount), awaited, v.votedAt.Add(chainview.AnswerTimeout)
+			s.upstreamCount), pending, v.votedAt.Add(chainview.AnswerTimeout)
 		if now < timeoutAt {
-			expected |= supporters
+			expected |= votesFor
 		}
 		isVoteOfAll := s.isSyncVoteOfAll(duties.epoch, winner)
 		if isVoteOfAll && winner != nil && winner.GetDutyCount() == 0 {
@@ -193,11 +193,12 @@ func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
 		if duties.syncVotes != v || duties.epoch < s.epoch {
 			continue
 		}
-		if held := duties.activeSet; held != nil && len(held.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
-			isMoreComplete := s.mayLackExitedMember(winner) && !s.mayLackExitedMember(held.Set) &&
-				held.AgreesOnSyncCommittee(winner)
-			if (!held.HasSameSyncCommittee(winner) && !isMoreComplete) ||
-				(s.mayLackExitedMember(held.Set) && !s.mayLackExitedMember(winner)) {
+		existing := duties.activeSet
+		if existing != nil && len(existing.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
+			isMoreComplete := s.mayLackExitedMember(winner) && !s.mayLackExitedMember(existing.Set) &&
+				existing.AgreesOnSyncCommittee(winner)
+			if (!existing.HasSameSyncCommittee(winner) && !isMoreComplete) ||
+				(s.mayLackExitedMember(existing.Set) && !s.mayLackExitedMember(winner)) {
 				duties.sets = nil
 			}
 		}
@@ -205,8 +206,8 @@ func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
 	}
 }
 
-// withdrawSyncVotes removes the votes of upstreams, and has the others counted again.
-func (s *Schedule) withdrawSyncVotes(upstreams quorum.UpstreamSet, now clock.Instant) {
+// removeSyncVotes removes the votes of upstreams, and has the others counted again.
+func (s *Schedule) removeSyncVotes(upstreams quorum.UpstreamSet, now clock.Instant) {
 	for _, duties := range s.duties {
 		v := duties.syncVotes
 		for upstream := 0; v != nil && upstream < len(v.sets); upstream++ {
@@ -217,9 +218,9 @@ func (s *Schedule) withdrawSyncVotes(upstreams quorum.UpstreamSet, now clock.Ins
 	}
 }
 
-// ForgetSyncVoters makes the voters of each confirmed committee unknown, because upstream can have been repaired or
+// RemoveSyncVoters makes the voters of each confirmed committee unknown, because upstream can have been repaired or
 // replaced. On an unconfirmed one that is in use, upstream votes again.
-func (s *Schedule) ForgetSyncVoters(upstream int) {
+func (s *Schedule) RemoveSyncVoters(upstream int) {
 	for _, duties := range s.duties {
 		if v := duties.syncVotes; v != nil && !v.isOpen() {
 			v.sets = nil
@@ -241,7 +242,7 @@ func (s *Schedule) ReopenSyncVotes() {
 
 // RepeatSyncVotes has upstream vote again on each committee, because a reorg may have changed its answer.
 func (s *Schedule) RepeatSyncVotes(upstream int, now clock.Instant) {
-	s.withdrawSyncVotes(1<<upstream, now)
+	s.removeSyncVotes(1<<upstream, now)
 	s.ReopenSyncVotes()
 }
 

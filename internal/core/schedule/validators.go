@@ -15,7 +15,7 @@ import (
 const lookupValidityEpochs = 3
 
 // validatorState is the validator list and its lookups. A confirmed validator is looked up again only if an attester
-// response casts doubt on its lifetime, as the omission after an exit does, or in a renewal.
+// response leaves its lifetime unconfirmed, as the omission after an exit does, or in a renewal.
 type validatorState struct {
 	registry   *dutyset.Registry
 	replacedAt clock.Instant
@@ -30,30 +30,30 @@ type validatorState struct {
 	// applied since.
 	isLookupRestarted bool
 	renewal           lookupRenewal
-	// anticipated is the argument of AnticipateLookup while registry has no confirmed validator. hasAnticipated stays true
-	// until it has one.
-	anticipated    *dutyset.Registry
-	hasAnticipated bool
+	// speculative is the argument of SetSpeculativeLookup while registry has no confirmed validator. hasSpeculativeSets
+	// stays true until it has one.
+	speculative        *dutyset.Registry
+	hasSpeculativeSets bool
 }
 
 // GetRegistry returns the validator list with its lookup results.
 func (s *Schedule) GetRegistry() *dutyset.Registry { return s.validators.registry }
 
-// GetLookupDate returns the date to store. It is unknown if no validator is unconfirmed, or if the upstreams that have
-// answered can be outvoted, because the next process would not know them.
-func (s *Schedule) GetLookupDate() stored.LookupDate {
+// GetLookupTimestamp returns the timestamp to store. It is unknown if no validator is unconfirmed, or if the upstreams
+// that have answered can be outvoted, because the next process would not know them.
+func (s *Schedule) GetLookupTimestamp() stored.LookupTimestamp {
 	v := &s.validators
-	isDisputable := v.renewal.minoritySources != 0 && !isDecisive(v.renewal.minoritySources, s.upstreamCount)
-	if !v.hasLookup || isDisputable || v.registry.GetValidatorCount() == len(v.registry.GetIndices()) {
-		return stored.LookupDate{}
+	canBeOutvoted := v.renewal.minoritySources != 0 && !isDecisive(v.renewal.minoritySources, s.upstreamCount)
+	if !v.hasLookup || canBeOutvoted || v.registry.GetValidatorCount() == len(v.registry.GetIndices()) {
+		return stored.LookupTimestamp{}
 	}
-	return stored.LookupDate{IsKnown: true, Epoch: v.lookupEpoch, SourceEpoch: v.sourceEpoch}
+	return stored.LookupTimestamp{IsKnown: true, Epoch: v.lookupEpoch, SourceEpoch: v.sourceEpoch}
 }
 
-// RestoreLookupDate installs the date of the stored lookup results. The lookup is still repeated at once.
-func (s *Schedule) RestoreLookupDate(date stored.LookupDate) {
+// RestoreLookupTimestamp installs the timestamp of the stored lookup results. The lookup is still repeated at once.
+func (s *Schedule) RestoreLookupTimestamp(timestamp stored.LookupTimestamp) {
 	v := &s.validators
-	v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.isRestored = date.Epoch, date.SourceEpoch, date.IsKnown, date.IsKnown
+	v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.isRestored = timestamp.Epoch, timestamp.SourceEpoch, timestamp.IsKnown, timestamp.IsKnown
 }
 
 // ReplaceRegistry installs a new validator list. A lookup in flight goes on if the list is the same. So does one of
@@ -84,8 +84,8 @@ func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Regist
 }
 
 // ApplyOvertakingLookup is ApplyLookup for the response of another upstream than the preferred one, or of one with a
-// backend that is behind. Its rows count, but its omissions prove nothing: earlier ones keep their date, and after a
-// new one the lookup is repeated at once.
+// backend that is behind. Its rows count, but its omissions prove nothing: earlier ones keep their timestamp, and after
+// a new one the lookup is repeated at once.
 func (s *Schedule) ApplyOvertakingLookup(
 	request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant,
 ) {
@@ -97,8 +97,8 @@ func (s *Schedule) ApplyOvertakingLookup(
 	}
 }
 
-// ApplyLookupRows installs the rows of a result that omits a validator. Earlier omissions keep their date, and a new
-// one has none.
+// ApplyLookupRows installs the rows of a result that omits a validator. Earlier omissions keep their timestamp, and a
+// new one has none.
 func (s *Schedule) ApplyLookupRows(request *exchange.Request, result *dutyset.Registry) {
 	v := &s.validators
 	s.ApplyOvertakingLookup(request, result, v.lookupEpoch, v.sourceEpoch, v.replacedAt)

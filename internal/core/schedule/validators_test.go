@@ -27,7 +27,7 @@ func TestStoredLookupWithoutAnActivationEpochIsRepeatedAtTheStart(t *testing.T) 
 	}
 }
 
-func TestOvertakingLookupCastsDoubtOnlyOnNewOmissions(t *testing.T) {
+func TestOvertakingLookupLeavesOnlyNewOmissionsUnconfirmed(t *testing.T) {
 	newRow := func(index duty.ValidatorIndex) dutyset.LookupRow {
 		return dutyset.LookupRow{Index: index, PublicKey: duty.PublicKey{byte(index)}, ExitEpoch: duty.FarFutureEpoch}
 	}

@@ -20,25 +20,25 @@ type State struct {
 	Sets     []Set
 	// List is written if it differs from the last one. It is the store's list only once a commit names it.
 	List List
-	// LookupDate is loaded only with the List that it was saved with.
-	LookupDate      LookupDate
-	StalledBranches []StalledBranch
+	// LookupTimestamp is loaded only with the List that it was saved with.
+	LookupTimestamp LookupTimestamp
+	LaggingBranches []LaggingBranch
 	// HasRefutedClaim is true if an upstream has named an incorrect dependent root, and no correct one since.
 	HasRefutedClaim bool
 	// MaxDrift dates the derived misses for a reader of the store. It is not loaded.
 	MaxDrift time.Duration
 }
 
-// StalledBranch is a root that the vote has replaced, or that a stalled upstream has held.
-type StalledBranch struct {
+// LaggingBranch is a root that the vote has replaced, or that a stalled upstream has held.
+type LaggingBranch struct {
 	Boundary duty.Epoch `json:"boundary"`
 	Root     duty.Root  `json:"root"`
 	// Slot is the lowest head slot with which an upstream is not behind on the branch.
 	Slot duty.Slot `json:"slot"`
 }
 
-// LookupDate tells how long the validators that the last lookup did not find certainly have no duties.
-type LookupDate struct {
+// LookupTimestamp tells how long the validators that the last lookup did not find certainly have no duties.
+type LookupTimestamp struct {
 	IsKnown bool
 	// Epoch is that of the lookup, and SourceEpoch that of its upstream's head.
 	Epoch, SourceEpoch duty.Epoch

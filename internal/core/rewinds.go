@@ -7,29 +7,29 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// addDepartureNeeds checks, for each root without a supporter, why the upstreams' heads have moved back.
-func (m *Machine) addDepartureNeeds() {
+// addRewindTasks checks, for each root without a winning view, why the upstreams' heads have moved back.
+func (m *Machine) addRewindTasks() {
 	for index := range m.votes {
 		v := &m.votes[index]
 		for upstream := 0; upstream < len(m.upstreams) &&
-			(v.choice.Supporters == 0 || v.choice.State == quorum.Suspended); upstream++ {
-			requests := m.views.UpdateDepartureCheck(upstream, v.boundary, m.getFinalRoot(v.boundary))
+			(v.choice.VotesFor == 0 || v.choice.State == quorum.EvidenceConflict); upstream++ {
+			requests := m.views.UpdateRewindCheck(upstream, v.boundary, m.getFinalRoot(v.boundary))
 			m.requestHeader(upstream, requests.Ancestor)
 			if !requests.Block.IsZero() {
 				request := exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: requests.Block}
-				m.addNeed(newUpstreamNeed(upstream, request, 0, 0, true))
+				m.addTask(newUpstreamTask(upstream, request, 0, 0, true))
 			}
 			for repetition := range clock.Instant(requests.HeadCount) { // Each repetition has its own scope.
 				request := exchange.Request{Kind: exchange.FetchHead}
-				m.addNeed(newUpstreamNeed(upstream, request, requests.Since+repetition, 0, true))
+				m.addTask(newUpstreamTask(upstream, request, requests.Since+repetition, 0, true))
 			}
 		}
 	}
 }
 
-// applyDepartureResponse applies any response to a request for a header by root. Failures other than a refusal are
+// applyRewindResponse applies any response to a request for a header by root. Failures other than a refusal are
 // retried.
-func (m *Machine) applyDepartureResponse(attempt *dispatch.Attempt, response *exchange.Response) {
+func (m *Machine) applyRewindResponse(attempt *dispatch.Attempt, response *exchange.Response) {
 	if m.views != nil && (response.Err == nil || response.IsUnsupported()) {
 		m.views.ApplyHeaderByRoot(attempt.Upstream, attempt.BlockRoot, response.Err == nil)
 	}

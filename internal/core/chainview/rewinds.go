@@ -15,28 +15,28 @@ import (
 //  2. A load balancer has a backend that is behind. Repeated headers then show another head too.
 //  3. The event of a reorg is lost.
 //
-// A departure check requests the header of the block that was left, and then its ancestors down to the head's slot and
+// A rewind check requests the header of the block that was left, and then its ancestors down to the head's slot and
 // minAgreeingCount headers of the head. If the node has the block and its head is an ancestor, either of 1 and 3 fits,
 // so neither root is used until getStableTime. A node that has restarted has imported its own blocks again by then.
 
-type departureState uint8
+type rewindState uint8
 
 const (
-	departureUnchecked departureState = iota
-	// departureRefused means that the node lacks the block or refuses the route. The header of its head decides that.
-	departureRefused
-	// departureUntestable means that the node refuses the route.
-	departureUntestable
-	// departureInconclusive means that the node has shown different heads.
-	departureInconclusive
-	departureByRestart
-	// departureSuspected means that the node has the block.
-	departureSuspected
-	departureByReorg
+	rewindUnchecked rewindState = iota
+	// rewindRefused means that the node lacks the block or refuses the route. The header of its head decides that.
+	rewindRefused
+	// rewindUntestable means that the node refuses the route.
+	rewindUntestable
+	// rewindInconclusive means that the node has shown different heads.
+	rewindInconclusive
+	rewindByRestart
+	// rewindUnconfirmed means that the node has the block.
+	rewindUnconfirmed
+	rewindByReorg
 )
 
-type departureCheck struct {
-	state departureState
+type rewindCheck struct {
+	state rewindState
 	// block is the block that the node has left.
 	block duty.Root
 	// headerCount is the number of headers since sampledSince. All have shown the view's head.
@@ -44,8 +44,8 @@ type departureCheck struct {
 	sampledSince clock.Instant
 }
 
-// DepartureRequests holds the next requests of a departure check.
-type DepartureRequests struct {
+// RewindRequests holds the next requests of a rewind check.
+type RewindRequests struct {
 	// Block is the block whose header is needed, or zero.
 	Block duty.Root
 	// Ancestor is the next header that is needed to compare the two branches, or zero. Any upstream can serve it.
@@ -59,9 +59,9 @@ type DepartureRequests struct {
 // does.
 func (v *view) getHeadBlock(e *evidence) duty.Root { return cmp.Or(v.head.Block, e.servedRoot) }
 
-// findDepartedBlock returns the view's highest head if its head is below that. After a start it returns finalRoot,
+// findRewoundBlock returns the view's highest head if its head is below that. After a start it returns finalRoot,
 // the root in use of boundary, if the head precedes that boundary. Otherwise it returns zero.
-func (s *Views) findDepartedBlock(v *view, boundary duty.Epoch, finalRoot duty.Root) duty.Root {
+func (s *Views) findRewoundBlock(v *view, boundary duty.Epoch, finalRoot duty.Root) duty.Root {
 	switch head := v.getHeadBlock(v.findEvidence(boundary)); {
 	case v.headObservedAt == 0, head.IsZero():
 		return duty.Root{}
@@ -74,29 +74,29 @@ func (s *Views) findDepartedBlock(v *view, boundary duty.Epoch, finalRoot duty.R
 	}
 }
 
-// UpdateDepartureCheck starts or continues the upstream's check for a boundary whose root in use has no supporter.
+// UpdateRewindCheck starts or continues the upstream's check for a boundary whose root in use has no winning view.
 // finalRoot is that root if it is final, or else zero.
-func (s *Views) UpdateDepartureCheck(upstream int, boundary duty.Epoch, finalRoot duty.Root) DepartureRequests {
+func (s *Views) UpdateRewindCheck(upstream int, boundary duty.Epoch, finalRoot duty.Root) RewindRequests {
 	v := &s.views[upstream]
-	check := &v.findEvidence(boundary).departure
-	if block := s.findDepartedBlock(v, boundary, finalRoot); block != check.block {
-		*check = departureCheck{block: block}
+	check := &v.findEvidence(boundary).rewind
+	if block := s.findRewoundBlock(v, boundary, finalRoot); block != check.block {
+		*check = rewindCheck{block: block}
 	}
 	switch check.state {
-	case departureUnchecked:
-		return DepartureRequests{Block: check.block}
-	case departureRefused:
-		return DepartureRequests{Block: v.getHeadBlock(v.findEvidence(boundary))}
-	case departureSuspected:
-		return s.reviewSuspicion(v, check)
+	case rewindUnchecked:
+		return RewindRequests{Block: check.block}
+	case rewindRefused:
+		return RewindRequests{Block: v.getHeadBlock(v.findEvidence(boundary))}
+	case rewindUnconfirmed:
+		return s.confirmRewind(v, check)
 	default:
-		return DepartureRequests{}
+		return RewindRequests{}
 	}
 }
 
-// reviewSuspicion accepts the reorg once the samples agree and the head is no ancestor of the block that was left,
+// confirmRewind accepts the reorg once the samples agree and the head is no ancestor of the block that was left,
 // or a header from getStableTime on still shows it.
-func (s *Views) reviewSuspicion(v *view, check *departureCheck) (requests DepartureRequests) {
+func (s *Views) confirmRewind(v *view, check *rewindCheck) (requests RewindRequests) {
 	verdict, missing := s.checkAncestor(v.head.Block, check.block)
 	requests.Ancestor = missing
 	switch {
@@ -107,7 +107,7 @@ func (s *Views) reviewSuspicion(v *view, check *departureCheck) (requests Depart
 		requests.HeadCount = minAgreeingCount - minRepeatedCount
 		requests.Since = check.sampledSince + minRepeatedCount
 	case verdict == blocktree.Refuted, v.headObservedAt >= v.getStableTime():
-		check.state = departureByReorg
+		check.state = rewindByReorg
 		s.acceptSilentReorg(v)
 	case s.now >= v.getStableTime():
 		requests.HeadCount = 1
@@ -117,9 +117,9 @@ func (s *Views) reviewSuspicion(v *view, check *departureCheck) (requests Depart
 }
 
 // getStableTime returns from when an unchanged head below the highest is not that of a node that catches up. It is
-// clock.Never for a head that is LagLimit slots lower, or whose view has had no higher one.
+// clock.Never for a head that is OutOfSyncSlots slots lower, or whose view has had no higher one.
 func (v *view) getStableTime() clock.Instant {
-	if v.head.Slot >= v.highestHead.Slot || v.head.Slot+LagLimit <= v.highestHead.Slot {
+	if v.head.Slot >= v.highestHead.Slot || v.head.Slot+OutOfSyncSlots <= v.highestHead.Slot {
 		return clock.Never
 	}
 	return max(v.headMovedAt.Add(AnswerTimeout), v.caughtUpAt)
@@ -129,33 +129,33 @@ func (v *view) getStableTime() clock.Instant {
 func (s *Views) ApplyHeaderByRoot(upstream int, block duty.Root, isServed bool) {
 	v := &s.views[upstream]
 	for index := range v.evidence {
-		check := &v.evidence[index].departure
-		isOfLeftBlock := check.state == departureUnchecked && block == check.block
-		isOfHead := check.state == departureRefused && block == v.getHeadBlock(&v.evidence[index])
+		check := &v.evidence[index].rewind
+		isOfRewoundBlock := check.state == rewindUnchecked && block == check.block
+		isOfHead := check.state == rewindRefused && block == v.getHeadBlock(&v.evidence[index])
 		switch {
-		case isOfLeftBlock && isServed:
-			check.state = departureSuspected
+		case isOfRewoundBlock && isServed:
+			check.state = rewindUnconfirmed
 			check.sampledSince = s.now
-		case isOfLeftBlock:
-			check.state = departureRefused
+		case isOfRewoundBlock:
+			check.state = rewindRefused
 		case isOfHead && isServed:
-			check.state = departureByRestart
+			check.state = rewindByRestart
 		case isOfHead:
-			check.state = departureUntestable
+			check.state = rewindUntestable
 		}
 	}
 }
 
-// sampleHead counts a header of any date whose request was sent at sentAt.
+// sampleHead counts a header of any timestamp whose request was sent at sentAt.
 func (s *Views) sampleHead(v *view, header *exchange.HeadHeader, sentAt clock.Instant) {
 	for index := range v.evidence {
-		check := &v.evidence[index].departure
-		if check.state != departureSuspected || sentAt < check.sampledSince {
+		check := &v.evidence[index].rewind
+		if check.state != rewindUnconfirmed || sentAt < check.sampledSince {
 			continue
 		}
 		check.headerCount++
 		if header.Block != v.head.Block {
-			check.state = departureInconclusive
+			check.state = rewindInconclusive
 		}
 	}
 }
@@ -180,27 +180,27 @@ func (s *Views) acceptSilentReorg(v *view) {
 	}
 }
 
-// noteHeadForDepartures precedes a move of v to another head. A check that has found no reorg is not repeated
+// updateRewindChecks precedes a move of v to another head. A check that has found no reorg is not repeated
 // until the head has returned to its highest slot.
-func (v *view) noteHeadForDepartures(head *Head) {
+func (v *view) updateRewindChecks(head *Head) {
 	if head.Slot >= v.highestHead.Slot {
 		v.highestHead = duty.Block{Slot: head.Slot, Root: head.Block}
 	}
 	for index := range v.evidence {
-		check := &v.evidence[index].departure
-		if check.state >= departureSuspected || head.Slot == v.highestHead.Slot {
-			*check = departureCheck{}
+		check := &v.evidence[index].rewind
+		if check.state >= rewindUnconfirmed || head.Slot == v.highestHead.Slot {
+			*check = rewindCheck{}
 		}
 	}
 }
 
-// getAbandonedRoot returns the root that the upstream may have left by a reorg to before the boundary, or zero. Without
+// getRewoundRoot returns the root that the upstream may have left by a reorg to before the boundary, or zero. Without
 // headers nothing excludes that. An inconsistent upstream can serve the block and the head from different backends.
-func (s *Views) getAbandonedRoot(v *view, e *evidence) duty.Root {
-	switch check := &e.departure; {
-	case check.state >= departureSuspected && (s.now >= e.inconsistentUntil || check.headerCount >= minAgreeingCount):
+func (s *Views) getRewoundRoot(v *view, e *evidence) duty.Root {
+	switch check := &e.rewind; {
+	case check.state >= rewindUnconfirmed && (s.now >= e.inconsistentUntil || check.headerCount >= minAgreeingCount):
 		return check.block
-	case check.state == departureUntestable && v.head.Slot < s.spec.FirstSlot(e.boundary):
+	case check.state == rewindUntestable && v.head.Slot < s.spec.FirstSlot(e.boundary):
 		return check.block
 	default:
 		return duty.Root{}

@@ -10,28 +10,28 @@ import (
 // sets are requested for the validators that it has found. They answer no query and fire nothing before a lookup is in
 // use, because only a registry selects their rows.
 
-// AnticipateLookup names the result of a lookup that awaits the vote, or nil. It precedes each AppendFetches.
-func (s *Schedule) AnticipateLookup(result *dutyset.Registry) {
+// SetSpeculativeLookup names the result of a lookup that waits for the vote, or nil. It precedes each AppendFetches.
+func (s *Schedule) SetSpeculativeLookup(result *dutyset.Registry) {
 	v := &s.validators
-	v.anticipated = nil
+	v.speculative = nil
 	if result != nil && len(v.registry.GetIndices()) == 0 {
-		v.anticipated = result
-		v.hasAnticipated = true
+		v.speculative = result
+		v.hasSpeculativeSets = true
 	}
 }
 
 // getRequestRegistry returns the registry whose confirmed validators a duty request names.
 func (s *Schedule) getRequestRegistry() *dutyset.Registry {
-	if s.validators.anticipated != nil {
-		return s.validators.anticipated
+	if s.validators.speculative != nil {
+		return s.validators.speculative
 	}
 	return s.validators.registry
 }
 
-// endAnticipation compares the sets with the first lookup in use, which can be another than the anticipated one.
-func (s *Schedule) endAnticipation() {
-	if v := &s.validators; v.hasAnticipated && len(v.registry.GetIndices()) > 0 {
-		v.hasAnticipated = false
+// endSpeculation compares the sets with the first lookup in use, which can be another than the speculative one.
+func (s *Schedule) endSpeculation() {
+	if v := &s.validators; v.hasSpeculativeSets && len(v.registry.GetIndices()) > 0 {
+		v.hasSpeculativeSets = false
 		s.dropSetsWithOtherKeys()
 	}
 }

@@ -14,8 +14,8 @@ type importedBlock struct {
 	block duty.Root
 	slot  duty.Slot
 	at    clock.Instant
-	// isPresumed is true if the move was a headGap, and no parent link shows the block as a descendant.
-	isPresumed bool
+	// isInferred is true if the move was a headGap, and no parent link shows the block as a descendant.
+	isInferred bool
 	// isRestored is true if the block was missed before a restart or a reload. Only its slot is known then.
 	isRestored bool
 }
@@ -39,7 +39,7 @@ type blockImport struct {
 	precedesReorg bool
 }
 
-func (s *Views) isStalled(v *view) bool {
+func (s *Views) isLagging(v *view) bool {
 	return v.missedBlock.isRestored || (v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime))
 }
 
@@ -49,33 +49,33 @@ func (s *Views) getImportDeadline(v *view) clock.Instant {
 	return max(v.missedBlock.at, v.headMovedAt).Add(max(propagationTime, min(AnswerTimeout, s.spec.SlotDuration/3)))
 }
 
-// getStallStart returns since when the process has been able to probe the stall.
-func (v *view) getStallStart() clock.Instant { return max(v.missedBlock.at, v.resumedAt) }
+// getLagStart returns since when the process has been able to probe the lag.
+func (v *view) getLagStart() clock.Instant { return max(v.missedBlock.at, v.resumedAt) }
 
-// getStallProbeTimeout returns by when a healthy upstream has answered a probe that has been needed since start.
-func getStallProbeTimeout(start clock.Instant) clock.Instant {
+// getLagProbeTimeout returns by when a healthy upstream has answered a probe that has been needed since start.
+func getLagProbeTimeout(start clock.Instant) clock.Instant {
 	return start.Add(propagationTime/2 + AnswerTimeout)
 }
 
-// noteHeaderLatency records a header's arrival. A request that a hedge has overtaken or that a pause has delayed was
+// recordHeaderLatency records a header's arrival. A request that a hedge has overtaken or that a pause has delayed was
 // not slow.
-func (v *view) noteHeaderLatency(sentAt, now clock.Instant) {
+func (v *view) recordHeaderLatency(sentAt, now clock.Instant) {
 	v.isHeaderSlow = now > sentAt.Add(AnswerTimeout) && (v.isHeaderSlow || sentAt >= max(v.headerAnsweredAt, v.resumedAt))
 	v.headerAnsweredAt = now
 }
 
-// isStallConfirmed requires a header from after the end of the lease, because a stall can end without an event, also on
+// isLagConfirmed requires a header from after the end of the lease, because a lag can end without an event, also on
 // an open stream. Only an upstream that does not answer within AnswerTimeout is judged by its stream.
-func (s *Views) isStallConfirmed(v *view) bool {
+func (s *Views) isLagConfirmed(v *view) bool {
 	isConfirmedSince := func(start clock.Instant) bool {
-		hasFailed := v.probeFailedAt >= start && s.isStalled(v)
+		hasFailed := v.probeFailedAt >= start && s.isLagging(v)
 		return v.headObservedAt >= max(s.getImportDeadline(v), start) ||
-			((s.now >= getStallProbeTimeout(start) || hasFailed) && v.headerAnsweredAt < start)
+			((s.now >= getLagProbeTimeout(start) || hasFailed) && v.headerAnsweredAt < start)
 	}
 	isStreamOpen := v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt
-	isUnresponsive := v.isHeaderSlow || v.headerAnsweredAt < v.getStallStart()
+	isUnresponsive := v.isHeaderSlow || v.headerAnsweredAt < v.getLagStart()
 	return v.missedBlock.at != 0 && (isConfirmedSince(max(v.missedBlock.at, v.invalidatedAt)) ||
-		(isStreamOpen && isUnresponsive && isConfirmedSince(v.getStallStart())))
+		(isStreamOpen && isUnresponsive && isConfirmedSince(v.getLagStart())))
 }
 
 // findMissedBlock returns the block that v has missed once it has moved to head, or zero.
@@ -91,8 +91,8 @@ func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
 	isLate := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot && head.Slot < s.slot &&
 		earliestImport >= max(s.getImportDeadline(v), v.missedBlock.at.Add(s.spec.SlotDuration-propagationTime/2))
 	if isLate && head.Block == v.missedBlock.block && !head.Block.IsZero() &&
-		slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
-		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isPresumed, false}
+		slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnLaggingBranch(v, &e) }) {
+		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isInferred, false}
 	}
 	return s.findGapEnd(v, head)
 }
@@ -126,7 +126,7 @@ func (s *Views) findGapEnd(v *view, head *Head) importedBlock {
 				if verdict == blocktree.Refuted {
 					continue
 				}
-				gap.to.isPresumed = verdict == blocktree.Unknown && (gap.parent != head.Block || gap.parent.IsZero())
+				gap.to.isInferred = verdict == blocktree.Unknown && (gap.parent != head.Block || gap.parent.IsZero())
 				return gap.to
 			}
 		}
@@ -145,7 +145,8 @@ func (s *Views) openGap(v *view, head *Head, parent duty.Root) {
 	}
 }
 
-// completeGap finds the views that have stalled inside a gap, now that the head of v is known to have the root of e.
+// completeGap finds the views that have begun to lag inside a gap, now that the head of v is known to have the root of
+// e.
 func (s *Views) completeGap(v *view, e *evidence) {
 	gap := v.openGap
 	gap.boundary, gap.root = e.boundary, e.root
@@ -161,24 +162,24 @@ func (s *Views) completeGap(v *view, e *evidence) {
 	}
 }
 
-func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {
-	return findBranch(s.stalledBranches, boundary, root)
+func (s *Views) findLaggingBranch(boundary duty.Epoch, root duty.Root) int {
+	return findBranch(s.laggingBranches, boundary, root)
 }
 
-func findBranch(branches []stored.StalledBranch, boundary duty.Epoch, root duty.Root) int {
-	return slices.IndexFunc(branches, func(b stored.StalledBranch) bool {
+func findBranch(branches []stored.LaggingBranch, boundary duty.Epoch, root duty.Root) int {
+	return slices.IndexFunc(branches, func(b stored.LaggingBranch) bool {
 		return b.Boundary == boundary && b.Root == root
 	})
 }
 
-// isOnStalledBranch reports whether the view is behind or catches up on a stalled branch, and no chain_reorg has chosen
+// isOnLaggingBranch reports whether the view is behind or catches up on a lagging branch, and no chain_reorg has chosen
 // its head.
-func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
-	index := s.findStalledBranch(e.boundary, e.root)
+func (s *Views) isOnLaggingBranch(v *view, e *evidence) bool {
+	index := s.findLaggingBranch(e.boundary, e.root)
 	if index < 0 {
 		return false
 	}
-	slot := s.stalledBranches[index].Slot
+	slot := s.laggingBranches[index].Slot
 	if v.headObservedAt < v.caughtUpAt { // The blocks of the branch's last lease duration can have been unseen.
 		slot += duty.Slot(s.GetLeaseDuration()/s.spec.SlotDuration) + 2
 	}
@@ -186,7 +187,8 @@ func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
 }
 
 // isMajorityAtLastBlock reports whether most upstreams share the head and the final root of v, and no later block of
-// that branch is known. Empty slots explain that, so they override a fork that has won while one of them was absent.
+// that branch is known. Empty slots explain that, so they override a fork that has won while one of them was
+// unreachable.
 func (s *Views) isMajorityAtLastBlock(v *view, e *evidence) bool {
 	count := 0
 	for index := range s.views {
@@ -195,24 +197,24 @@ func (s *Views) isMajorityAtLastBlock(v *view, e *evidence) bool {
 			count++
 		}
 	}
-	hasLaterBlock := slices.ContainsFunc(s.heads, func(h namedHead) bool {
+	hasLaterBlock := slices.ContainsFunc(s.heads, func(h announcedHead) bool {
 		return h.Slot > v.head.Slot && h.getRoot(s.spec, e.boundary) == e.root
 	})
 	isMajority := count > 1 && 2*count > len(s.views)
 	return e.isFinal && isMajority && !hasLaterBlock
 }
 
-// isStallAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known
+// isLagAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known
 // one late, or its provisional root lies in a gap, where a fork can have begun.
-func (s *Views) isStallAmbiguous(v *view, e *evidence) bool {
+func (s *Views) isLagAmbiguous(v *view, e *evidence) bool {
 	if v.missedBlock.at != 0 {
-		return (v.missedBlock.isPresumed && !e.isFinal) || (v.missedBlock.block == v.head.Block && !v.head.Block.IsZero())
+		return (v.missedBlock.isInferred && !e.isFinal) || (v.missedBlock.block == v.head.Block && !v.head.Block.IsZero())
 	}
-	return s.isOnStalledBranch(v, e) && v.head.Slot >= s.stalledBranches[s.findStalledBranch(e.boundary, e.root)].Slot
+	return s.isOnLaggingBranch(v, e) && v.head.Slot >= s.laggingBranches[s.findLaggingBranch(e.boundary, e.root)].Slot
 }
 
 // findReplayEndSlot follows the adoption of the root of e. If another view has left that root already, and has a later
-// block than both heads of v, v can be replaying a reorg. Only a block from after that departure shows that its branch
+// block than both heads of v, v can be replaying a reorg. Only a block from after that switch shows that its branch
 // goes on.
 func (s *Views) findReplayEndSlot(v *view, e *evidence) (slot duty.Slot) {
 	for index := 0; index < len(s.views) && e.isReplacement; index++ {
@@ -232,18 +234,18 @@ func (v *view) getReplayEndSlot(e *evidence) duty.Slot {
 	return max(v.interruptedSlot, e.replayEndSlot)
 }
 
-// mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with
-// that root. A move to block ends the stall, so the root must be confirmed again before it wins a tie.
-func (s *Views) mayLeaveStalledBranch(v *view, block duty.Root) bool {
+// mayLeaveLaggingBranch reports whether the view holds the root of a lagging branch, and no event has reported block
+// with that root. A move to block ends the lag, so the root must be confirmed again before it wins a tie.
+func (s *Views) mayLeaveLaggingBranch(v *view, block duty.Root) bool {
 	return slices.ContainsFunc(v.evidence, func(e evidence) bool {
-		return s.isOnStalledBranch(v, &e) && e.isFinal && s.getNamedRoot(block, e.boundary) != e.root
+		return s.isOnLaggingBranch(v, &e) && e.isFinal && s.getAnnouncedRoot(block, e.boundary) != e.root
 	})
 }
 
-// UpdateStalledBranches records the branch of each stalled or lagging view that holds another root of boundary than
-// rootInUse, which is zero while it is suspended. The branch of rootInUse is forgotten if isVerified.
-func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, isVerified bool) {
-	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
+// UpdateLaggingBranches records the branch of each lagging or out-of-sync view that holds another root of boundary than
+// rootInUse, which is zero while it has an evidence conflict. The branch of rootInUse is forgotten if isVerified.
+func (s *Views) UpdateLaggingBranches(boundary duty.Epoch, rootInUse duty.Root, isVerified bool) {
+	s.laggingBranches = slices.DeleteFunc(s.laggingBranches, func(b stored.LaggingBranch) bool {
 		return isVerified && b.Boundary == boundary && b.Root == rootInUse
 	})
 	for index := range s.views {
@@ -253,29 +255,29 @@ func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, 
 			continue
 		}
 		if isVerified && e.isFinal && s.isBehindOtherBranch(v, v.head.Slot) {
-			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: v.head.Slot + 1})
+			s.addLaggingBranch(stored.LaggingBranch{Boundary: boundary, Root: e.root, Slot: v.head.Slot + 1})
 		}
-		if s.isStalled(v) {
-			s.addStalledBranch(s.getStalledBranch(v, e))
+		if s.isLagging(v) {
+			s.addLaggingBranch(s.getLaggingBranch(v, e))
 		}
 	}
 }
 
-// getStalledBranch returns the branch of e up to the last known block that v has missed.
-func (s *Views) getStalledBranch(v *view, e *evidence) stored.StalledBranch {
+// getLaggingBranch returns the branch of e up to the last known block that v has missed.
+func (s *Views) getLaggingBranch(v *view, e *evidence) stored.LaggingBranch {
 	slot := v.missedBlock.slot
 	for child := s.findChild(v, v.missedBlock.block, true); child.slot > slot; child = s.findChild(v, child.block, true) {
 		slot = child.slot
 	}
-	return stored.StalledBranch{Boundary: e.boundary, Root: e.root, Slot: slot}
+	return stored.LaggingBranch{Boundary: e.boundary, Root: e.root, Slot: slot}
 }
 
-// ResumeStalls precedes UpdateStalledBranches, which forgets the branch of root, the one that the vote has chosen. A
+// ResumeLag precedes UpdateLaggingBranches, which forgets the branch of root, the one that the vote has chosen. A
 // view whose first head is behind on that branch has missed its last block.
-func (s *Views) ResumeStalls(boundary duty.Epoch, root duty.Root) {
-	branchIndex := s.findStalledBranch(boundary, root)
+func (s *Views) ResumeLag(boundary duty.Epoch, root duty.Root) {
+	branchIndex := s.findLaggingBranch(boundary, root)
 	for index := 0; index < len(s.views) && branchIndex >= 0; index++ {
-		v, slot := &s.views[index], s.stalledBranches[branchIndex].Slot
+		v, slot := &s.views[index], s.laggingBranches[branchIndex].Slot
 		isFirstHead := v.headMovedAt == v.firstHeadAt && v.reorg.at == 0
 		e := v.findEvidence(boundary)
 		if e != nil && e.isFinal && e.root == root && isFirstHead && v.head.Slot < slot && v.missedBlock.at == 0 {
@@ -284,56 +286,56 @@ func (s *Views) ResumeStalls(boundary duty.Epoch, root duty.Root) {
 	}
 }
 
-// NoteSuspendedRoot records the branch of each view that can be replaying an orphan with another final root than root.
-// A reload or a restart forgets the view's earlier head, and must not elect that branch.
-func (s *Views) NoteSuspendedRoot(boundary duty.Epoch, root duty.Root) {
+// RecordEvidenceConflict records the branch of each view that can be replaying an orphan with another final root than
+// root. A reload or a restart forgets the view's earlier head, and must not elect that branch.
+func (s *Views) RecordEvidenceConflict(boundary duty.Epoch, root duty.Root) {
 	for index := range s.views {
 		v := &s.views[index]
 		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root != root && e.headSlot < v.getReplayEndSlot(e) {
-			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: v.getReplayEndSlot(e)})
+			s.addLaggingBranch(stored.LaggingBranch{Boundary: boundary, Root: e.root, Slot: v.getReplayEndSlot(e)})
 		}
 	}
 }
 
-// NoteReplacedRoot records that the vote has replaced root. A view is stalled if it holds it before the last known
+// RecordReplacedRoot records that the vote has replaced root. A view is lagging if it holds it before the last known
 // block of its branch.
-func (s *Views) NoteReplacedRoot(boundary duty.Epoch, root duty.Root) {
+func (s *Views) RecordReplacedRoot(boundary duty.Epoch, root duty.Root) {
 	for index := range s.heads {
 		if head := &s.heads[index]; head.Slot >= s.spec.FirstSlot(boundary) && head.getRoot(s.spec, boundary) == root {
-			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: root, Slot: head.Slot})
+			s.addLaggingBranch(stored.LaggingBranch{Boundary: boundary, Root: root, Slot: head.Slot})
 		}
 	}
 }
 
-func (s *Views) addStalledBranch(branch stored.StalledBranch) {
-	if index := s.findStalledBranch(branch.Boundary, branch.Root); index >= 0 {
-		s.stalledBranches[index].Slot = max(s.stalledBranches[index].Slot, branch.Slot)
+func (s *Views) addLaggingBranch(branch stored.LaggingBranch) {
+	if index := s.findLaggingBranch(branch.Boundary, branch.Root); index >= 0 {
+		s.laggingBranches[index].Slot = max(s.laggingBranches[index].Slot, branch.Slot)
 	} else {
-		s.stalledBranches = append(s.stalledBranches, branch)
+		s.laggingBranches = append(s.laggingBranches, branch)
 	}
 }
 
-// GetStalledBranches returns what RestoreStalledBranches needs after a restart. The next call of a method can change
-// it. It includes the confirmed stalls that no other root opposes yet, because a reorg can follow during the downtime.
-// Those end at the stalled head, or another upstream that restarts a block behind would inherit them.
-func (s *Views) GetStalledBranches() []stored.StalledBranch {
-	branches := slices.Clip(s.stalledBranches)
+// GetLaggingBranches returns what RestoreLaggingBranches needs after a restart. The next call of a method can change
+// it. It includes the confirmed lags that no other root opposes yet, because a reorg can follow during the downtime.
+// Those end at the lagging head, or another upstream that restarts a block behind would inherit them.
+func (s *Views) GetLaggingBranches() []stored.LaggingBranch {
+	branches := slices.Clip(s.laggingBranches)
 	for index := range s.views {
 		v := &s.views[index]
 		isConfirmed := v.missedBlock.isRestored ||
-			(s.isStalled(v) && !v.missedBlock.isPresumed && v.headObservedAt >= s.getImportDeadline(v))
+			(s.isLagging(v) && !v.missedBlock.isInferred && v.headObservedAt >= s.getImportDeadline(v))
 		for evidenceIndex := 0; evidenceIndex < len(v.evidence) && isConfirmed &&
-			s.slot < v.head.Slot+LagLimit; evidenceIndex++ {
+			s.slot < v.head.Slot+OutOfSyncSlots; evidenceIndex++ {
 			e := &v.evidence[evidenceIndex]
 			if e.isFinal && findBranch(branches, e.boundary, e.root) < 0 {
-				branches = append(branches, stored.StalledBranch{Boundary: e.boundary, Root: e.root, Slot: v.head.Slot + 1})
+				branches = append(branches, stored.LaggingBranch{Boundary: e.boundary, Root: e.root, Slot: v.head.Slot + 1})
 			}
 		}
 	}
 	return branches
 }
 
-// RestoreStalledBranches sets the stalled branches of an earlier process.
-func (s *Views) RestoreStalledBranches(branches []stored.StalledBranch) {
-	s.stalledBranches = slices.Clone(branches)
+// RestoreLaggingBranches sets the lagging branches of an earlier process.
+func (s *Views) RestoreLaggingBranches(branches []stored.LaggingBranch) {
+	s.laggingBranches = slices.Clone(branches)
 }

@@ -10,10 +10,10 @@ import (
 func TestStalledBranchesAreLoaded(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 2)
 	n.commitState(state)
-	state.StalledBranches = []stored.StalledBranch{{Boundary: 9, Root: duty.Root{7}, Slot: 341}}
+	state.LaggingBranches = []stored.LaggingBranch{{Boundary: 9, Root: duty.Root{7}, Slot: 341}}
 	n.commitState(state)
 	n.reopenStore()
-	requireEqual(t, "stalled branches", n.loadStart().StalledBranches, state.StalledBranches)
+	requireEqual(t, "stalled branches", n.loadStart().LaggingBranches, state.LaggingBranches)
 }
 
 func TestRefutedClaimIsLoaded(t *testing.T) {

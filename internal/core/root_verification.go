@@ -28,8 +28,8 @@ type rootClaim struct {
 	verdict  blocktree.Verdict
 	// receivedAt starts the wait for the header of root.
 	receivedAt clock.Instant
-	// isSuspect is true if the upstream's last head refutes the claim, as it has refuted a recent one.
-	isSuspect bool
+	// isRefutedByLastHead is true if the upstream's last head refutes the claim, as it has refuted a recent one.
+	isRefutedByLastHead bool
 	// isDropped is true if a Refuted verdict does not count against the upstream: root could not be tested, or it is
 	// neither root of laterHead, which a reorg or another backend explains.
 	isDropped bool
@@ -45,8 +45,8 @@ func (m *Machine) newClaim(attempt *dispatch.Attempt, boundary duty.Epoch, root 
 	head := m.views.GetHead(upstream)
 	headRoot, _ := m.blocks.FindLastBefore(head.Block, firstSlot, 1<<upstream)
 	if !headRoot.IsZero() && headRoot != root {
-		m.upstreams[upstream].eventRoots.isDoubted = true
-		c.isSuspect = m.now.Elapsed < m.upstreams[upstream].claimsDoubtedUntil && m.claimsEmptyEpoch(c)
+		m.upstreams[upstream].eventRoots.isUnconfirmed = true
+		c.isRefutedByLastHead = m.now.Elapsed < m.upstreams[upstream].claimsUnconfirmedUntil && m.claimsEmptyEpoch(c)
 	}
 	// An event with exchanged roots and a response with an earlier root agree on the later boundary, but not on this.
 	if root == head.PreviousRoot && boundary+1 == m.spec.EpochOf(head.Slot) {
@@ -55,7 +55,7 @@ func (m *Machine) newClaim(attempt *dispatch.Attempt, boundary duty.Epoch, root 
 	}
 	// Rows can be of a block that has arrived since head, unless head has passed the boundary.
 	isOfHead := m.hasHeadBeyond(c) || (headRoot == root && attempt.Kind == exchange.ProbeRoot)
-	// A known root has had its test, unless an event has named it.
+	// A known root has had its test, unless an event has reported it.
 	isTested := m.blocks.FindEndSlot(root) != 0 || (root != head.CurrentRoot && root != head.PreviousRoot)
 	if isTested && (isOfHead || (m.isRootKnown(root) && !m.claimsEmptyEpoch(c))) {
 		c.verdict = blocktree.Confirmed
@@ -78,8 +78,8 @@ func (m *Machine) claimsEmptyEpoch(c *rootClaim) bool {
 	if endSlot := m.blocks.FindEndSlot(c.root); root != c.root && (endSlot == 0 || endSlot > previousSlot) {
 		return false
 	}
-	held := m.views.GetUpstreamRoot(upstream, c.boundary).Root
-	previous, _ := m.blocks.FindLastBefore(held, previousSlot, 1<<upstream)
+	viewRoot := m.views.GetUpstreamRoot(upstream, c.boundary).Root
+	previous, _ := m.blocks.FindLastBefore(viewRoot, previousSlot, 1<<upstream)
 	previous = cmp.Or(previous, m.views.GetUpstreamRoot(upstream, c.boundary-1).Root, c.root)
 	return previous == c.root || !m.isRootKnown(c.root)
 }
@@ -93,21 +93,21 @@ func (m *Machine) decideClaim(c *rootClaim) bool {
 			m.recordRefutedClaim(c)
 		}
 	}
-	isConfirmed := c.verdict == blocktree.Confirmed && c.attempt.SentAt >= u.claimsDoubtedUntil
+	isConfirmed := c.verdict == blocktree.Confirmed && c.attempt.SentAt >= u.claimsUnconfirmedUntil
 	if isConfirmed && m.isInEpochBefore(c.boundary, c.root) {
-		u.claimsDoubtedUntil = 0
+		u.claimsUnconfirmedUntil = 0
 	}
 	return c.verdict != blocktree.Unknown
 }
 
 func (m *Machine) recordRefutedClaim(c *rootClaim) {
 	u := &m.upstreams[c.attempt.Upstream]
-	u.claimsDoubtedUntil = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+	u.claimsUnconfirmedUntil = m.now.Elapsed.Add(m.views.GetLeaseDuration())
 	if v := m.findVote(c.boundary - 1); v != nil && v.choice.Root == c.root {
 		m.blocks.SetEndSlot(c.root, m.spec.FirstSlot(v.boundary)) // Of two boundaries for one root, the earlier is right.
 	}
 	m.views.MarkInconsistent(c.attempt.Upstream)
-	m.views.RemoveRival(c.attempt.Upstream, c.boundary, c.root)
+	m.views.RemoveCandidate(c.attempt.Upstream, c.boundary, c.root)
 	if c.attempt.Kind == exchange.ProbeRoot { // recordRootMismatch reports a set.
 		err := fmt.Errorf("duties of epoch %d name dependent root %s, which is not the last block before epoch %d "+
 			"by the node's headers", c.attempt.Epoch, c.root, c.boundary)
@@ -120,7 +120,7 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 	upstream, firstSlot := c.attempt.Upstream, m.spec.FirstSlot(c.boundary)
 	header, isKnown := m.blocks.FindHeader(c.root)
 	switch {
-	case isKnown && header.Slot >= max(firstSlot, 1), m.hasNamedFinalRootLate(c):
+	case isKnown && header.Slot >= max(firstSlot, 1), m.hasReportedFinalRootLate(c):
 		return blocktree.Refuted
 	case m.claimsEmptyEpoch(c):
 		return m.checkLaterHead(c)
@@ -148,17 +148,17 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 // decideWithoutHeaders believes c, unless needsProof is true or another claim has been refuted. A probe's root is
 // dropped only right after one of its own upstream: without it, a healthy upstream would lose its vote to a fork.
 func (m *Machine) decideWithoutHeaders(c *rootClaim, needsProof bool) blocktree.Verdict {
-	isDoubted := m.now.Elapsed < m.upstreams[c.attempt.Upstream].claimsDoubtedUntil
-	c.isDropped = needsProof || isDoubted || (c.attempt.Kind == exchange.FetchDuties && m.hasRefutedClaim())
+	isUnconfirmed := m.now.Elapsed < m.upstreams[c.attempt.Upstream].claimsUnconfirmedUntil
+	c.isDropped = needsProof || isUnconfirmed || (c.attempt.Kind == exchange.FetchDuties && m.hasRefutedClaim())
 	if c.isDropped {
 		return blocktree.Refuted
 	}
 	return blocktree.Confirmed
 }
 
-// hasNamedFinalRootLate reports whether c replaces the final root in use, which the upstream has just named for the
+// hasReportedFinalRootLate reports whether c replaces the final root in use, which the upstream has just named for the
 // next boundary. That root precedes both boundaries, so no branch has it as the root of only the later one.
-func (m *Machine) hasNamedFinalRootLate(c *rootClaim) bool {
+func (m *Machine) hasReportedFinalRootLate(c *rootClaim) bool {
 	finalRoot := m.getFinalRoot(c.boundary)
 	laterRoot := m.upstreams[c.attempt.Upstream].eventRoots.getServedRoot(c.boundary + 1)
 	if later := m.findVote(c.boundary + 1); later == nil || later.choice.Root == finalRoot {
@@ -171,8 +171,8 @@ func (m *Machine) hasNamedFinalRootLate(c *rootClaim) bool {
 // root yet. The root of c can be the head of a backend that lags, and the headers from the boundary on are few.
 func (m *Machine) isFirstFinalClaim(c *rootClaim) bool {
 	head, firstSlot := m.views.GetHead(c.attempt.Upstream), m.spec.FirstSlot(c.boundary)
-	hasJustPassed := head.CurrentRoot.IsZero() && firstSlot <= head.Slot && head.Slot < firstSlot+chainview.LagLimit
-	isStarting := m.views.GetUpstreamRoot(c.attempt.Upstream, c.boundary).IsFirstRootAwaited
+	hasJustPassed := head.CurrentRoot.IsZero() && firstSlot <= head.Slot && head.Slot < firstSlot+chainview.OutOfSyncSlots
+	isStarting := m.views.GetUpstreamRoot(c.attempt.Upstream, c.boundary).IsFirstRootPending
 	return hasJustPassed && !isStarting && m.getFinalRoot(c.boundary).IsZero()
 }
 
@@ -180,8 +180,8 @@ func (m *Machine) checkLaterHead(c *rootClaim) blocktree.Verdict {
 	upstream, head := c.attempt.Upstream, c.laterHead
 	// An empty epoch gives both of its boundaries one root, so an event with two roots is no evidence for it.
 	if e := &m.upstreams[upstream].eventRoots; e.last.CurrentRoot == c.root && e.last.PreviousRoot != c.root {
-		e.isDoubted = e.isDoubted || m.spec.EpochOf(e.last.Slot) == c.boundary
-		m.reviewEventRoots()
+		e.isUnconfirmed = e.isUnconfirmed || m.spec.EpochOf(e.last.Slot) == c.boundary
+		m.verifyEventRoots()
 	}
 	if head == nil && m.hasHeadBeyond(c) {
 		return blocktree.Confirmed
@@ -233,13 +233,13 @@ func (m *Machine) requestLaterHead(c *rootClaim) {
 		return
 	}
 	c.check.since = m.now.Elapsed
-	c.check.questions[0] = checkQuestion{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1}
-	c.check.questions[0].isExpected = func(response *exchange.Response) bool {
+	c.check.queries[0] = checkQuery{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1}
+	c.check.queries[0].isExpected = func(response *exchange.Response) bool {
 		c.laterHead = new(response.Head)
 		if c.laterHead.Block.IsZero() {
 			c.laterHead.Block = m.findSimilarHead(c.attempt.Upstream, response.Head.Slot)
 		}
-		c.check.questions[0].unanswered = 0
+		c.check.queries[0].unanswered = 0
 		known := m.views.GetHead(c.attempt.Upstream)
 		return response.Head.Slot == known.Slot && (response.Head.Block == known.Block || response.Head.Block.IsZero())
 	}
@@ -265,8 +265,8 @@ func (m *Machine) findSimilarHead(upstream int, slot duty.Slot) duty.Root {
 	}
 	for other := range m.upstreams {
 		head := m.views.GetHead(other)
-		keepsUp := m.spec.EpochOf(head.Slot) == m.spec.EpochOf(slot) && head.Slot+chainview.LagLimit > slot
-		if other != upstream && keepsUp && !head.Block.IsZero() {
+		isInSync := m.spec.EpochOf(head.Slot) == m.spec.EpochOf(slot) && head.Slot+chainview.OutOfSyncSlots > slot
+		if other != upstream && isInSync && !head.Block.IsZero() {
 			return head.Block
 		}
 	}
@@ -278,8 +278,9 @@ type eventRoots struct {
 	last blocktree.Event
 	// served holds the root of the upstream's last duty response for an even and for an odd boundary.
 	served [2]servedRoot
-	// isDoubted is true while the headers for last are fetched, because other evidence of the upstream contradicts it.
-	isDoubted bool
+	// isUnconfirmed is true while the headers for last are fetched, because other evidence of the upstream contradicts
+	// it.
+	isUnconfirmed bool
 	// isIncorrect is true from an event that is refuted until one that is confirmed.
 	isIncorrect bool
 }
@@ -324,7 +325,7 @@ func (m *Machine) acceptEventRoots(event *exchange.Event) bool {
 		return true
 	}
 	e.isIncorrect = e.isIncorrect || verdict == blocktree.Refuted
-	e.isDoubted = true
+	e.isUnconfirmed = true
 	m.views.RequestProbe(upstream)
 	epoch := m.spec.EpochOf(event.Slot)
 	previous := m.views.GetUpstreamRoot(upstream, dutytable.GetPreviousEpoch(epoch)).Root
@@ -366,17 +367,18 @@ func (m *Machine) contradictsKnownRoots(upstream int, event *blocktree.Event) bo
 	return !ancestor.IsZero() && ancestor != event.PreviousRoot
 }
 
-// reviewEventRoots fetches the headers for each doubted event, and forgets the events of an upstream that they refute.
-func (m *Machine) reviewEventRoots() {
+// verifyEventRoots fetches the headers for each unconfirmed event, and forgets the events of an upstream that they
+// refute.
+func (m *Machine) verifyEventRoots() {
 	for upstream := range m.upstreams {
 		u := &m.upstreams[upstream]
 		e := &u.eventRoots
-		if !e.isDoubted || e.last.Block.IsZero() {
-			e.isDoubted = false
+		if !e.isUnconfirmed || e.last.Block.IsZero() {
+			e.isUnconfirmed = false
 			continue
 		}
 		verdict, missing := m.checkLastEvent(e)
-		e.isDoubted = m.requestHeader(upstream, missing)
+		e.isUnconfirmed = m.requestHeader(upstream, missing)
 		if verdict != blocktree.Refuted {
 			continue
 		}
