@@ -43,7 +43,7 @@ func (f *fixture) assertDateVote(expected string) {
 	}
 }
 
-func TestFirstLeadingDatePostponesOrHoldsTheFences(t *testing.T) {
+func TestFirstLeadingDatePostponesOrDelaysTheFences(t *testing.T) {
 	for name, start := range slowStarts {
 		for upstreamCount, expectedVotes := range map[int][]string{
 			1: {"postponed"}, 2: {"postponed", "pending"}, 3: {"pending", "pending", "pending"},
@@ -135,7 +135,7 @@ func TestRestartDuringTheFirstVoteOfABootPostponesTheFences(t *testing.T) {
 	f.assertDateVote("postponed")
 }
 
-func TestFencesAwaitTheFirstDateAfterAQuickRestartOnAnAdmittedClock(t *testing.T) {
+func TestFencesWaitForTheFirstDateAfterAQuickRestartOnAProvisionalClock(t *testing.T) {
 	f := slowStarts["an admitted clock"](t, 1)
 	f.assertState("provisional", true)
 	f.assertDateVote("pending")

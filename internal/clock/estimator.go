@@ -1,6 +1,7 @@
 package clock
 
-// The estimator keeps three invariants:
+// The estimator keeps three invariants. An upstream is timely if its last two blocks arrived in the first third of
+// their slots. The proven time is the latest time that a head, the store or the time sources have shown.
 //
 //  1. The interval always covers the wall clock ± MaxDrift. Evidence can widen it, which narrows the firing window, or
 //     stop firing. Only time sources raise Earliest, and never beyond that range.
@@ -16,7 +17,7 @@ package clock
 //   - acceptWallClock: a majority with current heads makes the wall clock the accepted Record. From then on, Date
 //     headers can only lengthen fences and raise an alert.
 //   - updateReading: the interval is the union of the wall clock, the holdover clock and, before the acceptance, the
-//     Date headers that are behind. findObstacle says whether anything may fire in it.
+//     Date headers that are behind. findUnconfirmedReason decides Reading.Confirmed.
 //
 // journal/wall-clock.md has the counterexample behind each rule.
 
@@ -58,10 +59,10 @@ type Estimator struct {
 	wallOffset time.Duration
 	// isInHoldover is true while the record does not explain the wall clock.
 	isInHoldover bool
-	// isReturning is true while a time daemon slews the wall clock towards the holdover clock. slewCheck is the wall
-	// clock when that was last tested.
-	isReturning bool
-	slewCheck   timedBounds
+	// isSlewingToHoldover is true while a time daemon slews the wall clock towards the holdover clock. slewCheck is the
+	// wall clock when that was last tested.
+	isSlewingToHoldover bool
+	slewCheck           timedBounds
 	// provenOffset is the latest offset that a head, the store or the time sources have shown, or zero.
 	provenOffset time.Duration
 	// lastCommit is Accepted.Earliest at the last commit of an earlier process, or zero.
@@ -70,16 +71,16 @@ type Estimator struct {
 	startedAt, usedUntil Counter
 	// steppedAt is the start or the last large step.
 	steppedAt Instant
-	// isDateInherited is true if the record had a DateOffset when the Date headers were last discarded.
-	isDateInherited bool
+	// isDateOffsetInherited is true if the record had a DateOffset when the Date headers were last discarded.
+	isDateOffsetInherited bool
 
 	upstreams upstreamSet
 	sources   sourceSet
 
 	reading Reading
-	// bounds is the reading's Accepted, and obstacle the reason why it is not Confirmed.
-	bounds   interval
-	obstacle string
+	// bounds is the reading's Accepted, and unconfirmedReason the reason why it is not Confirmed.
+	bounds            interval
+	unconfirmedReason string
 }
 
 // NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
@@ -107,16 +108,16 @@ func (e *Estimator) Read(sample Sample) Reading {
 	e.wallOffset = wallOffset
 	e.sources.observeKernel(sample, wallOffset)
 	e.updateRecord(step)
-	var votes tally
+	var votes voteTally
 	if e.upstreams.spec != nil {
 		e.upstreams.expireFailures(sample.Counter)
 		if e.doSourcesConfirmWall() {
-			e.proveOffset(wallOffset)
+			e.raiseProvenOffset(wallOffset)
 		}
 		votes = e.countVotes()
 		e.updateDateOffset(votes)
 		e.acceptWallClock(votes)
-		if e.isHoldoverUnsupported(votes) {
+		if e.canDiscardHoldover(votes) {
 			e.replaceRecord()
 		}
 	}
@@ -144,7 +145,7 @@ func (e *Estimator) updateRecord(step time.Duration) {
 	now, maxMovement := e.reading.Counter, 2*e.config.MaxDrift+minStep
 	e.updateSlewDirection(step)
 	tolerance := maxMovement
-	if e.isReturning {
+	if e.isSlewingToHoldover {
 		tolerance = e.config.MaxDrift // The slew shows that the wall clock is still wrong.
 	}
 	hasMoved := !e.record.getBounds(now, tolerance).contains(e.wallOffset)
@@ -163,17 +164,18 @@ func (e *Estimator) updateRecord(step time.Duration) {
 	}
 }
 
-// updateSlewDirection sets isReturning once per maxReadInterval, and clears it at a step and outside a holdover.
+// updateSlewDirection sets isSlewingToHoldover once per maxReadInterval, and clears it at a step and outside a
+// holdover.
 func (e *Estimator) updateSlewDirection(step time.Duration) {
 	now, last := e.reading.Counter, &e.slewCheck
 	switch {
 	case step != 0 || !e.isInHoldover:
-		e.isReturning = false
+		e.isSlewingToHoldover = false
 	case now.Sub(last.measuredAt) < maxReadInterval:
 		return
 	default:
 		gap := (e.wallOffset - e.record.Offset).Abs()
-		e.isReturning = gap < (last.lower-e.record.Offset).Abs() && !last.widenByAge(now).contains(e.wallOffset)
+		e.isSlewingToHoldover = gap < (last.lower-e.record.Offset).Abs() && !last.widenByAge(now).contains(e.wallOffset)
 	}
 	*last = timedBounds{newInterval(e.wallOffset, 0), now}
 }
@@ -194,7 +196,7 @@ func (e *Estimator) replaceRecord() {
 // wall clock can be the end of a pause in which that stood still.
 func (e *Estimator) restartVote() {
 	e.upstreams.requestDates(e.reading.Elapsed)
-	e.isDateInherited = e.record.DateOffset != 0
+	e.isDateOffsetInherited = e.record.DateOffset != 0
 }
 
 // isWallAccepted reports whether the record is accepted and explains the wall clock.
@@ -210,8 +212,9 @@ func (e *Estimator) getHoldoverBounds() interval {
 	return e.record.getBounds(e.reading.Counter, e.config.MaxDrift)
 }
 
-// proveOffset raises the proven time, but not beyond the wall clock: the genesis block is reported before its slot.
-func (e *Estimator) proveOffset(offset time.Duration) {
+// raiseProvenOffset raises the proven time, but not beyond the wall clock: the genesis block is reported before its
+// slot.
+func (e *Estimator) raiseProvenOffset(offset time.Duration) {
 	if offset = min(offset, e.wallOffset); e.provenOffset == 0 || offset > e.provenOffset {
 		e.provenOffset = offset
 	}
@@ -229,11 +232,11 @@ func (e *Estimator) getTime(offset time.Duration) time.Time {
 	return e.reading.Wall.Add(offset - e.wallOffset)
 }
 
-func (e *Estimator) updateReading(votes tally) {
+func (e *Estimator) updateReading(votes voteTally) {
 	r, wall := &e.reading, e.getWallBounds()
-	e.bounds = e.getHoldoverBounds().span(wall)
+	e.bounds = e.getHoldoverBounds().union(wall)
 	estimate := e.bounds.lower + e.config.MaxDrift
-	if e.isSpanningDates() {
+	if e.coversDateHeaders() {
 		// No slot opens before the Date headers reach it. In it, they delay a duty only by what neither drift nor
 		// their truncation to seconds explains.
 		e.bounds.lower = min(e.bounds.lower, e.record.DateOffset)
@@ -246,12 +249,12 @@ func (e *Estimator) updateReading(votes tally) {
 	r.EarliestLag = max(wall.lower-earliest, 0)
 	r.Ambiguous = e.isInHoldover
 	r.Accepted = AcceptedClock{ID: e.record.ID, Earliest: e.getTime(e.bounds.lower), Latest: r.Latest}
-	e.obstacle = pendingReason
+	e.unconfirmedReason = pendingReason
 	if e.upstreams.spec != nil {
-		e.obstacle = e.findObstacle(votes)
+		e.unconfirmedReason = e.findUnconfirmedReason(votes)
 		r.Accepted.DateLead, r.DatesPendingUntil = e.getDateLead(votes)
 	}
-	r.Confirmed = e.obstacle == ""
+	r.Confirmed = e.unconfirmedReason == ""
 	if r.Confirmed {
 		e.usedUntil = r.Counter
 		e.record.State = max(e.record.State, Used)
@@ -259,19 +262,19 @@ func (e *Estimator) updateReading(votes tally) {
 	r.Record = e.record
 }
 
-// findObstacle returns the reason why nothing may fire, or an empty string. It requires a spec.
-func (e *Estimator) findObstacle(votes tally) string {
+// findUnconfirmedReason returns the reason why the reading is not Confirmed, or an empty string. It requires a spec.
+func (e *Estimator) findUnconfirmedReason(votes voteTally) string {
 	isUnused := e.record.State == Unused
 	switch {
 	case votes.areMostHeadsEarly:
 		return earlyHeadsReason
 	case e.isWallAccepted():
 		return ""
-	case e.areDatesDistant():
-		return distantDatesReason
+	case e.areDatesFarBehind():
+		return datesFarBehindReason
 	case e.bounds.getWidth() >= e.upstreams.spec.SlotDuration:
 		return wideIntervalReason
-	case e.provenOffset == 0 || e.mustAwaitVotes(votes):
+	case e.provenOffset == 0 || e.mustWaitForVotes(votes):
 		return pendingReason
 	case isUnused && (e.isBeyondProvenTime() || e.reading.Latest.Before(e.lastCommit)):
 		return unprovenTimeReason
@@ -296,10 +299,10 @@ func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCom
 	s.spec = spec
 	e.lastCommit = lastCommit
 	if storedHead > 0 {
-		e.proveOffset(computeOffset(spec.SlotStart(storedHead), e.reading.Counter))
+		e.raiseProvenOffset(computeOffset(spec.SlotStart(storedHead), e.reading.Counter))
 	}
 	if !lastCommit.IsZero() {
-		e.proveOffset(computeOffset(lastCommit, e.startedAt))
+		e.raiseProvenOffset(computeOffset(lastCommit, e.startedAt))
 	}
 }
 
@@ -316,10 +319,10 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 	if isEarly && report.SentAt == 0 {
 		u.probeAt = min(u.probeAt, e.reading.Elapsed)
 	} else if !isEarly {
-		e.proveOffset(u.head.offset)
+		e.raiseProvenOffset(u.head.offset)
 	}
 	if !isEarly && e.record.State == Accepted {
-		u.raiseFloor(e.reading.Counter)
+		u.raiseOffsetLowerBound(e.reading.Counter)
 	}
 	return isEarly
 }
@@ -334,7 +337,7 @@ func (e *Estimator) ResetUpstreams(upstreamCount int) {
 func (e *Estimator) RemoveUpstream(index int) { e.upstreams.members[index].discardReports() }
 
 // MarkUpstreamFailed ends the wait for an upstream. Its reports count until its head can no longer be current, so that
-// one failed request does not hand the majority to the others.
+// one failed request does not give the majority to the others.
 func (e *Estimator) MarkUpstreamFailed(index int) {
 	e.upstreams.members[index].hasFailed = true
 	e.upstreams.members[index].pendingUntil = 0

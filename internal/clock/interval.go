@@ -41,8 +41,8 @@ func (i interval) intersect(other interval) interval {
 
 func (i interval) overlaps(other interval) bool { return !i.intersect(other).isEmpty() }
 
-// span returns the smallest interval that contains i and other, which is not empty.
-func (i interval) span(other interval) interval {
+// union returns the smallest interval that contains i and other, which is not empty.
+func (i interval) union(other interval) interval {
 	if i.isEmpty() {
 		return other
 	}

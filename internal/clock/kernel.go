@@ -29,7 +29,7 @@ type KernelState struct {
 }
 
 // observeKernel ages the daemon's root distance at maxRateWander instead of kernelErrorRate, which adds 512 ms over
-// chrony's longest poll interval. The kernel does not date an update, so it is recognized by leaving that trend.
+// chrony's longest poll interval. The kernel does not timestamp an update, so it is recognized by leaving that trend.
 func (s *sourceSet) observeKernel(sample Sample, wallOffset time.Duration) {
 	index := slices.IndexFunc(s.members, func(member source) bool { return member.name == KernelSourceName })
 	if index < 0 || sample.Kernel == nil {
@@ -47,7 +47,7 @@ func (s *sourceSet) observeKernel(sample Sample, wallOffset time.Duration) {
 		member.update, age = sample, 0
 	}
 	// A pending correction widens one end only: a clock that is behind already delays a proposal by that much.
-	corrected := newInterval(wallOffset, 0).span(newInterval(wallOffset+sample.Kernel.PendingCorrection, 0))
+	corrected := newInterval(wallOffset, 0).union(newInterval(wallOffset+sample.Kernel.PendingCorrection, 0))
 	member.combined = timedBounds{
 		corrected.widen(member.update.Kernel.MaxError + scaleDuration(age, maxRateWander)), sample.Counter,
 	}

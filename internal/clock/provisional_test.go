@@ -9,7 +9,7 @@ import (
 	"bifrost.internal/dutyd/test/knownbug"
 )
 
-// fastError is within the two epochs that the stored head admits.
+// fastError is within the two epochs that the stored head permits.
 const fastError = 30 * mainnetSlot
 
 // newRebootedFixture starts the first process after a reboot that took downtime.
@@ -19,7 +19,7 @@ func newRebootedFixture(t *testing.T, upstreamCount int, wallError, downtime tim
 	return f
 }
 
-func TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock(t *testing.T) {
+func TestMinorityThatSharesTheErrorOfARebootDoesNotPermitTheClock(t *testing.T) {
 	// With a block of its own clock's slot, the minority looks like a healthy upstream beside two that hang.
 	for headDelay, maxAnswerDelay := range map[time.Duration]time.Duration{
 		0: 1400 * millisecond, -fastError: 400 * millisecond,
@@ -154,7 +154,7 @@ func TestTimeSourceConfirmsAClockInAHaltAfterAnyDowntime(t *testing.T) {
 	}
 }
 
-func TestTimeSourceOutweighsASlowDateAfterAReboot(t *testing.T) {
+func TestTimeSourceOverridesASlowDateAfterAReboot(t *testing.T) {
 	for _, lag := range []time.Duration{5 * time.Second, 5 * mainnetSlot} {
 		f := newFixture(t, mainnetSlot, 1, 0, "ntp://a")
 		f.probe(0, lag, -lag)
@@ -208,7 +208,7 @@ func TestFirstUpstreamAfterAnOutageDoesNotAcceptAFastClockAlone(t *testing.T) {
 	f.run(time.Minute, f.assertContainsTrueTime)
 }
 
-func TestCorrectionIsAcceptedByItsDateOnceTheHeadsHaveStalled(t *testing.T) {
+func TestCorrectionIsAcceptedByItsDateOnceTheHeadsStopAdvancing(t *testing.T) {
 	const pause = time.Minute
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.pauseMachine(pause)
@@ -261,14 +261,14 @@ func TestRestartLateInAnOutageKeepsTheProvisionalClock(t *testing.T) {
 	}
 }
 
-func TestQuickRestartUsesAnAdmittedClockAtOnce(t *testing.T) {
+func TestQuickRestartUsesAProvisionalClockAtOnce(t *testing.T) {
 	f := newRebootedFixture(t, 1, 0, time.Second)
 	f.run(time.Minute)
 	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 	f.assertContainsTrueTime()
 }
 
-func TestOldHeadOfASyncingUpstreamDoesNotStopAnAdmittedClock(t *testing.T) {
+func TestOldHeadOfASyncingUpstreamDoesNotStopAProvisionalClock(t *testing.T) {
 	const outage = 3 * 32 * mainnetSlot
 	f := newRebootedFixture(t, 1, 0, time.Second)
 	f.run(outage)
@@ -276,7 +276,7 @@ func TestOldHeadOfASyncingUpstreamDoesNotStopAnAdmittedClock(t *testing.T) {
 	f.assertContainsTrueTime()
 }
 
-func TestFastClockOfARebootSpansMostDateHeadersUntilEitherIsCorrected(t *testing.T) {
+func TestFastClockOfARebootCoversMostDateHeadersUntilEitherIsCorrected(t *testing.T) {
 	const wallError = 5 * time.Second
 	for upstreamCount := 1; upstreamCount <= 3; upstreamCount++ {
 		for _, isHostCorrected := range []bool{false, true} {
@@ -369,15 +369,15 @@ func TestSlowSecondUpstreamDoesNotRejectARightClockInEmptySlots(t *testing.T) {
 	f.assertContainsTrueTime()
 }
 
-func TestHungSecondUpstreamHoldsNoDutyAfterARebootInEmptySlots(t *testing.T) {
+func TestHungSecondUpstreamDelaysNoDutyAfterARebootInEmptySlots(t *testing.T) {
 	f := newFixture(t, mainnetSlot, 2, 0)
 	f.probe(0, 4*mainnetSlot, 0)
 	f.run(2 * time.Second)
 	f.assertDateVote("unchanged")
 }
 
-// spanInterruptions holds the events that discard the Date headers.
-var spanInterruptions = map[string]func(*fixture){
+// unionInterruptions holds the events that discard the Date headers.
+var unionInterruptions = map[string]func(*fixture){
 	"a restart":      func(f *fixture) { f.restart(f.reading.Record, startSlot, f.reading.Earliest) },
 	"a reload":       func(f *fixture) { f.ResetUpstreams(f.config.UpstreamCount) },
 	"a forward step": func(f *fixture) { f.stepWall(2 * time.Second) },
@@ -394,8 +394,8 @@ var spanInterruptions = map[string]func(*fixture){
 	},
 }
 
-// newSpanningFixture reboots with a clock that is 5 s fast, beside right upstreams.
-func newSpanningFixture(t *testing.T, upstreamCount int) *fixture {
+// newUnionFixture reboots with a clock that is 5 s fast, beside right upstreams.
+func newUnionFixture(t *testing.T, upstreamCount int) *fixture {
 	f := newRebootedFixture(t, upstreamCount, 5*time.Second, time.Minute)
 	for upstream := range upstreamCount {
 		f.probe(upstream, 0, 0)
@@ -403,11 +403,11 @@ func newSpanningFixture(t *testing.T, upstreamCount int) *fixture {
 	return f
 }
 
-func TestSpanOfAFastClockOutlastsTheLossOfItsDateHeaders(t *testing.T) {
-	for name, interrupt := range spanInterruptions {
+func TestUnionOfAFastClockSurvivesTheLossOfItsDateHeaders(t *testing.T) {
+	for name, interrupt := range unionInterruptions {
 		for upstreamCount := 1; upstreamCount <= 3; upstreamCount++ {
 			t.Run(fmt.Sprintf("%s, %d upstreams", name, upstreamCount), func(t *testing.T) {
-				f := newSpanningFixture(t, upstreamCount)
+				f := newUnionFixture(t, upstreamCount)
 				interrupt(f)
 				for upstream := range upstreamCount {
 					f.addHead(clock.HeadReport{Upstream: upstream, Slot: f.getHead(0)})
@@ -421,11 +421,11 @@ func TestSpanOfAFastClockOutlastsTheLossOfItsDateHeaders(t *testing.T) {
 	}
 }
 
-func TestCorrectionOfEitherClockEndsAnInterruptedSpan(t *testing.T) {
-	for name, interrupt := range spanInterruptions {
+func TestCorrectionOfEitherClockEndsAnInterruptedUnion(t *testing.T) {
+	for name, interrupt := range unionInterruptions {
 		for _, isHostCorrected := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, host corrected %t", name, isHostCorrected), func(t *testing.T) {
-				f := newSpanningFixture(t, 2)
+				f := newUnionFixture(t, 2)
 				if interrupt(f); isHostCorrected {
 					f.setWallError(0)
 				}
@@ -439,7 +439,7 @@ func TestCorrectionOfEitherClockEndsAnInterruptedSpan(t *testing.T) {
 	}
 }
 
-func TestCorrectionEndsTheSpanBesideAnUpstreamWithSlowResponses(t *testing.T) {
+func TestCorrectionEndsTheUnionBesideAnUpstreamWithSlowResponses(t *testing.T) {
 	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
 	for _, wallError := range []time.Duration{5 * time.Second, 0} {
 		f.setWallError(wallError)
@@ -452,8 +452,8 @@ func TestCorrectionEndsTheSpanBesideAnUpstreamWithSlowResponses(t *testing.T) {
 	f.assertNear("the estimate's error", f.getError(), 0, 0)
 }
 
-func TestSlowResponseAfterARestartDoesNotEndTheSpanOfAFastClock(t *testing.T) {
-	f := newSpanningFixture(t, 1)
+func TestSlowResponseAfterARestartDoesNotEndTheUnionOfAFastClock(t *testing.T) {
+	f := newUnionFixture(t, 1)
 	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 	sentAt := f.reading.Elapsed
 	f.run(8 * time.Second)
@@ -463,7 +463,7 @@ func TestSlowResponseAfterARestartDoesNotEndTheSpanOfAFastClock(t *testing.T) {
 	f.run(time.Minute, f.assertExcludesNoTrueTime)
 }
 
-func TestSpanOfAFastClockWithoutACurrentHeadOutlastsAStepInAnOutage(t *testing.T) {
+func TestUnionOfAFastClockWithoutACurrentHeadSurvivesAStepInAnOutage(t *testing.T) {
 	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
 	f.probe(0, 4*mainnetSlot, 0)
 	f.MarkUpstreamFailed(0)
@@ -471,7 +471,7 @@ func TestSpanOfAFastClockWithoutACurrentHeadOutlastsAStepInAnOutage(t *testing.T
 	f.run(time.Minute, f.assertExcludesNoTrueTime)
 }
 
-func TestMinorityThatSharesAFastClockDoesNotEndItsSpan(t *testing.T) {
+func TestMinorityThatSharesAFastClockDoesNotEndItsUnion(t *testing.T) {
 	const wallError = 5 * time.Second
 	probeAll := func(f *fixture) { f.probe(0, 0, wallError); f.probe(1, 0, 0); f.probe(2, 0, 0) }
 	for name, interrupt := range map[string]func(*fixture){
@@ -507,8 +507,8 @@ func TestSlowDateAndAFailedUpstreamDoNotOutvoteARightOneAtABoot(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-func TestInheritedSpanYieldsToTheOnlyUpstreamThatAnswers(t *testing.T) {
-	f := newSpanningFixture(t, 3)
+func TestInheritedUnionYieldsToTheOnlyUpstreamThatAnswers(t *testing.T) {
+	f := newUnionFixture(t, 3)
 	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 	f.run(clock.GetMaxHeadAge(&f.spec))
 	f.probe(0, 0, f.sample.Wall.Sub(f.trueTime))
@@ -526,7 +526,7 @@ func TestCorrectionOfAProvisionalClockIsAcceptedIfTheDateHeadersExcludeTheFormer
 	f.assertState("accepted", true)
 }
 
-func TestWrongStepInAnOutageKeepsAClockThatSpansTheDateHeaders(t *testing.T) {
+func TestWrongStepInAnOutageKeepsAClockThatCoversTheDateHeaders(t *testing.T) {
 	for _, step := range []time.Duration{-3 * time.Second, 20 * time.Second, 5 * time.Minute} {
 		for _, isRestarted := range []bool{false, true} {
 			f := newRebootedFixture(t, 1, 0, time.Minute)
@@ -553,7 +553,7 @@ func TestFurtherStepDoesNotAcceptAFastClockAgainstTheDateHeaders(t *testing.T) {
 	f.assertExcludesNoTrueTime()
 }
 
-func TestLateMajorityStopsAFastClockThatAFutureBlockHasSupported(t *testing.T) {
+func TestLateMajorityStopsAFastClockThatAFutureBlockHasConfirmed(t *testing.T) {
 	f := newRebootedFixture(t, 3, fastError, time.Second)
 	f.probe(2, -fastError, fastError)
 	// Until the majority answers, this is also a right clock beside one healthy upstream, which must not be silenced.

@@ -1,4 +1,6 @@
 // Package clock turns raw clock samples into an interval that contains true time. It performs no I/O.
+//
+// Invariant: the interval covers the wall clock ± MaxDrift. The top of estimator.go explains the algorithm.
 package clock
 
 import "time"
@@ -38,12 +40,14 @@ type Reading struct {
 	SmallStep time.Duration
 	// Confirmed is true while the evidence permits the use of the interval. Nothing is emitted otherwise.
 	Confirmed bool
-	// Ambiguous is true while the interval spans the wall clock and the holdover clock. Latest can move back at its end.
+	// Ambiguous is true while the interval is the union of the wall clock and the holdover clock. Latest can move back
+	// at its end.
 	Ambiguous bool
 	// EarliestLag is how far other clocks in the interval put Earliest before the wall clock - MaxDrift.
 	EarliestLag time.Duration
 	Accepted    AcceptedClock
-	// DatesPendingUntil is after Elapsed while the duties that a DateLead would fence must wait for outstanding answers.
+	// DatesPendingUntil is after Elapsed while the duties that a DateLead would fence must wait for outstanding
+	// answers.
 	DatesPendingUntil Instant
 	// Record is what the next process of this boot needs.
 	Record Record
@@ -53,13 +57,13 @@ type Reading struct {
 type AcceptedClock struct {
 	ID               ID
 	Earliest, Latest time.Time
-	// DateLead is how far true time can be after Latest by the Date headers, up to GetMaxHeadAge. It is zero unless most
-	// of them show that the clock is slow. Until DatesPendingUntil, the outstanding answers count among them.
+	// DateLead is how far true time can be after Latest by the Date headers, up to GetMaxHeadAge. It is zero unless
+	// most of them show that the clock is slow. Until DatesPendingUntil, the outstanding answers count among them.
 	DateLead time.Duration
 }
 
 // Advance extrapolates the reading to a later sample without the estimator's state, for goroutines other than
-// the actor. If the wall clock and the counter disagree on the increment, the interval spans both.
+// the actor. If the wall clock and the counter disagree on the increment, the interval is the union of both.
 func (r Reading) Advance(sample Sample) Reading {
 	wallIncrement, counterIncrement := sample.Wall.Sub(r.Wall), max(sample.Counter.Sub(r.Counter), 0)
 	minIncrement, maxIncrement := min(wallIncrement, counterIncrement), max(wallIncrement, counterIncrement)

@@ -92,7 +92,7 @@ func TestMinorityThatSharesAStepDoesNotSelectTheWallClock(t *testing.T) {
 	}
 }
 
-func TestHoldoverOutlivesAMinoritysFutureBlock(t *testing.T) {
+func TestHoldoverSurvivesAMinoritysFutureBlock(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
 	f.stepWall(time.Hour)
 	f.probe(0, 0, time.Hour)
@@ -141,7 +141,7 @@ func TestRightWallClockIsSelectedAgainBesideAFastOscillator(t *testing.T) {
 	f.rate, f.slew = 0.06, -0.06
 	for second := range time.Duration(40) {
 		f.run(time.Second, f.assertExcludesNoTrueTime)
-		f.probe(0, 0, 900*millisecond+second*60*millisecond) // This Date fits only the kept clock.
+		f.probe(0, 0, 900*millisecond+second*60*millisecond) // This Date fits only the holdover clock.
 	}
 	f.assertHoldover()
 	f.probe(0, 0, 0)

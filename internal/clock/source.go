@@ -102,7 +102,7 @@ func (s *source) addBounds(bounds timedBounds) {
 	}
 	if len(s.history) > 1 && (s.minRate > s.maxRate || s.combined.isEmpty()) {
 		previous := s.history[len(s.history)-2]
-		rate := float64(bounds.span(previous.interval).getWidth())/float64(bounds.measuredAt.Sub(previous.measuredAt)) +
+		rate := float64(bounds.union(previous.interval).getWidth())/float64(bounds.measuredAt.Sub(previous.measuredAt)) +
 			maxRateWander
 		s.history, s.combined, s.contradictedRate = append(s.history[:0], bounds), bounds, min(rate, maxContradictedRate)
 		s.minRate, s.maxRate = -maxRateError, maxRateError
@@ -164,14 +164,15 @@ func (s *sourceSet) intersectMajority(getBounds func(*source) interval) interval
 	result, maxVoteCount := interval{}, 0
 	for _, vote := range votes {
 		for _, offset := range [...]time.Duration{vote.lower, vote.upper} {
-			voteCount := 0
+			voteKindCount := 0
 			for _, other := range votes {
 				if other.contains(offset) {
-					voteCount++
+					voteKindCount++
 				}
 			}
-			if maxVoteCount = max(maxVoteCount, voteCount); isMajority(voteCount+len(s.members)-len(votes), len(s.members)) {
-				result = result.span(interval{offset, offset})
+			maxVoteCount = max(maxVoteCount, voteKindCount)
+			if isMajority(voteKindCount+len(s.members)-len(votes), len(s.members)) {
+				result = result.union(interval{offset, offset})
 			}
 		}
 	}

@@ -54,7 +54,7 @@ func TestStoreBoundsTheClockOfARebootDuringAnOutage(t *testing.T) {
 	}
 }
 
-func TestStoreAdmitsNoClockOfARebootWhileADateCanStillContradictIt(t *testing.T) {
+func TestStorePermitsNoClockOfARebootWhileADateCanStillContradictIt(t *testing.T) {
 	for wallError, isConfirmed := range map[time.Duration]bool{0: true, 5 * time.Minute: false} {
 		f := newFixture(t, mainnetSlot, 3, wallError)
 		f.restart(clock.Record{}, startSlot-1, time.Time{})
@@ -177,7 +177,7 @@ func TestClockThatStartsAtTheUnixEpochHasAnIdentityAndIsNotUsed(t *testing.T) {
 	}
 }
 
-func TestCommitWithoutAHeadAdmitsAClockInTheFirstEpochs(t *testing.T) {
+func TestCommitWithoutAHeadPermitsAClockInTheFirstEpochs(t *testing.T) {
 	f := newFixture(t, mainnetSlot, 1, 0)
 	f.spec.GenesisTime = f.trueTime.Add(-time.Minute)
 	f.restart(clock.Record{}, 0, f.spec.GenesisTime)

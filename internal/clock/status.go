@@ -13,14 +13,14 @@ const (
 	pendingReason    = "the first answers are pending"
 	earlyHeadsReason = "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; " +
 		"nothing fires until that ends"
-	distantDatesReason = "no head is current on the wall clock, and the Date headers of most beacon nodes are over " +
+	datesFarBehindReason = "no head is current on the wall clock, and the Date headers of most beacon nodes are over " +
 		"two slots behind it; nothing fires until the wall clock or the beacon nodes' clocks are corrected"
 	unprovenTimeReason = "no head is current on the wall clock, which precedes the last commit or is over two epochs " +
 		"after it and the newest head; nothing fires until it is corrected, a block arrives or time-sources confirm it"
-	wideIntervalReason = laggingDatesCause + spanningConsequence
+	wideIntervalReason = laggingDatesCause + unionConsequence
 
-	laggingDatesCause   = "the Date headers of most beacon nodes have been behind the wall clock since the boot; "
-	spanningConsequence = "the interval spans both clocks, and duties outside the window of either are missed, " +
+	laggingDatesCause = "the Date headers of most beacon nodes have been behind the wall clock since the boot; "
+	unionConsequence  = "the interval spans both clocks, and duties outside the window of either are missed, " +
 		"until the wall clock or the beacon nodes' clocks are corrected"
 )
 
@@ -35,7 +35,7 @@ func (e *Estimator) GetStatus() duty.ClockStatus {
 		UncertaintySeconds: max(r.Estimate.Sub(r.Earliest), r.Latest.Sub(r.Estimate)).Seconds(),
 		MarginSeconds:      r.Estimate.Sub(r.Earliest).Seconds(),
 		State:              e.getStateName(), Confirmed: r.Confirmed, Synchronized: !agreed.isEmpty(),
-		Suspect: e.describeSuspicion(),
+		Suspect: e.describeClockFault(),
 	}
 	if status.Synchronized {
 		status.UncertaintySeconds = max(r.Estimate.Sub(r.Earliest),
@@ -65,13 +65,14 @@ func (e *Estimator) getSourceStatus(s *source, agreed interval) duty.TimeSourceS
 	if bounds.isEmpty() {
 		return status
 	}
-	if status.State = duty.TimeSourceRejected; bounds.overlaps(agreed) {
+	status.State = duty.TimeSourceRejected
+	if bounds.overlaps(agreed) {
 		status.State = duty.TimeSourceSelected
 	}
-	status.OffsetSeconds, status.UncertaintySeconds = (bounds.getMidpoint() - e.wallOffset).Seconds(), bounds.getWidth().
-		Seconds()/
-		2
-	if status.AgeSeconds = e.reading.Counter.Sub(s.combined.measuredAt).Seconds(); s.update.Kernel != nil {
+	status.OffsetSeconds = (bounds.getMidpoint() - e.wallOffset).Seconds()
+	status.UncertaintySeconds = bounds.getWidth().Seconds() / 2
+	status.AgeSeconds = e.reading.Counter.Sub(s.combined.measuredAt).Seconds()
+	if s.update.Kernel != nil {
 		status.AgeSeconds = e.reading.Counter.Sub(s.update.Counter).Seconds()
 	}
 	return status
@@ -87,17 +88,17 @@ func (e *Estimator) getStateName() string {
 	return "provisional"
 }
 
-func (e *Estimator) describeSuspicion() string {
+func (e *Estimator) describeClockFault() string {
 	s, wall, now := &e.upstreams, e.getWallBounds(), e.reading.Counter
 	dateCount := s.countMembers(func(u *upstream) bool { return !u.date.isEmpty() })
 	fittingCount := s.countMembers(func(u *upstream) bool { return s.getDateBounds(u, now).overlaps(wall) })
 	majority := e.sources.getMajorityBounds(now)
 	switch {
-	case e.isInHoldover && e.obstacle != earlyHeadsReason:
-		return "the wall clock moved by over twice max-drift; " + spanningConsequence
-	case e.obstacle != "" && e.obstacle != pendingReason:
-		return e.obstacle
-	case e.isSpanningDates():
+	case e.isInHoldover && e.unconfirmedReason != earlyHeadsReason:
+		return "the wall clock moved by over twice max-drift; " + unionConsequence
+	case e.unconfirmedReason != "" && e.unconfirmedReason != pendingReason:
+		return e.unconfirmedReason
+	case e.coversDateHeaders():
 		return wideIntervalReason
 	case isMajority(dateCount-fittingCount, dateCount):
 		return fmt.Sprintf("the Date headers of most beacon nodes differ from the clock by over %s: "+

@@ -108,11 +108,11 @@ func TestSuspendNeedsNoAcceptance(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-func TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndOutlivesIt(t *testing.T) {
+func TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndSurvivesIt(t *testing.T) {
 	assertHoldoverOutlivesTheRightUpstream(t, 1)
 }
 
-func TestSingleNewerHeadOutlivesItsUpstream(t *testing.T) {
+func TestSingleNewerHeadSurvivesItsUpstream(t *testing.T) {
 	knownbug.ExpectFailure(t, "upstreams-share-a-wrong-step", `interval \[-5m0\.5s, -4m59\.5s\] around true time`)
 	assertHoldoverOutlivesTheRightUpstream(t, 0)
 }
@@ -184,7 +184,7 @@ func TestRejectedCorrectionIsAcceptedByDateHeadersThatFitBothClocks(t *testing.T
 	f.assertState("accepted", true)
 }
 
-func TestKeptClockOutlivesTheOnlyUpstreamThatSendsDateHeaders(t *testing.T) {
+func TestHoldoverClockSurvivesTheOnlyUpstreamThatSendsDateHeaders(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
 	f.stepWall(5 * time.Second)
 	f.probe(0, 0, 0)
@@ -194,7 +194,7 @@ func TestKeptClockOutlivesTheOnlyUpstreamThatSendsDateHeaders(t *testing.T) {
 	f.assertHoldover()
 }
 
-func TestKeptClockStaysInUseWhileTheDateHeadersContradictBothClocks(t *testing.T) {
+func TestHoldoverClockStaysInUseWhileTheDateHeadersContradictBothClocks(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.stepWall(5 * time.Second)
 	f.probe(0, 0, 0)
@@ -203,7 +203,7 @@ func TestKeptClockStaysInUseWhileTheDateHeadersContradictBothClocks(t *testing.T
 	f.assertHoldover()
 }
 
-func TestKeptClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
+func TestHoldoverClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
 	const pause = 5 * time.Minute
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.pauseMachine(pause)
@@ -217,7 +217,7 @@ func TestKeptClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
 	f.assertContainsTrueTime()
 }
 
-func TestSlewOfARejectedWallClockLeavesTheKeptClockRight(t *testing.T) {
+func TestSlewOfARejectedWallClockLeavesTheHoldoverClockRight(t *testing.T) {
 	const chronySlew = 83333e-6
 	f := newAcceptedFixture(t, 2*time.Second, 1, 0)
 	f.stepWall(5 * time.Second)
@@ -235,14 +235,14 @@ func TestSlewOfARejectedWallClockLeavesTheKeptClockRight(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-func TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock(t *testing.T) {
+func TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheHoldoverClock(t *testing.T) {
 	for _, slew := range []float64{0.08, 500e-6} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, -400*time.Millisecond)
 		id := f.reading.Accepted.ID
 		f.stepWall(3 * time.Second)
 		f.probe(0, 0, 0)
 		f.slew = -slew
-		// The wall clock ends 400 ms fast, which is right, and 800 ms from the kept clock.
+		// The wall clock ends 400 ms fast, which is right, and 800 ms from the holdover clock.
 		f.run(time.Duration(float64(2200*time.Millisecond)/slew), func() {
 			// After half an hour, the holdover clock's own rate error explains a wall clock error of up to 1 s.
 			if f.trueTime.Sub(f.spec.SlotStart(startSlot)) < time.Hour/2 || f.sample.Wall.Sub(f.trueTime) > time.Second {
@@ -291,7 +291,7 @@ func TestSeriesOfSmallStepsCountsAsALargeOne(t *testing.T) {
 	f.assertState("spanning", true)
 }
 
-func TestAdvanceSpansAStepThatTheEstimatorHasNotSeen(t *testing.T) {
+func TestAdvanceCoversAStepThatTheEstimatorHasNotSeen(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 		f.advance(time.Second)
@@ -316,7 +316,7 @@ func TestGetInstantIsWhenEachTimeOfALaterReadingShowsTheTarget(t *testing.T) {
 	f.assertNear("a past instant", f.reading.GetInstant(f.reading.Estimate, target).Sub(f.reading.Elapsed), -maxDrift, 0)
 }
 
-func TestRejectedWallClockIsNotAcceptedByTheAgeOfTheKeptOne(t *testing.T) {
+func TestRejectedWallClockIsNotAcceptedByTheAgeOfTheHoldoverClock(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.stepWall(5 * time.Second)
 	f.probe(0, 0, 0)
@@ -325,7 +325,7 @@ func TestRejectedWallClockIsNotAcceptedByTheAgeOfTheKeptOne(t *testing.T) {
 	f.assertHoldover()
 }
 
-func TestKeptClockStaysInUseWhileTheWallClockIsSlewed(t *testing.T) {
+func TestHoldoverClockStaysInUseWhileTheWallClockIsSlewed(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.stepWall(5 * time.Second)
 	f.probe(0, 0, 0)
@@ -335,7 +335,7 @@ func TestKeptClockStaysInUseWhileTheWallClockIsSlewed(t *testing.T) {
 	f.assertHoldover()
 }
 
-func TestDateHeadersSelectTheKeptClockOnlyWithTheNewestHead(t *testing.T) {
+func TestDateHeadersSelectTheHoldoverClockOnlyWithTheNewestHead(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.stepWall(time.Hour)
 	f.probe(0, time.Minute, 0)
@@ -353,7 +353,7 @@ func TestDateHeadersSelectTheKeptClockOnlyWithTheNewestHead(t *testing.T) {
 	f.assertContainsTrueTime()
 }
 
-func TestDateOfARequestFromBeforeAPauseDoesNotSelectTheKeptClock(t *testing.T) {
+func TestDateOfARequestFromBeforeAPauseDoesNotSelectTheHoldoverClock(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	report := clock.HeadReport{Slot: f.getHead(0), SentAt: f.reading.Elapsed, Date: f.trueTime}
 	f.run(latency)

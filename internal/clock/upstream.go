@@ -32,8 +32,8 @@ type HeadReport struct {
 	SentAt Instant
 	// Date is the response's Date header, or zero.
 	Date time.Time
-	// HoldDuration is how long before the last Read the process received Date, by the counter.
-	HoldDuration time.Duration
+	// BufferedDuration is how long before the last Read the process received Date, by the counter.
+	BufferedDuration time.Duration
 }
 
 // head is a block that an upstream has reported. No clock can produce blocks, so it bounds true time from below.
@@ -53,9 +53,9 @@ func (h head) isEarly(bounds interval) bool {
 // upstream is the evidence of one upstream.
 type upstream struct {
 	head, previousHead head
-	// floor is the greatest offset that two consecutive heads have shown on an accepted clock.
-	floor      timedBounds
-	reportedAt Counter
+	// offsetLowerBound is the greatest offset that two consecutive heads have shown on an accepted clock.
+	offsetLowerBound timedBounds
+	reportedAt       Counter
 	// hasFailed is true from a failed request until the next report.
 	hasFailed bool
 
@@ -75,7 +75,7 @@ type upstream struct {
 func (u *upstream) hasHead() bool { return u.head.offset != 0 }
 
 func (u *upstream) discardReports() {
-	*u = upstream{floor: u.floor, probeAt: u.probeAt, hasFailed: true}
+	*u = upstream{offsetLowerBound: u.offsetLowerBound, probeAt: u.probeAt, hasFailed: true}
 }
 
 // getOlderHead returns that of the last two heads which arrived longer after its slot's start. It is the evidence
@@ -87,16 +87,17 @@ func (u *upstream) getOlderHead() head {
 	return u.head
 }
 
-func (u *upstream) raiseFloor(now Counter) {
+func (u *upstream) raiseOffsetLowerBound(now Counter) {
 	older := u.getOlderHead()
-	if older.slot > 0 && (u.floor.isEmpty() || older.offset > u.floor.widenByAge(now).lower) {
-		u.floor = timedBounds{newInterval(older.offset, 0), now}
+	if older.slot > 0 && (u.offsetLowerBound.isEmpty() || older.offset > u.offsetLowerBound.widenByAge(now).lower) {
+		u.offsetLowerBound = timedBounds{newInterval(older.offset, 0), now}
 	}
 }
 
 // wasEarly reports whether the last head, or any two consecutive earlier ones, were early on bounds.
 func (u *upstream) wasEarly(bounds interval, now Counter) bool {
-	return u.head.isEarly(bounds) || !u.floor.isEmpty() && u.floor.widenByAge(now).lower-bounds.upper > earlyTolerance
+	return u.head.isEarly(bounds) ||
+		!u.offsetLowerBound.isEmpty() && u.offsetLowerBound.widenByAge(now).lower-bounds.upper > earlyTolerance
 }
 
 // upstreamSet holds the evidence of all upstreams.
@@ -151,8 +152,8 @@ func (s *upstreamSet) addHead(u *upstream, report HeadReport, now *Reading) {
 	slot := min(report.Slot, duty.Slot(maxUnixTime/s.spec.SlotDuration))
 	// A probe that was sent before an early head arrived can return its parent. If that replaced the head, the next
 	// probe would count as the head's first arrival, when it is no longer early, and would accept a slow clock.
-	isOvertaken := report.SentAt != 0 && report.SentAt < u.head.arrivedAt && slot < u.head.slot
-	if !u.hasHead() || u.head.slot != slot && !isOvertaken {
+	isOutdated := report.SentAt != 0 && report.SentAt < u.head.arrivedAt && slot < u.head.slot
+	if !u.hasHead() || u.head.slot != slot && !isOutdated {
 		u.previousHead = u.head
 		u.head = head{slot, computeOffset(s.spec.SlotStart(slot), now.Counter), now.Elapsed}
 	}
@@ -180,12 +181,12 @@ func (s *upstreamSet) addAnswer(u *upstream, report HeadReport, now *Reading, wa
 	if report.Date.IsZero() {
 		return
 	}
-	latency := now.Elapsed.Sub(report.SentAt) - report.HoldDuration
+	latency := now.Elapsed.Sub(report.SentAt) - report.BufferedDuration
 	if latency > answerTimeout && u.date.isEmpty() {
 		u.pendingUntil = now.Elapsed.Add(answerTimeout)
 		u.probeAt = min(u.probeAt, now.Elapsed)
 	}
-	offset := computeOffset(report.Date, now.Counter.Add(-report.HoldDuration))
+	offset := computeOffset(report.Date, now.Counter.Add(-report.BufferedDuration))
 	bounds := interval{offset, offset + time.Second + latency}
 	if earlier := u.date.widenByAge(now.Counter); earlier.overlaps(bounds) {
 		bounds = bounds.intersect(earlier)
@@ -211,7 +212,7 @@ func (s *upstreamSet) addAnswer(u *upstream, report HeadReport, now *Reading, wa
 	case u.dateProbeCount <= dateProbeBurst:
 	case allowed.overlaps(bounds):
 		delay += (time.Duration(s.spec.SlotsPerEpoch) * s.spec.SlotDuration).Round(time.Second)
-	default: // A Date that disagrees delays duties or lengthens fences, so it must not outlast its cause by much.
+	default: // A Date that disagrees delays duties or lengthens fences, so it is probed every slot.
 		delay += s.spec.SlotDuration.Round(time.Second)
 	}
 	u.probeAt = now.Elapsed.Add(delay)

@@ -35,7 +35,7 @@ func (m *Machine) receiveHeader(attempt *dispatch.Attempt, header *exchange.Head
 	m.applyOrBufferInput(bufferedInput{upstream: upstream, attempt: attempt, apply: func() {
 		if m.reportHeadToClock(clock.HeadReport{
 			Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date,
-			HoldDuration: m.now.Counter.Sub(receivedAt),
+			BufferedDuration: m.now.Counter.Sub(receivedAt),
 		}) {
 			m.views.MarkProbeFailed(upstream)
 			return

@@ -12,7 +12,7 @@
 //	miss       the duties without a firing
 //	dispatch   the requests for whatever the others lack
 //
-// docs/architecture.md explains the upstream handling. To change it:
+// README.md has the rules of the upstream handling. To change it:
 //
 //  1. List a request as a task in listTasks, and apply its answer in applyResponse. A periodic one needs a random
 //     phase, because thousands of processes share an upstream.
