@@ -82,7 +82,7 @@ assume that the disk keeps what a sync wrote. The checker accepts such a record 
   and nothing can end a read. Any bound has this limit.
 - `start-exits-on-read-error` is open. Counting the store as lost costs the epoch's attestations, which a repeated start keeps, and no duty can fire during the error either way.
   The remaining design runs without the store, only for slots and queries, and restarts the machine once the store is readable. It needs a chain without the store, and must empty the marker at any reload.
-- `failed-save-revives-an-orphan`: after a reboot, a reorg that no write recorded and no reorg give the same input. Known duties fire through an outage, so the stored set is used.
+- `reorg-unsaved-at-a-stop`: after a reboot, a reorg that no write recorded and no reorg give the same input. Known duties fire through an outage, so the stored set is used.
 
 ## Changed tests
 

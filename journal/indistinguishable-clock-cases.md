@@ -32,7 +32,7 @@ Here acting would repeat a duty or break the third clock invariant in A, which r
 | `early-block-after-a-reboot` | A boot. `Date` = *W* + 5 s. Within 6 s, a block arrives over 1.5 s before its slot on *W*. | *W* is 5 s slow, and the upstream is healthy. Duties would fire after their slot. | *W* is right. The upstream's clock and that block's proposer are fast. | `TestEarlyHeadsStopASlowClockThatOneDateOfTwoContradicts` has an A, `TestOneEarlyBlockOfAFastUpstreamDoesNotStopARightClockAfterABoot` is B |
 | An accepted clock in an outage | An accepted *W* steps by 20 s. No upstream answers. | *W* was right, and the step is wrong. | *W* and the upstream were both off, or a virtual machine was paused. | `TestStepOfHoursIsNeverUsedDuringAnOutageOrWhenTheUpstreamSharesIt` has A |
 | `machine-pause-moves-a-fence` | A start without history 3 slots before an epoch. In its slot 1, *W*, `Date` and the heads step by 4 slots, and the counter does not. | All were 4 slots slow. The start was in this epoch, in which the lost store has attested. | The machine was paused for 4 slots. | `TestCorrectionOfASlowClockMovesAnEndedFence` is A, `TestPauseOfTheMachineMovesNoFence` is B |
-| `upgrade-revives-a-downtime-fence` | A store of 0.2.0 has the fence of a downtime across this epoch's start. That release did not store which root preceded it. | A standby attested in it under another root. | No standby ran. | `TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime` |
+| `upgrade-after-a-downtime` | A store of 0.2.0 has the fence of a downtime across this epoch's start. That release did not store which root preceded it. | A standby attested in it under another root. | No standby ran. | `TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime` |
 
 ## After the review
 

@@ -53,7 +53,7 @@ scheduler must use neither root, so such a case is a bug and is not listed here.
 - **B:** The first's sync requests reach another chain.
 - **Decided by** outcome 1.
 
-## `failed-save-revives-an-orphan`
+## `reorg-unsaved-at-a-stop`
 
 - **Input:** The store holds a set under a287, and no upstream answers.
 - **A:** Nothing has happened since it was saved. Its duties must fire.

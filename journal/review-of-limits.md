@@ -18,7 +18,7 @@ A pair is *accepted* if both situations give the same input, and no action satis
 | `slow-upstream-after-reboot` | The input is the same, but **rejected for slot events.** A lead of 60 s neither repeats a duty nor breaks the third invariant. P1 requires the slots in B, and A is outside the assumptions. Accepted for firings, whose early total may not rise. |
 | `reboot-after-empty-epochs`, both rows | Accepted, by the third invariant |
 | An accepted clock in an outage | Accepted |
-| `machine-pause-moves-a-fence`, `upgrade-revives-a-downtime-fence`, `lock-bars-earlier-attestations` | Accepted. Acting repeats an attestation in A. |
+| `machine-pause-moves-a-fence`, `upgrade-after-a-downtime`, `lock-bars-earlier-attestations` | Accepted. Acting repeats an attestation in A. |
 
 **Seed 10025 is a sequence that the design gives up.** In the run that repeated, no response or event had named the standby's root to the primary before its attestation. The checker
 counts such a repeat apart, and found the same. The primary had seen the fork's head and its root of the next boundary, so blocking the epoch beside any fork of unknown depth would prevent this case.
@@ -31,7 +31,7 @@ At `a101c2d0` the seed has no repeat.
 | `incorrect-root-without-headers` | Accepted. Seed 9801169 is this pair, after a wipe. So is 10320, after a restore, but the store of operator 2 was not inspected. **10146 is not:** at slot 737 the store is intact and one upstream serves headers. 10595 passes. |
 | `fork-beside-empty-slots`, `frozen-majority-keeps-an-orphan`, `fork-wins-beside-impaired-upstreams` | Accepted |
 | `balancers-outvote-a-healthy-upstream` | Accepted, without the part that the page excludes |
-| `misrouted-sync-response`, `failed-save-revives-an-orphan`, `short-pause-delays-a-reorg`, `first-start-binds-a-wrong-chain`, `first-upstream-misses-a-fork` | Accepted |
+| `misrouted-sync-response`, `reorg-unsaved-at-a-stop`, `short-pause-delays-a-reorg`, `first-start-binds-a-wrong-chain`, `first-upstream-misses-a-fork` | Accepted |
 | `empty-committee-after-few-seats` | **Rejected.** The design says that an empty committee is no answer. `unresolved` until the head is in that epoch is right in both, and A has no firing to lose. The checker would then need that cause for an unresolved answer. |
 | `final-root-outlives-an-unseen-reorg` | **Rejected.** A head before the root contradicts it, so A is no outage, and the checker requires no firing there. Using neither root is right in both. |
 | Seed 10041 | **Rejected.** Outcome 2 decides for B, as the page says. Seed 13406 has the same loss beside four healthy upstreams. |

@@ -114,7 +114,7 @@ These are for a reviewer to check.
 | The first of two hangs inside its lease, and the second moves from one other root to another | The first is healthy in empty slots | It was on a fork | Outcome 1, until the lease is renewed. A probe would tell them apart after 3 s, so this is a bug. |
 | `forked-majority-fails` | The failed majority was the fork | It was healthy | Outcome 2 asks for the remaining root. `outvoted_fork_does_not_win_a_short_outage_of_the_majority` has that input and forbids it, so one of the two tests must go. |
 
-`misrouted-sync-response`, `failed-save-revives-an-orphan` and `balancers-outvote-a-healthy-upstream` are unchanged, and their pairs were accepted before.
+`misrouted-sync-response`, `reorg-unsaved-at-a-stop` and `balancers-outvote-a-healthy-upstream` are unchanged, and their pairs were accepted before.
 Seed 15592 is still a bug: an outage of two epochs ends the doubt, although no answer has. Seed 15963 answered under an orphan 34 ms after its event. It passes now, but its cause
 was not found.
 

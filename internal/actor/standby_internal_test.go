@@ -130,7 +130,7 @@ func TestStoredFenceOfADowntimeKeepsItsCause(t *testing.T) {
 // Release 0.2.0 stored this fence after a downtime across the epoch's start, and went on attesting. The store is the
 // same if a standby has attested in that downtime under another root.
 func TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime(t *testing.T) {
-	knownbug.ExpectFailure(t, "upgrade-revives-a-downtime-fence", `are \["7 missed history_unknown`)
+	knownbug.ExpectFailure(t, "upgrade-after-a-downtime", `are \["7 missed history_unknown`)
 	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
 	h.script.attesterSlot = 7
 	h.runUntil(4 * slotDuration)

@@ -125,7 +125,7 @@ func TestWithdrawalThatCannotBeClearedMatchesNoLaterManifest(t *testing.T) {
 }
 
 func TestSetThatAFailedSaveWithdrawsStaysOutOfUseAfterAReboot(t *testing.T) {
-	knownbug.ExpectFailure(t, "failed-save-revives-an-orphan", "the orphan's set is loaded as in use")
+	knownbug.ExpectFailure(t, "reorg-unsaved-at-a-stop", "the orphan's set is loaded as in use")
 	n, state := newMemoryNode(t, 1), newState(t, 4)
 	n.commitState(state)
 	n.disk.SetHook(refuseAllWrites)
