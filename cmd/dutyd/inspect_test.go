@@ -120,6 +120,11 @@ func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
 	output := observer.runCommand(quorum)
 	harness.AssertContains(t, output, "alpha    healthy  1       #1 #2", "beta     healthy", "0x")
 	assertNoCredential(t, output)
+	daemons[1].SendSignal(syscall.SIGSTOP)
+	harness.AssertContains(t, observer.runFailingCommand(quorum), "alpha    unknown  0       #1 ", "signer, 1 unknown",
+		"no answer within 500ms", "2 have an unknown margin")
+	harness.AssertContains(t, observer.runFailingCommand(quorum+" --timeout 2s"), "2 have no margin")
+	daemons[1].SendSignal(syscall.SIGCONT)
 	daemons[1].Stop(syscall.SIGTERM)
 	harness.AssertContains(t, observer.runFailingCommand(quorum), "alpha    no_margin  0       #1 ", "connection refused",
 		"2 have no margin")

@@ -90,6 +90,9 @@ func (m *maintenanceCommand) completeConfig(command *cobra.Command) error {
 	}
 	targets = append(targets, inspect.Target{URL: "this node", Client: m.session.Client})
 	config.Operators = targets
+	if !m.waits {
+		config.QuorumOptions.RoundTripTimeout = getRoundTripTimeout(command)
+	}
 	return nil
 }
 

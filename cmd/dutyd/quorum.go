@@ -21,7 +21,12 @@ import (
 	"bifrost.internal/dutyd/internal/settings"
 )
 
-const defaultThreshold = 3
+const (
+	defaultThreshold = 3
+	timeoutFlag      = "timeout"
+	// defaultRoundTripTimeout exceeds the round trip between any two continents, and leaves half of 1 s for the report.
+	defaultRoundTripTimeout = 500 * time.Millisecond
+)
 
 func newQuorumCommand() *cobra.Command {
 	var session clientSession
@@ -63,6 +68,7 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 				return daemon.RunQuorumExporter(command.Context(), inspect.NewMonitor(targets, options), exporter)
 			}
 			session.output = command.OutOrStdout()
+			options.RoundTripTimeout = getRoundTripTimeout(command)
 			quorum, err := inspect.FetchQuorum(command.Context(), targets, options)
 			return cmp.Or(printResult(&session, display.FormatQuorum, quorum, err), quorum.CheckMargins())
 		},
@@ -87,10 +93,19 @@ func addOperatorFlags(flags *pflag.FlagSet, options *inspect.QuorumOptions, toke
 	options.Threshold = defaultThreshold
 	flags.Var(settings.NewValue(&options.Threshold, strconv.Itoa(defaultThreshold), parseThreshold), "threshold",
 		"`COUNT` of operators that must fire a duty")
-	flags.Var(settings.NewDurationValue(&options.Timeout, 3*time.Second), "timeout",
-		"`DURATION` after which an operator that has not answered counts as down")
+	flags.Var(settings.NewDurationValue(&options.Timeout, 3*time.Second), timeoutFlag,
+		"`DURATION` after which an operator that has not answered counts as down; "+
+			"if unset, a single report shows it as unknown after a round trip of "+defaultRoundTripTimeout.String())
 	flags.Var(settings.NewStringsValue(tokenFiles), "auth-token-files",
 		"comma-separated token `FILES`, one per operator's URL")
+}
+
+// getRoundTripTimeout returns inspect.QuorumOptions.RoundTripTimeout for a command that prints one report.
+func getRoundTripTimeout(command *cobra.Command) time.Duration {
+	if command.Flags().Changed(timeoutFlag) {
+		return 0
+	}
+	return defaultRoundTripTimeout
 }
 
 func parseThreshold(text string) (int, error) {

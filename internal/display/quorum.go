@@ -37,10 +37,14 @@ func listTotalRows(quorum *inspect.Quorum) [][]string {
 	if totals.UnknownBatchCount > 0 {
 		duties += fmt.Sprintf(", and %d batches that no operator can name", totals.UnknownBatchCount)
 	}
+	operators := fmt.Sprintf("%d: %d up, %d ready, %d without a signer", len(quorum.Operators), totals.UpCount,
+		totals.ReadyCount, totals.WithoutSignerCount)
+	if totals.UnknownOperatorCount > 0 {
+		operators += fmt.Sprintf(", %d unknown", totals.UnknownOperatorCount)
+	}
 	return [][]string{
 		{"Clusters", fmt.Sprintf("%d: %s", len(quorum.Clusters), cmp.Or(strings.Join(states, ", "), "none is listed"))},
-		{"Operators", fmt.Sprintf("%d: %d up, %d ready, %d without a signer", len(quorum.Operators), totals.UpCount,
-			totals.ReadyCount, totals.WithoutSignerCount)},
+		{"Operators", operators},
 		{"Recent duties", duties},
 		{"Slot", fmt.Sprintf("%d (epoch %d), threshold %d", quorum.Slot, quorum.Epoch, quorum.Threshold)},
 	}
@@ -105,11 +109,15 @@ func listOperatorRows(operators []inspect.Operator) [][]string {
 		if operator.Fenced {
 			fencedUntil = formatTime(operator.FencedUntil)
 		}
+		upState := formatBool(operator.Up)
+		if operator.IsUnknown {
+			upState = "unknown"
+		}
 		if operator.Up {
 			clockOffset = fmt.Sprintf("%+.3fs", operator.ClockOffsetSeconds)
 		}
 		return []string{
-			strconv.Itoa(index + 1), operator.URL, formatBool(operator.Up), formatBool(operator.Ready),
+			strconv.Itoa(index + 1), operator.URL, upState, formatBool(operator.Ready),
 			strconv.Itoa(operator.SignerCount), fencedUntil, abbreviateRoot(operator.DependentRoot), clockOffset,
 			describeProblem(operator),
 		}

@@ -22,7 +22,7 @@ func (q *Quorum) summarizeClusters(f *fleet) {
 	unlistedCount := 0
 	for _, node := range f.nodes {
 		node.ClustersWithoutSigner = 0
-		if node.canSign() && !node.hasValidators {
+		if node.maySign() && !node.hasValidators {
 			unlistedCount++
 		}
 	}

@@ -66,7 +66,7 @@ func (m *Monitor) updateClusters(quorum *Quorum, nodes []*nodeState) {
 		isUnread[node.URL] = !node.hasValidators
 		if node.hasValidators {
 			m.wasListed[node.URL] = true
-		} else if node.canSign() {
+		} else if node.maySign() {
 			unlistedCount++
 		}
 	}
@@ -79,7 +79,7 @@ func formatSummaryInputs(nodes []*nodeState, epoch duty.Epoch) string {
 	var text strings.Builder
 	for _, node := range nodes {
 		fmt.Fprintf(&text, "%d %d %d %#v ", node.ReadyTypes, node.status.DisabledTypes, node.eventTypes, node.signers)
-		fmt.Fprintln(&text, node.hasValidators, node.version, node.hasEvents, node.lastEventSlot,
+		fmt.Fprintln(&text, node.IsUnknown, node.hasValidators, node.version, node.hasEvents, node.lastEventSlot,
 			node.getGenesisRoot(), node.findRoot(duty.Attester, epoch), node.findRoot(duty.Proposer, epoch))
 	}
 	return text.String()

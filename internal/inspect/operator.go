@@ -20,6 +20,8 @@ type Operator struct {
 	URL string `json:"url"`
 	// Up is true if the node has sent its status.
 	Up bool `json:"up"`
+	// IsUnknown is true if the report has stopped waiting after QuorumOptions.RoundTripTimeout. Up is then false.
+	IsUnknown bool `json:"unknown,omitempty"`
 	// Error is set if Up is false, or if the node's validators or events could not be read.
 	Error           string   `json:"error,omitempty"`
 	Ready           bool     `json:"ready"`
@@ -45,7 +47,8 @@ type Operator struct {
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 }
 
-func (o *Operator) canSign() bool { return len(o.ReadyTypes) > 0 && o.SignerCount > 0 }
+// maySign is true unless the operator's status, or the lack of one, excludes it from every margin.
+func (o *Operator) maySign() bool { return o.IsUnknown || len(o.ReadyTypes) > 0 && o.SignerCount > 0 }
 
 // IsReplica reports whether a gateway reads the node of status.
 func IsReplica(status *duty.NodeStatus) bool {
@@ -140,7 +143,7 @@ func (n *nodeState) readEvent(ctx context.Context, subscription *client.Subscrip
 func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) error {
 	previous, sentAt := n.listState, time.Now()
 	n.listState = listState{}
-	status, err := n.fetchStatus(ctx)
+	status, err := n.fetchFirstStatus(ctx, options.RoundTripTimeout)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,9 @@ type QuorumOptions struct {
 	SlotCount uint64
 	// Timeout is the time in which a node that is up sends its status.
 	Timeout time.Duration
+	// RoundTripTimeout is zero, or ends the wait for a node's first status once one round trip of that request has
+	// taken this long. The node is then unknown instead of down.
+	RoundTripTimeout time.Duration
 	// IsStopping can be nil. An operator for which it is true counts in no margin. It is called concurrently.
 	IsStopping func(url string, status *duty.NodeStatus) bool
 

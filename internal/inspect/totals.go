@@ -10,6 +10,8 @@ type Totals struct {
 	UpCount            int `json:"operators_up"`
 	ReadyCount         int `json:"operators_ready"`
 	WithoutSignerCount int `json:"operators_without_signer"`
+	// UnknownOperatorCount counts the operators with Operator.IsUnknown.
+	UnknownOperatorCount int `json:"operators_unknown"`
 	// LostDutyCount and UnknownDutyCount count the duties of DutiesWithoutQuorum by Certain. UnknownBatchCount counts its
 	// entries without validators.
 	LostDutyCount     int `json:"duties_lost"`
@@ -25,6 +27,9 @@ func (q *Quorum) computeTotals() Totals {
 	for _, operator := range q.Operators {
 		if operator.Up {
 			totals.UpCount++
+		}
+		if operator.IsUnknown {
+			totals.UnknownOperatorCount++
 		}
 		if operator.Ready {
 			totals.ReadyCount++
