@@ -117,6 +117,9 @@ type EpochStatus struct {
 	Reason        Reason `json:"reason,omitempty"`
 	DependentRoot Root   `json:"dependent_root,omitzero"`
 	DutyCount     int    `json:"duty_count"`
+	// IsStored is true if a restart would find the duties of DependentRoot in the store, as duties from before its
+	// downtime.
+	IsStored bool `json:"stored,omitempty"`
 }
 
 // ObserverPrefix starts the name of a subscriber that performs no duties, such as "dutyd watch".

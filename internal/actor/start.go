@@ -72,6 +72,7 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 		a.firstChange = firing.ListChange{Added: record.UniteFences(a.firstChange.Added, *removed), Generation: 1}
 	}
 	a.stateWriter.state = start.State
+	a.stateWriter.durableSets = start.Sets
 	a.loadCoverage(&start)
 	a.preloadedHistory = a.preloadHistory(&start)
 	a.stateWriter.setList(list, a.firstChange.Generation)

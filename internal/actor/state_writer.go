@@ -1,9 +1,12 @@
 package actor
 
 import (
+	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record/stored"
@@ -21,6 +24,8 @@ type stateWriter struct {
 	isDirty, isWriting  bool
 	retryAt             clock.Instant
 	lastError           error
+	// durableSets holds the sets that the next start would load.
+	durableSets []stored.Set
 
 	// The tasks of StateQueue own these. savedList is the last list that was passed to the store.
 	savedList       stored.List
@@ -51,6 +56,15 @@ func (w *stateWriter) setDirectoryGeneration(generation uint64) {
 	}
 }
 
+// isStored reports whether a durable set has the root of status, and no flag that makes the next start distrust it.
+func (w *stateWriter) isStored(status *duty.EpochStatus) bool {
+	return slices.ContainsFunc(w.durableSets, func(set stored.Set) bool {
+		hasSameKey := set.Endpoint == dutytable.GetEndpoint(status.Type) && set.Epoch == status.Epoch
+		isTrusted := !set.IsOrphaned && !set.IsOfDowntime
+		return hasSameKey && isTrusted && set.Root == status.DependentRoot
+	})
+}
+
 func (a *Actor) saveState(now clock.Instant) {
 	w := &a.stateWriter
 	if !w.isDirty || w.isWriting || now < w.retryAt {
@@ -72,6 +86,8 @@ func (a *Actor) saveState(now clock.Instant) {
 		return func() error {
 			if w.isWriting, w.lastError = false, result.Err; result.Err != nil {
 				w.isDirty, w.retryAt = true, a.reading.Load().Elapsed.Add(stateRetryDelay)
+			} else {
+				w.durableSets = state.Sets
 			}
 			if result.ListID == 0 { // A stored set covers only the validators that the stored list has confirmed.
 				return nil

@@ -21,6 +21,9 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 	if err := a.stateWriter.lastError; err != nil { // The node stays ready, because duties still fire.
 		status.Store.Error = cmp.Or(status.Store.Error, err.Error())
 	}
+	for index := range status.Epochs {
+		status.Epochs[index].IsStored = a.stateWriter.isStored(&status.Epochs[index])
+	}
 	for _, fence := range firingStatus.Fences {
 		if fence.End.After(status.Store.FencedUntil) {
 			status.Store.FencedUntil = fence.End

@@ -176,3 +176,41 @@ func TestStopAfterWaitCostsNoProposalAndNoEpoch(t *testing.T) {
 		return window
 	})
 }
+
+// A slow disk stores the next epoch's set over a second after it has resolved. A restart across that epoch's start
+// keeps its attestations only with the stored set.
+func TestBoundHoldsForAStopBeforeASetIsStored(t *testing.T) {
+	t.Parallel()
+	for delay, isExpectedFenced := range map[time.Duration]bool{0: true, slotDuration: false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 1, 16, nil)
+			require.NoError(t, os.WriteFile(f.config.FaultFile, []byte(`{"sync_latency_ms": 300}`), 0o600))
+			f.startProcess()
+			f.sleepUntil(firstSlot+31, 0)
+			nextEpoch := f.getSpec().EpochOf(firstSlot) + 2
+			isPrefetched := func(set duty.EpochStatus) bool {
+				return set.Type == duty.Attester && set.Epoch == nextEpoch && set.Resolved
+			}
+			for !slices.ContainsFunc(f.readNodeState().status.Epochs, isPrefetched) {
+				time.Sleep(10 * time.Millisecond)
+			}
+			time.Sleep(delay)
+			d := new(downtime)
+			d.Options = Options{Duration: time.Until(f.getSpec().SlotStart(firstSlot + 66)), IsRestartOnly: true}
+			window := f.readNodeState().predictWindow(time.Now(), &d.Options)
+			stoppedCopy := t.TempDir() // It has what a kill would leave.
+			require.NoError(t, os.CopyFS(stoppedCopy, os.DirFS(f.config.DataDir)))
+			f.stopProcess()
+			time.Sleep(time.Until(window.RunningBy))
+			require.NoError(t, os.RemoveAll(f.config.DataDir))
+			require.NoError(t, os.CopyFS(f.config.DataDir, os.DirFS(stoppedCopy)))
+			f.setClockError(0)
+			f.startProcess()
+			d.assertBound(t, &window, f.measureLosses(f.getSpec().SlotAt(window.StopAt)+1, firstSlot+96))
+			if window.FencesEpoch != isExpectedFenced {
+				t.Errorf("%s after the set has resolved, FencesEpoch is %t, expected %t", delay, window.FencesEpoch,
+					isExpectedFenced)
+			}
+		})
+	}
+}

@@ -150,7 +150,7 @@ func (n *nodeState) newFutureStart(window *Window, options *Options) futureStart
 		start.dateLead = convertSeconds(clock.DateLeadSeconds) + time.Second
 	}
 	for _, set := range n.status.Epochs {
-		if set.Type == duty.Attester && set.Resolved {
+		if set.Type == duty.Attester && set.Resolved && set.IsStored {
 			start.storedEpochs = append(start.storedEpochs, set.Epoch)
 		}
 	}
