@@ -562,6 +562,7 @@ components:
         removed: {$ref: "#/components/schemas/ValidatorList"}
         pending: {$ref: "#/components/schemas/ValidatorList"}
         restart_required: {type: array, description: The changed settings that take effect only at the next start., items: {type: string}}
+        unlisted_clusters: {type: array, description: The clusters that a token names and no listed validator has., items: {type: string}}
     HandoverTicket:
       type: object
       required: [id]
@@ -711,6 +712,7 @@ components:
         epoch: {$ref: "#/components/schemas/Decimal"}
         type: {$ref: "#/components/schemas/DutyType"}
         resolved: {type: boolean}
+        stored: {type: boolean, description: A restart would find these duties in the store.}
         reason: {$ref: "#/components/schemas/QueryReason"}
         dependent_root: {$ref: "#/components/schemas/Root"} # Also present while the duties are unverified.
         duty_count: {type: integer}

@@ -45,5 +45,8 @@ func (c ValidatorChanges) MarshalJSON() ([]byte, error) {
 	if len(c.RestartRequired) > 0 {
 		fields["restart_required"] = c.RestartRequired
 	}
+	if len(c.UnlistedClusters) > 0 {
+		fields["unlisted_clusters"] = c.UnlistedClusters
+	}
 	return json.Marshal(fields)
 }

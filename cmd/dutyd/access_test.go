@@ -224,6 +224,45 @@ func TestPollAppliesAChangedAccessFile(t *testing.T) {
 	waitForMetrics("", `"code":401`)
 }
 
+func TestClusterOfATokenThatNoValidatorHasIsReported(t *testing.T) {
+	t.Parallel()
+	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
+	const flags = " --auth-token-file admin --access-file access.yaml --access-poll-interval 100ms"
+	writeAccessFile := func(n *node, clusters string) {
+		n.writeFile("access.yaml", "- {token-file: tenant, role: read, clusters: ["+clusters+"]}\n")
+	}
+	var nodes []*node
+	var processes []*harness.Process
+	var urls []string
+	for range 4 {
+		n := newNode(t, beaconURL)
+		n.writeFile("admin", "admin")
+		n.writeFile("tenant", "tenant")
+		writeAccessFile(n, "alpha, betta")
+		arguments := "gateway --replica-token-files admin --replicas " + strings.Join(urls, ",")
+		if len(urls) < 3 {
+			n.runCommand("init")
+			arguments = "run"
+		}
+		process := harness.StartProcess(t, n.newCommand(arguments+flags))
+		nodes, processes, urls = append(nodes, n), append(processes, process), append(urls, process.WaitForURL())
+	}
+	for _, index := range []int{0, 3} { // A node and the gateway
+		n, reload := nodes[index], "reload --auth-token-file admin --url "+urls[index]
+		processes[index].WaitForOutput(`no listed validator has.* count=1 clusters=\[betta\]`)
+		harness.AssertContains(t, n.runCommand(reload), `1 clusters that no listed validator has: ["betta"]`)
+		writeAccessFile(n, "alfa, beta")
+		processes[index].WaitForOutput(`count=1 clusters=\[alfa\]`)
+		writeAccessFile(n, "alpha, beta")
+		if output := n.runCommand(reload + " --json"); strings.Contains(output, "unlisted_clusters") {
+			t.Errorf("the reload of correct clusters prints %s, expected no unlisted_clusters", output)
+		}
+	}
+	nodes[0].writeFile("validators.txt", "0,alpha\n")
+	output := nodes[0].runCommand("reload --json --auth-token-file admin --url " + urls[0])
+	harness.AssertContains(t, output, `"unlisted_clusters":["beta"]`)
+}
+
 func TestGatewayTrustsANewCAAfterAReload(t *testing.T) {
 	t.Parallel()
 	beaconURL, certificate := harness.ServeHandler(t, harness.NewBeaconNode(t)), harness.NewCertificate(t, "replica")

@@ -57,6 +57,7 @@ func Run(ctx context.Context, options Options) error {
 	d.reloader = newReloader(&d.options, d.logger)
 	d.reloader.scheduler, d.scheduler.listPoller = d.scheduler, &d.reloader.listPoller
 	d.reloads, d.registry = newReloadQueue(d.reloader.reloadFiles), newMetricsRegistry(options.Version, logs, d.reloader)
+	d.reloader.tokenClusters = tokenClusterCheck{&d.reloader.credentials.Guard, d.scheduler.ListValidators, d.logger}
 	LockMemory(d.logger)
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
 		return err
@@ -64,7 +65,7 @@ func Run(ctx context.Context, options Options) error {
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, d.api)) })
 	group.Go(func() error { return d.runScheduler(groupContext, signals) })
 	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval,
-		d.reloader.credentials.reloadFiles)
+		d.reloader.tokenClusters.wrapPoll(d.reloader.credentials.reloadFiles))
 	if d.beaconListener != nil {
 		group.Go(func() error { return d.serveBeaconAPI(groupContext) })
 	}
@@ -180,4 +181,5 @@ func (d *daemon) reportStart() {
 	if err := store.SaveReplicaID(d.options.Scheduler.DataDir, d.api.ReplicaID); err != nil {
 		d.logger.Warn("the replica ID will change at the next start", "error", err)
 	}
+	d.reloader.tokenClusters.reportUnlistedClusters()
 }

@@ -54,6 +54,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	d.reloader.tokenClusters = d.newClusterCheck(groupContext)
 	reloads := newReloadQueue(d.reloadFiles)
 	api := httpapi.Options{
 		Scheduler: gatewayAPI{d.gateway, groupContext}, Guard: &d.reloader.credentials.Guard,
@@ -67,7 +68,9 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	go handleSignals(groupContext, signals.validators, func() {
 		_, _ = reloads.requestReload(ctx)
 	}) // The result is logged.
-	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval, d.reloadCredentials)
+	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval,
+		d.reloader.tokenClusters.wrapPoll(d.reloadCredentials))
+	go d.checkClustersOnceReady(groupContext)
 	go handleSignals(groupContext, signals.faults, func() { d.reloader.logFaultReload(d.gateway.ReloadFaults()) })
 	if err := notifyReady(); err != nil {
 		logger.Error("notify the service manager", "error", err)
@@ -117,10 +120,10 @@ func (d *gatewayDaemon) reloadFiles() (duty.ValidatorChanges, error) {
 	d.reloader.hasFailed.Store(err != nil)
 	if err != nil {
 		d.reloader.logger.Error("reload failed", "error", err)
-	} else {
-		d.reloader.logger.Info("tokens reloaded")
+		return duty.ValidatorChanges{}, err
 	}
-	return duty.ValidatorChanges{}, err
+	d.reloader.logger.Info("tokens reloaded")
+	return duty.ValidatorChanges{UnlistedClusters: d.reloader.tokenClusters.reportUnlistedClusters()}, nil
 }
 
 // gatewayAPI adapts a gateway to httpapi.Scheduler.

@@ -17,10 +17,11 @@ import (
 
 // reloader applies changed files to a running scheduler and logs the outcome.
 type reloader struct {
-	options     *Options
-	scheduler   *startingScheduler
-	logger      *slog.Logger
-	credentials credentials
+	options       *Options
+	scheduler     *startingScheduler
+	logger        *slog.Logger
+	credentials   credentials
+	tokenClusters tokenClusterCheck
 	// hasFailed is true from a failed reload until a successful one.
 	hasFailed                atomic.Bool
 	accessPoller, listPoller poller
@@ -70,6 +71,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	if len(changes.RestartRequired) > 0 {
 		r.logger.Warn("changed settings are not in use until a restart", "settings", changes.RestartRequired)
 	}
+	changes.UnlistedClusters = r.tokenClusters.reportUnlistedClusters()
 	return changes, nil
 }
 

@@ -18,6 +18,10 @@ func FormatChanges(changes duty.ValidatorChanges) string {
 	if len(changes.RestartRequired) > 0 {
 		summary += formatTable([][]string{{"Not in use until a restart:", strings.Join(changes.RestartRequired, ", ")}})
 	}
+	if ids := changes.UnlistedClusters; len(ids) > 0 {
+		summary += fmt.Sprintf("Warning: --access-file names %d clusters that no listed validator has: %q\n",
+			len(ids), ids[:min(len(ids), maxChangeRows)])
+	}
 	return summary + formatTable(slices.Concat(
 		listChangeRows("added", changes.Added), listChangeRows("removed", changes.Removed), listChangeRows("pending",
 			changes.Pending)))

@@ -1,0 +1,87 @@
+package daemon
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+// maxLoggedClusterCount bounds the IDs in one log line.
+const maxLoggedClusterCount = 20
+
+// tokenClusterCheck finds the clusters that a token names and the validator list lacks, as after a typing error. They
+// are no error, because a cluster can leave the list before its token is revoked, or join it afterwards.
+type tokenClusterCheck struct {
+	guard          *access.Guard
+	listValidators func(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error)
+	logger         *slog.Logger
+}
+
+// reportUnlistedClusters logs those clusters, and returns them sorted.
+func (c *tokenClusterCheck) reportUnlistedClusters() []string {
+	unlisted := map[string]bool{}
+	for _, grant := range c.guard.GetPolicy() {
+		for _, id := range grant.Clusters {
+			unlisted[id] = true
+		}
+	}
+	if len(unlisted) == 0 {
+		return nil
+	}
+	validators, err := c.listValidators(slices.Collect(maps.Keys(unlisted)))
+	if err != nil {
+		c.logger.Warn("the clusters of --access-file are not compared with the validator list", "error", err)
+		return nil
+	}
+	for validator := range validators {
+		delete(unlisted, validator.Cluster)
+	}
+	ids := slices.Sorted(maps.Keys(unlisted))
+	if len(ids) > 0 {
+		c.logger.Warn("--access-file names clusters that no listed validator has, so their tokens receive no duty of them",
+			"count", len(ids), "clusters", ids[:min(len(ids), maxLoggedClusterCount)])
+	}
+	return ids
+}
+
+// wrapPoll returns a function that calls poll, and checks the tokens if that has replaced them.
+func (c *tokenClusterCheck) wrapPoll(poll func() error) func() error {
+	return func() error {
+		previous := c.guard.GetPolicy()
+		err := poll()
+		if !reflect.DeepEqual(previous, c.guard.GetPolicy()) {
+			c.reportUnlistedClusters()
+		}
+		return err
+	}
+}
+
+// newClusterCheck bounds each wait for the replicas, because a reload waits for it.
+func (d *gatewayDaemon) newClusterCheck(ctx context.Context) tokenClusterCheck {
+	listValidators := func(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
+		ctx, cancel := context.WithTimeout(ctx, replicas.ResponseTimeout)
+		defer cancel()
+		return gatewayAPI{d.gateway, ctx}.ListValidators(clusterIDs)
+	}
+	return tokenClusterCheck{&d.reloader.credentials.Guard, listValidators, d.reloader.logger}
+}
+
+// checkClustersOnceReady checks the tokens of the start, once the replicas can send their lists.
+func (d *gatewayDaemon) checkClustersOnceReady(ctx context.Context) {
+	for isReady := false; !isReady; isReady = d.gateway.GetStatus().Ready {
+		select {
+		case <-time.After(replicas.PollInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+	d.reloader.tokenClusters.reportUnlistedClusters()
+}
