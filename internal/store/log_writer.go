@@ -54,15 +54,18 @@ func (s *Store) syncLog(w *logWriter) error {
 	return err
 }
 
-// syncInheritedLogs keeps a power loss from removing a record that replays have shown as fired. An error is ignored,
-// because a record is committed again before it is delivered inside its window.
+// syncInheritedLogs keeps a power loss from removing a record that replays have shown as fired. It raises DurableLength
+// for the next checkpoint, so that a reader derives no miss for a record that is later pruned or corrupted. An error is
+// ignored, because a record is committed again before it is delivered inside its window.
 func (s *Store) syncInheritedLogs() {
-	for _, name := range s.unsyncedLogs {
+	for _, inherited := range s.unsyncedLogs {
+		name := fileID{inherited.segment.Number, logFile}.getName()
 		if !s.directory.isOwned(name) { // It is pruned, and openWriter would create it.
 			continue
 		}
-		if writer, err := s.directory.openWriter(name); err == nil {
-			_ = errors.Join(writer.Sync(), writer.Close())
+		writer, err := s.directory.openWriter(name)
+		if err == nil && errors.Join(writer.Sync(), writer.Close()) == nil {
+			s.catalog.runLocked(func() { inherited.segment.DurableLength = inherited.intactLength })
 		}
 	}
 	s.unsyncedLogs = nil

@@ -212,15 +212,19 @@ func (r *recovery) markDurable(published position) {
 	s.DurableLength = max(s.DurableLength, published.offset)
 }
 
-// listUnsyncedLogs returns the names of the logs with records that a kill may have left before the sync of their last
-// frame.
-func (r *recovery) listUnsyncedLogs() (names []string) {
+// unsyncedLog is a log with records that a kill may have left before the sync of its last frame.
+type unsyncedLog struct {
+	segment      *segment
+	intactLength int64
+}
+
+func (r *recovery) listUnsyncedLogs() (logs []unsyncedLog) {
 	for _, s := range r.catalog.segments {
 		if r.intactLengths[s] > s.DurableLength && !s.Slots.IsEmpty() {
-			names = append(names, fileID{s.Number, logFile}.getName())
+			logs = append(logs, unsyncedLog{s, r.intactLengths[s]})
 		}
 	}
-	return names
+	return logs
 }
 
 // removeLeftovers deletes the segments without records that no later Open

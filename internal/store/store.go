@@ -49,8 +49,8 @@ type Store struct {
 	active *logWriter
 	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
 	hasOtherWriter bool
-	// unsyncedLogs names the logs of earlier processes whose last frame may not be durable.
-	unsyncedLogs []string
+	// unsyncedLogs holds the logs of earlier processes whose last frame may not be durable.
+	unsyncedLogs []unsyncedLog
 	// hasOutcomeFiles is true while a file of format 2 holds outcomes. outcomeFiles are those of the runtime directory.
 	hasOutcomeFiles bool
 	outcomeFiles    [2]*runtimeFile
