@@ -19,7 +19,7 @@ var errNoStore = errors.New("the directory has no store")
 
 // ReadRecords iterates in ID order over the duty events in dataDir that match filter, with their definitions and with
 // their rows narrowed to the filter. It takes no lock, so it works while a node runs. Errors are the last elements:
-// a corrupt store or a partial copy yields every readable event first.
+// a corrupt store or a partial copy yields every readable event first. One whose key table is corrupt lacks definitions.
 func ReadRecords(dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 	return ReadRecordsFrom(vfs.OS{}, dataDir, filter)
 }
@@ -171,6 +171,9 @@ func (q *query) selectEvent(located *locatedEvent) (event duty.Event, isSelected
 		selectRows = q.newClusterSelector(rows)
 	}
 	rows, err := q.readRows(located, withDefinitions, selectRows)
+	if rows == nil && err == nil { // A corrupt public key in a key table must not hide a record that replays deliver.
+		rows, err = q.readRows(located, withClusters, selectRows)
+	}
 	if rows.Len() > 0 && q.filter.Cluster != "" { // A candidate may have been in another cluster at that time.
 		rows = narrowRows(rows, withDefinitions, q.newClusterSelector(rows))
 	}

@@ -150,3 +150,16 @@ func TestKeyTableOfPrunedLogsIsNoCorruption(t *testing.T) {
 	_, err = collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{Cluster: "odd"}))
 	requireErrorText(t, err, remaining[0])
 }
+
+func TestCorruptPublicKeyHidesNoRecord(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.commitState(newState(t, 2))
+	expected := n.fireSlots(1, 1)
+	expected[0].Definitions = nil
+	files, name := n.disk.TakeSnapshot(testDataDir), n.listFiles(keyTableExtension)[0]
+	files[name][len(files[name])-1] ^= 1
+	n.disk.RestoreSnapshot(testDataDir, files)
+	events, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
+	requireErrorText(t, err, name+": corrupt")
+	requireEqual(t, "events", events, expected)
+}
