@@ -124,3 +124,30 @@ At 1,000,000 validators the node breaks. Up to 97 queries take over 50 ms, and i
 More than 11,900 streams were not tried, because the open file limit was 20,000.
 
 **The exit** takes 1.3 times as long as closing the sockets, which alone takes 93 to 95 ms. 10 ms of the rest is the kernel's release of the process's memory.
+
+## The gateway and the Beacon API
+
+`peak-gateway-120k` sends the same streams, queries and scrapes to a gateway on two processors. Its three replicas run on others, with the same upstreams and reorg. The limit writes
+one event per validator, as a gateway must, and still answers queries with a constant. `peak-beacon-120k` has 1,000 streams of `head` events, and 5,000 requests a second for one validator's
+attester duty. The Beacon API cannot answer "unresolved", so the requests that wait for the duties after the reorg are a series of their own: they took up to 366, 423 and 521.
+
+Times are of `53a7ddf3` on the idle EPYC machine, with 120,000 validators. Shares are of the process's samples during a whole run on the busy Xeon.
+
+| Server | Event | First; half; last | Limit | p99 | Limit |
+|-|-|-|-|-|-|
+| Node | Slot | 0.5; 58; 114 | 1.1; 47; 96 | 142, 123, 150 | 92, 103, 114 |
+| | Attestation | 2.1; 12; 19 | 1.3; 7.4; 13 | 32, 32, 41 | 19, 19, 21 |
+| Gateway | Slot | 12; 317; 564 | 1.1; 48; 92 | **985, 496, 759** | 93, 101, 117 |
+| | Attestation | 16; 34; 93 | 1.3; 7.0; 15 | **221, 84, 160** | 15, 23, 21 |
+| Beacon API | Head | 2.7; 15; 25 | 0.3; 3.9; 7.4 | 38, 29, 31 | 8.3, 12, 13 |
+
+| Server | Typical query | Slowest 1% from | Over 50 ms, of 140,000 | CPU, % of a core | Limit: 1%; CPU | Where the CPU goes |
+|-|-|-|-|-|-|-|
+| Node | 0.4 | 3.8, 5.8, 5.2 | 0, 0, 0 | 76, 66, 80 | 10; 66 | |
+| Gateway | 38, 6.6, 42 | 782, 337, 539 | **61,558, 10,307, 64,984** | 184, 155, 187 | 11; 65 | Forwarding queries 54%, serving them 19%, streams 10%, votes 1% |
+| Beacon API | 0.4 | 21, 14, 15 | 0, 0, 0 | 92, 85, 94 | 2.4; 60 | The handler 36%, `net/http` 35%, the scheduler and collector 20%, streams 3% |
+
+**The gateway is the worst gap: its processors are saturated.** Each query costs three requests through `net/http`'s client, each with three goroutines, a write and a read. Deliveries give way to
+queries, so they get what is left. One run had 37 expired events. `/v1/validators` took 1.5 to 2.3 s against a node's 0.09, and decodes three lists at the priority of queries.
+
+The Beacon API's slow requests are those that arrive during a head event: they wait in one queue behind the 1,000 streams.
