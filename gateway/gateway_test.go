@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,6 +35,9 @@ type fakeReplicas struct {
 	mutex sync.Mutex
 	// hungHosts answer no query, and hostWithoutID is a node of release 0.3.0.
 	hungHosts, hostWithoutID string
+	// isStatusHung makes all status requests hang, and sharedID replaces the replica ID of every host.
+	isStatusHung bool
+	sharedID     string
 	// downHost refuses every request.
 	downHost string
 	// histories holds each host's response to a stream with to_slot. The stream of another host stays silent.
@@ -49,6 +53,7 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 		f.mutex.Unlock()
 		return nil, errors.New("connection refused")
 	}
+	id = cmp.Or(f.sharedID, id)
 	if host == f.hostWithoutID {
 		id = ""
 	}
@@ -73,7 +78,7 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 		}
 		return response, nil
 	case "/v1/status":
-		body, isHung = duty.NodeStatus{Ready: true, Chain: &f.spec, ReplicaID: id}, false
+		body, isHung = duty.NodeStatus{Ready: true, Chain: &f.spec, ReplicaID: id}, f.isStatusHung
 	}
 	f.mutex.Unlock()
 	if isHung {
@@ -217,6 +222,30 @@ func TestQueryAnswersWithin50MillisecondsBesideHungReplicas(t *testing.T) {
 			}
 		})
 	}
+}
+
+func assertQueryStatus(t *testing.T, g *gateway.Gateway, expected duty.Status) {
+	t.Helper()
+	result, err := g.ReadDuty(t.Context(), duty.Attester, slot, duty.Validator{Index: 7})
+	if err != nil || result.Status != expected {
+		t.Errorf("the result is %+v with error %v, expected %s", result, err, expected)
+	}
+}
+
+func TestQueryIsAnsweredBeforeAnyStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _ := startGateway(t, &fakeReplicas{isStatusHung: true})
+		assertQueryStatus(t, g, duty.NotAssigned)
+	})
+}
+
+func TestNodeThatTakesOverAllURLsHasOneAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{}
+		g, _ := startGateway(t, f)
+		f.update(func() { f.sharedID = "a" })
+		assertQueryStatus(t, g, duty.Unresolved)
+	})
 }
 
 func TestQueriesForAllValidatorsAreBounded(t *testing.T) {

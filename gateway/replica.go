@@ -24,7 +24,8 @@ type replica struct {
 
 func (g *Gateway) setToken(target *replica, token string) error {
 	voteClient, voteErr := client.New(target.baseURL, client.Options{AuthToken: token, HTTPClient: g.voteHTTPClient})
-	queryClient, queryErr := client.New(target.baseURL, client.Options{AuthToken: token, HTTPClient: g.queryHTTPClient})
+	queryClient, queryErr := client.New(target.baseURL,
+		client.Options{AuthToken: token, HTTPClient: newIdentifyingClient(g.queryHTTPClient)})
 	if err := cmp.Or(voteErr, queryErr); err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (r *request[T]) sendToAll(ctx context.Context, g *Gateway) (answers chan re
 	answers = make(chan replicas.Answer[T], replicas.Count)
 	return answers, g.startRequests(replicas.ListVoters(g.status.Load()), func(voter replicas.Voter) {
 		answer := replicas.Answer[T]{Voter: voter}
-		if r.send(ctx, g.replicas[voter.Index].queryClient.Load(), &answer) != nil {
+		if r.send(withReplicaID(ctx, &answer.ID), g.replicas[voter.Index].queryClient.Load(), &answer) != nil {
 			answer.ID = ""
 		}
 		answers <- answer

@@ -266,8 +266,8 @@ func (p *gatewayProcess) shuffleVoters(voters []replicas.Voter) []replicas.Voter
 // collectAnswers returns the answers of the voters that are reachable.
 func collectAnswers[T any](p *gatewayProcess, ask func(queryTarget) T) (answers []replicas.Answer[T]) {
 	for _, voter := range p.shuffleVoters(replicas.ListVoters(new(p.machine.GetStatus(p.readWallClock())))) {
-		if server := p.links[voter.Index].findServer(); server != nil && voter.ID != "" {
-			answers = append(answers, replicas.Answer[T]{Voter: voter, Value: ask(server.actor)})
+		if server := p.links[voter.Index].findServer(); server != nil {
+			answers = append(answers, replicas.Answer[T]{Voter: server.getVoter(), Value: ask(server.actor)})
 		}
 	}
 	return answers
