@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -54,6 +55,12 @@ func TestGatewayFiresWhileTwoReplicasRun(t *testing.T) {
 		_, metrics := harness.FetchURL(url + "/metrics")
 		return strings.Contains(metrics, "dutyd_gateway_voting_replicas 3")
 	})
+	_, metrics := harness.FetchURL(url + "/metrics")
+	_, heapGoalLine, _ := strings.Cut(metrics, "\ngo_memstats_next_gc_bytes ")
+	var heapGoal float64
+	if _, err := fmt.Sscan(heapGoalLine, &heapGoal); err != nil || heapGoal < 64<<20 {
+		t.Errorf("the heap goal is %g bytes with error %v, expected at least 64 MiB", heapGoal, err)
+	}
 	harness.AssertContains(t, host.runCommand("status --url "+url), "DISAGREEMENTS", urls[2]+"  voting")
 	harness.AssertContains(t, host.runCommand("validators --url "+url), "beta")
 

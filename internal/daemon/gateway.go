@@ -41,6 +41,7 @@ type gatewayDaemon struct {
 // RunGateway is Run for a gateway.
 func RunGateway(ctx context.Context, options GatewayOptions) error {
 	limitProcessors()
+	allocateHeapBallast()
 	ctx, signals := installSignalHandlers(ctx)
 	logs := startLogWriter(options.LogOutput)
 	defer logs.flushAndStop()

@@ -25,6 +25,21 @@ const (
 	minHeadroomBytes = 24 << 20
 )
 
+// heapBallastBytes exceeds what a gateway allocates while it connects to replicas with 120,000 validators.
+const heapBallastBytes = 64 << 20
+
+// heapBallast is never read or written, so it occupies no physical memory.
+var heapBallast []byte
+
+// allocateHeapBallast lets a gateway's heap grow by heapBallastBytes more between two collections. Its live heap is a
+// few MiB, so a start would otherwise stop every processor for seven collections in 100 ms, which delays queries beyond
+// their 50 ms on a busy host. See journal/gateway-histories.md.
+func allocateHeapBallast() {
+	if os.Getenv("GOGC") == "" && heapBallast == nil {
+		heapBallast = make([]byte, heapBallastBytes)
+	}
+}
+
 // tuneGarbageCollector changes a process-wide setting, which the library leaves to its host. See
 // journal/daemon-footprint.md.
 func tuneGarbageCollector() {
