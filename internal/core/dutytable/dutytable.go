@@ -1,5 +1,8 @@
 // Package dutytable defines each duty type: its endpoint, its identity and the root that it depends on. A new type
 // is a row in the table. The offsets are in duty.ChainSpec.
+//
+// Invariant: a duty set depends on the boundary that its fork prescribes, a duty fires only from that fork on and with
+// a window before its deadline, and no accepted spec leaves a required type without a window.
 package dutytable
 
 import (
