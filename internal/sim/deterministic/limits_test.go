@@ -42,6 +42,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {
 		bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`,
 	},
+	"v1_proposers_follow_a_wipe": {bugName: "v1-proposers-wait-for-headers", ruleNames: lostFiringRules},
 	"outage_precedes_the_prefetch": {
 		bugName: "outage-before-prefetch", missClass: "before_prefetch",
 	},
