@@ -101,6 +101,9 @@ func UniteFences(first *Fence, second Fence) *Fence {
 // IsGlobal reports whether the fence covers every validator.
 func (f *Fence) IsGlobal() bool { return len(f.Indices) == 0 && len(f.PublicKeys) == 0 }
 
+// IsOfHistoryLoss reports whether the fence blocks whole slots for every validator.
+func (f *Fence) IsOfHistoryLoss() bool { return f.IsGlobal() && !f.IsDueOnly }
+
 // IsOfAttestation reports whether the fence bars only validators that have already attested in LastEpoch.
 func (f *Fence) IsOfAttestation() bool { return !f.IsDueOnly && f.FirstSlot != 0 }
 

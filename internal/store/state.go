@@ -17,7 +17,7 @@ const fenceLifetimeEpochs = 2
 // coversHistoryLoss reports whether one of fences bars everything that a lost suffix of the history could have
 // reserved.
 func coversHistoryLoss(fences []record.Fence) bool {
-	return slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.IsGlobal() && !fence.IsDueOnly })
+	return slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.IsOfHistoryLoss() })
 }
 
 // coversEarlierSegments reports whether one of fences also makes a gap in the logs of earlier processes harmless.

@@ -58,7 +58,7 @@ func listPromiseMutants() []mutant {
 		}, // The invariant would end the process.
 	}
 	ignoreEarliestBound := replacement{
-		"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)",
+		"internal/core/firing/step_context.go", "SlotStart(slot).Sub(c.now.Earliest)", "SlotStart(slot).Sub(c.now.Estimate)",
 	}
 	return []mutant{
 		{
@@ -148,7 +148,7 @@ func listPromiseMutants() []mutant {
 			name:           "deadline ignores the clock error",
 			simulationTest: seeds,
 			replacements: []replacement{
-				{"internal/core/firing/slots.go", "(slot + 1).Sub(f.now.Latest)", "(slot + 1).Sub(f.now.Estimate)"},
+				{"internal/core/firing/step_context.go", "(slot + 1).Sub(c.now.Latest)", "(slot + 1).Sub(c.now.Estimate)"},
 			},
 			scenario: "timing",
 			rule:     "P2 fired_after_deadline",
@@ -260,7 +260,7 @@ func listPromiseMutants() []mutant {
 			replacements: []replacement{{"internal/core/firing/recovery.go", "f.history.isLoaded = true",
 				`f.history.isLoaded = true
 				if len(result.History.Records) > 0 {
-					f.requestFence(record.Fence{}, f.startedAt, "mutant")
+					f.fencer.requestFence(record.Fence{}, f.startedAt, "mutant")
 				}`}},
 			scenario: "restart", rule: "P5 not_fired",
 		},

@@ -36,13 +36,13 @@ func listHandoverMutants() []handoverMutant {
 			"receipt omits the fences",
 			reorgTest,
 			repeat,
-			replacement{firing, "f.markFencedAndLocked(duty.Attester, slot, set, &exclusions)", ""},
+			replacement{firing, "f.fencer.markFencedAndLocked(duty.Attester, slot, set, &exclusions)", ""},
 		},
 		{
 			"receipt omits the lock",
 			"TestRestoredOldNodePassesOnItsLock",
 			repeat,
-			replacement{firing, "f.markFencedAndLocked(duty.Attester, slot, set, &exclusions)", ""},
+			replacement{firing, "f.fencer.markFencedAndLocked(duty.Attester, slot, set, &exclusions)", ""},
 		},
 		{
 			"receipt permits any root",
@@ -90,7 +90,7 @@ func listHandoverMutants() []handoverMutant {
 			"old node's slots are misses",
 			"TestMovesInALoopLoseNoDuty",
 			"expected fired",
-			replacement{"internal/core/firing/batch.go", "f.markHandedOver(slot, &exclusions)", ""},
+			replacement{"internal/core/firing/batch.go", "f.fencer.markHandedOver(slot, &exclusions)", ""},
 		},
 		{
 			"store drops the fence's kind",

@@ -78,7 +78,7 @@ func listRestartMutants() []restartMutant {
 			{locks, "loaded.IsConfirmed && loaded.Epoch", "loaded.Epoch"},
 		}},
 		{"unconfirmed lock does not bind", "TestUnconfirmedLockBinds", []replacement{
-			{locks, "l.commit = f.storage.getNextCommit()", "continue"},
+			{locks, "l.commit = f.commits.getNextCommit()", "continue"},
 		}},
 		{"lock lifts the fence of earlier duties", dueTest, []replacement{
 			{
@@ -110,7 +110,7 @@ func listRestartMutants() []restartMutant {
 			{"internal/actor/reload.go", "removed = change.removed;", "removed = nil;"},
 		}},
 		{"list is stored before its fence", "TestAdditionIsStoredWithItsFence", []replacement{
-			{storage, "!f.isDurable(fence.commit) {", "!f.isDurable(fence.commit) && fence.IsGlobal() {"},
+			{fences, "!f.isDurable(fence.commit) {", "!f.isDurable(fence.commit) && fence.IsGlobal() {"},
 		}},
 		{"publishing precedes the marker", "TestMarkerIsWrittenBeforeAFiringIsPublished", []replacement{
 			{"internal/store/commit.go", "if !s.state.NeedsFence {", "if !s.state.NeedsFence && len(commit.Records) == 0 {"},
@@ -127,7 +127,7 @@ func listRestartMutants() []restartMutant {
 		},
 		{
 			"fence of a moved attestation is not stored", standbyTest,
-			[]replacement{{standby, "moved, commit: f.storage.requestCommit()}", "moved}"}},
+			[]replacement{{standby, `f.addFence(moved, "")`, `f.addFence(moved, ""); f.fences[len(f.fences)-1].commit = 0`}},
 		},
 		{
 			"lock does not wait for a removal", "TestLockWaitsUntilARemovalIsStored",
@@ -149,7 +149,7 @@ func listEventMutants() map[string]restartMutant {
 			}},
 		`["0 fired [11]" "3 fired [1]"]`: {
 			"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved",
-			[]replacement{{"internal/core/firing/fences.go", "return append(fences, fence)", "return fences"}},
+			[]replacement{{"internal/core/firing/storage.go", "return append(fences, fence)", "return fences"}},
 		},
 		`["0 fired [2]" "0 fired [3]" "0 missed unknown_validator voided [1]"]`: {
 			"reassignment ignores a record that was saved ahead",

@@ -6,7 +6,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -82,7 +81,7 @@ func (f *Firer) submitBackgroundWork() {
 	}
 	b.maintenanceAt = 0
 	if f.needsIdleCommit() {
-		f.storage.requestCommit()
+		f.commits.requestCommit()
 	}
 	if !b.isBusy {
 		f.effects.Background = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}
@@ -106,16 +105,6 @@ func (f *Firer) scheduleMaintenance() {
 	b.maintenanceAt, b.maintenanceSlot = f.now.Elapsed.Add(f.getLastDueDelay()+maintenanceDelay+jitter), f.cursor.slot+1
 }
 
-// getLastDueDelay returns the time until the last due time of the cursor's slot, or zero if that has passed.
-func (f *Firer) getLastDueDelay() (delay time.Duration) {
-	for dutyType := range duty.TypeCount {
-		if dutytable.CanFire(f.spec, dutyType, f.cursor.slot, f.config.MaxDrift) {
-			delay = max(delay, min(f.getDueDelay(dutyType, f.cursor.slot), f.spec.SlotDuration))
-		}
-	}
-	return delay
-}
-
 // canMaintainEarly is true once the slot's last firing has ended, which saves the wake-up at maintenanceAt. A
 // maintenance that causes a commit waits, because other processes on this disk may still be firing.
 func (f *Firer) canMaintainEarly() bool {
@@ -127,6 +116,6 @@ func (f *Firer) canMaintainEarly() bool {
 func (f *Firer) CompleteBackgroundOperation(r BackgroundResult) {
 	f.background.isBusy = false
 	if r.Err != nil {
-		f.storage.requestCommit()
+		f.commits.requestCommit()
 	}
 }

@@ -103,7 +103,7 @@ type slotBatches struct {
 // ensureBatch returns the current batch of a type and slot for which hasDuties is true.
 func (f *Firer) ensureBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	set, registry, cache := f.schedule.GetSet(dutyType, slot), f.schedule.GetRegistry(), &f.batches[slot%2]
-	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.restrictionVersion}
+	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.fencer.restrictionVersion}
 	b := &cache.byType[dutyType]
 	if b.key == key {
 		return b
@@ -115,8 +115,8 @@ func (f *Firer) ensureBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	exclusions := exclusionList{rows: shared.rows}
 	if shared.rows != nil {
 		f.identities.markRecorded(f.spec, dutyType, key.rowsKey, &exclusions)
-		f.markFencedAndLocked(dutyType, slot, set, &exclusions)
-		f.markHandedOver(slot, &exclusions)
+		f.fencer.markFencedAndLocked(dutyType, slot, set, &exclusions)
+		f.fencer.markHandedOver(slot, &exclusions)
 	}
 	*b = batch{key, exclusions.partitionRows()}
 	if rows := b.parts[notExcluded]; rows != nil {
@@ -149,38 +149,10 @@ func (f *Firer) prepareBatches() {
 	}
 }
 
-// listSlots returns the slots that can have batches.
-func (f *Firer) listSlots() [2]duty.Slot { return [...]duty.Slot{f.cursor.slot, f.cursor.slot + 1} }
-
 // getPrepareDelay is zero once the previous slot has closed, which saves a wake-up where that is the earlier time.
 func (f *Firer) getPrepareDelay(slot duty.Slot) time.Duration {
 	if slot == f.cursor.slot {
 		return 0
 	}
 	return f.getStartDelay(slot) - f.config.CommitLead - min(f.spec.SlotDuration/7, time.Second)
-}
-
-// hasDuties reports whether the type is enabled and its usable set has a duty in slot.
-func (f *Firer) hasDuties(dutyType duty.Type, slot duty.Slot) bool {
-	set := f.schedule.GetSet(dutyType, slot)
-	return set != nil && set.HasDuties(slot) && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift)
-}
-
-func (f *Firer) hasAnyDuties(slot duty.Slot) bool {
-	for dutyType := range duty.TypeCount {
-		if f.hasDuties(dutyType, slot) {
-			return true
-		}
-	}
-	return false
-}
-
-// getIdealTime returns the true time at which a duty is due.
-func (f *Firer) getIdealTime(dutyType duty.Type, slot duty.Slot) time.Time {
-	return f.spec.SlotStart(slot).Add(f.spec.Offset(dutyType, f.spec.EpochOf(slot)))
-}
-
-// getDueDelay returns the time until the estimate has reached the ideal time and the slot has certainly started.
-func (f *Firer) getDueDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return max(f.getIdealTime(dutyType, slot).Sub(f.now.Estimate), f.getStartDelay(slot))
 }

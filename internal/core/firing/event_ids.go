@@ -78,7 +78,7 @@ func (f *Firer) renumberBlockingRecords() {
 		if !f.canPublishRecord(p) {
 			p.SavedAs, p.Header.ID = cmp.Or(p.SavedAs, p.Header.ID), f.allocateFreeAheadID(f.pending[lastIndex].Header.ID)
 		}
-		p.commit, p.reservedAt = f.storage.getNextCommit(), f.now.Elapsed
+		p.commit, p.reservedAt = f.commits.getNextCommit(), f.now.Elapsed
 	}
 	slices.SortFunc(f.pending, func(a, b pendingRecord) int { return a.Header.ID.Compare(b.Header.ID) })
 	f.storage.retryAt = 0

@@ -9,10 +9,32 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock timestamps it again.
 const fenceRetentionEpochs = 2
+
+// fencer decides which duties another process can have fired, and owns the fences, the epoch locks and the marker.
+type fencer struct {
+	*stepContext
+	fences []fence
+	locks  []lock
+	marker markerState
+	// fencesLoadedAt is when a clock first timestamped the fences.
+	fencesLoadedAt clock.Counter
+	// savedSets holds the durable attester sets.
+	savedSets []stored.Set
+	// restrictionVersion changes whenever a fence or a lock blocks other duties.
+	restrictionVersion int
+}
+
+func newFencer(context *stepContext) fencer {
+	sets := context.config.Start.Sets
+	f := fencer{stepContext: context, marker: markerState{storedRoots: listAttesterRoots(sets)}}
+	f.applySavedSets(sets)
+	return f
+}
 
 // fence blocks duties whose history is unknown. It has no times until a clock is in use. Except after a downtime, it
 // blocks whole slots: whatever its offsets and its max-drift, another process fires only in a slot that has certainly
@@ -34,19 +56,17 @@ type fence struct {
 func (f *fence) hasTimes() bool { return !f.DueBefore.IsZero() }
 
 // loadFences takes over the stored fences, and requests that of this start.
-func (f *Firer) loadFences() {
+func (f *fencer) loadFences() {
 	f.fencesLoadedAt = f.now.Counter
 	start := &f.config.Start
-	for _, stored := range start.Fences {
-		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years
-		// ahead.
-		stored.LastEpoch = min(stored.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(stored.DueBefore)))
-		loaded := fence{Fence: stored}
-		if stored.IsDueOnly {
+	for _, entry := range start.Fences {
+		loaded := fence{Fence: entry}
+		if entry.IsDueOnly {
 			loaded.cause = standbyCause
 		}
 		f.fences = append(f.fences, loaded)
 	}
+	f.limitLastEpochs()
 	switch {
 	case start.Marker.IsEmptied:
 		// The stored list can hold a validator that has been on another node since, so it counts as added.
@@ -59,59 +79,94 @@ func (f *Firer) loadFences() {
 }
 
 // requestFence adds a fence that covers whatever another process could have fired until requestedAt.
-func (f *Firer) requestFence(requested record.Fence, requestedAt clock.Counter, cause string) {
+func (f *fencer) requestFence(requested record.Fence, requestedAt clock.Counter, cause string) {
 	requested.Clock = record.FenceClock{BootID: f.config.Start.BootID, Counter: time.Duration(requestedAt)}
-	f.fences = append(f.fences, fence{Fence: requested, commit: f.storage.requestCommit(), cause: cause})
+	f.fences = append(f.fences, fence{Fence: requested, commit: f.commits.requestCommit(), cause: cause})
 }
 
-// appendUnsavedKeyFence appends a fence of the keys that attest in r under an index that the saved list does not give
-// them. The next process knows attestations only by index, and its lookup can return another one.
-func (f *Firer) appendUnsavedKeyFence(fences []record.Fence, r *record.Record) []record.Fence {
-	saved := f.list.savedRegistry
-	if !dutytable.IsUniquePerEpoch(r.Header.Type) || saved == nil || saved.HasSameMembers(f.schedule.GetRegistry()) {
-		return fences
+// addFence adds a fence that has its times.
+func (f *fencer) addFence(added record.Fence, cause string) {
+	f.fences = append(f.fences, fence{Fence: added, commit: f.commits.requestCommit(), cause: cause})
+	f.restrictionVersion++
+}
+
+// limitLastEpochs follows each change of the spec. Under a wrong, shorter slot duration, LastEpoch can be years ahead.
+func (f *fencer) limitLastEpochs() {
+	for index := range f.fences {
+		if fence := &f.fences[index]; fence.hasTimes() {
+			fence.LastEpoch = min(fence.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(fence.DueBefore)))
+		}
 	}
-	validators := saved.ListUnmatchedKeys(r.Rows.Definitions)
-	if len(validators) == 0 {
-		return fences
+}
+
+// listFences returns the stored form of each fence.
+func (f *fencer) listFences() (fences []record.Fence) {
+	for index := range f.fences {
+		fences = append(fences, f.fences[index].Fence)
 	}
-	fence := record.NewFence(validators)
-	fence.DueBefore, fence.LastEpoch, fence.FirstSlot = r.Header.SlotStart, r.Header.Epoch, r.Header.Slot
-	return append(fences, fence)
+	return fences
+}
+
+// getHistoryLossEnd returns the latest DueBefore among the fences of a history loss, or zero.
+func (f *fencer) getHistoryLossEnd() (end time.Time) {
+	for index := range f.fences {
+		if fence := &f.fences[index]; fence.IsOfHistoryLoss() && fence.DueBefore.After(end) {
+			end = fence.DueBefore
+		}
+	}
+	return end
+}
+
+// appendUnsaved adds the locks and fences that are not durable to commit. Each fence must have its times.
+func (f *fencer) appendUnsaved(commit *record.Commit) {
+	for index := range f.locks {
+		switch l := &f.locks[index]; {
+		case f.isDurable(l.commit):
+		case f.canWriteLock(l.Epoch):
+			commit.Locks, l.mayBeStored = append(commit.Locks, l.Lock), true
+		default:
+			l.commit = f.commits.getNextCommit()
+		}
+	}
+	for index := range f.fences {
+		if fence := &f.fences[index]; !f.isDurable(fence.commit) {
+			commit.Fences = append(commit.Fences, fence.Fence)
+		}
+	}
 }
 
 // hasLostHistory reports whether this start has requested the fence of a history loss.
-func (f *Firer) hasLostHistory() bool {
+func (f *fencer) hasLostHistory() bool {
 	return slices.ContainsFunc(f.fences, func(fence fence) bool {
-		return fence.IsGlobal() && !fence.IsDueOnly && clock.Counter(fence.Clock.Counter) == f.startedAt
+		return fence.IsOfHistoryLoss() && clock.Counter(fence.Clock.Counter) == f.startedAt
 	})
 }
 
-func (f *Firer) hasFenceWithoutTimes() bool {
+func (f *fencer) hasFenceWithoutTimes() bool {
 	return slices.ContainsFunc(f.fences, func(fence fence) bool { return !fence.hasTimes() })
 }
 
 // isExempt reports whether the store had a confirmed lock of the fence's last epoch when the fence was requested.
-func (f *Firer) isExempt(fence *fence) bool {
+func (f *fencer) isExempt(fence *fence) bool {
 	return fence.Exemption.Epoch == fence.LastEpoch &&
 		slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
 }
 
 // blocksEpoch reports whether the fence blocks all attestations of its last epoch under the root in use.
-func (f *Firer) blocksEpoch(fence *fence) bool {
+func (f *fencer) blocksEpoch(fence *fence) bool {
 	return f.coversEpoch(fence) && fence.permission != permissionGranted
 }
 
 // coversEpoch reports whether another process can have attested in the fence's last epoch under an unknown root. A
 // standby that takes over inside an epoch is fenced for that epoch or bound by this store's lock, but one that took
 // over earlier can have attested under any root. A fence from before genesis has no epoch.
-func (f *Firer) coversEpoch(fence *fence) bool {
+func (f *fencer) coversEpoch(fence *fence) bool {
 	ranAtEpochStart := fence.IsDueOnly && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)
 	return !ranAtEpochStart && !f.isExempt(fence) && fence.DueBefore.After(f.spec.GenesisTime)
 }
 
 // getFenceEnd returns the start of the first slot in which the fence blocks no duty of dutyType.
-func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
+func (f *fencer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 	slot := f.spec.SlotAt(fence.DueBefore)
 	// An attestation is slashable, and a standby can have an earlier offset.
 	blocksWholeSlots := !fence.IsDueOnly || dutytable.IsUniquePerEpoch(dutyType)
@@ -126,7 +181,7 @@ func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 }
 
 // findFirstUnfencedSlot returns the latest end among the fences that block no attestation in slot.
-func (f *Firer) findFirstUnfencedSlot(slot duty.Slot) (firstSlot duty.Slot) {
+func (f *fencer) findFirstUnfencedSlot(slot duty.Slot) (firstSlot duty.Slot) {
 	for index := range f.fences {
 		if endSlot := f.spec.SlotAt(f.getFenceEnd(&f.fences[index], duty.Attester)); endSlot <= slot {
 			firstSlot = max(firstSlot, endSlot)
@@ -136,7 +191,7 @@ func (f *Firer) findFirstUnfencedSlot(slot duty.Slot) (firstSlot duty.Slot) {
 }
 
 // markFencedAndLocked excludes the rows that a fence or a lock blocks. set is their source, or nil.
-func (f *Firer) markFencedAndLocked(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
+func (f *fencer) markFencedAndLocked(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	rows := exclusions.rows
 	for index := range f.fences {
 		fence := &f.fences[index]

@@ -117,57 +117,35 @@ type StateSaved struct {
 // ApplySavedState lets the next commit name the saved list, and a lock name the saved sets.
 func (f *Firer) ApplySavedState(s StateSaved) {
 	if s.ListID != f.list.id || s.Generation != f.list.savedGeneration {
-		f.list.id, f.list.savedGeneration, f.list.commit = s.ListID, s.Generation, f.storage.requestCommit()
+		f.list.id, f.list.savedGeneration, f.list.commit = s.ListID, s.Generation, f.commits.requestCommit()
 	}
 	f.list.savedRegistry = s.Registry
-	f.applySavedSets(s.Sets)
+	f.fencer.applySavedSets(s.Sets)
 }
 
 // Firer holds the package's state. A step is BeginStep, at most one input, ProcessDueWork and GetEffects.
 type Firer struct {
-	config   Config
-	schedule Schedule
-	// spec and now are those of the current step.
-	spec    *duty.ChainSpec
-	now     clock.Reading
+	stepContext
 	effects Effects
-	// startedAt is the time of the first step.
-	startedAt clock.Counter
+	fencer  fencer
 
 	storage    storageState
 	background backgroundState
-	marker     markerState
-	list       listState
-	chainState
-}
-
-// chainState is the state that belongs to one chain.
-type chainState struct {
-	cursor     slotCursor
 	history    historyState
 	batches    batchCache
 	identities identityIndex
 	report     epochReport
 	// pending is in the order of publication.
 	pending []pendingRecord
-	fences  []fence
-	locks   []lock
-	// fencesLoadedAt is when a clock first timestamped the fences.
-	fencesLoadedAt clock.Counter
-	// savedSets holds the durable attester sets.
-	savedSets []stored.Set
-	// restrictionVersion changes whenever a fence or a lock blocks other duties.
-	restrictionVersion int
 }
 
 // New returns a Firer whose cursor has not started.
 func New(config Config, schedule Schedule) *Firer {
-	f := &Firer{
+	f := &Firer{stepContext: stepContext{
 		config: config, schedule: schedule,
 		list: listState{id: config.Start.ListID, savedRegistry: config.Start.List.Registry},
-	}
-	f.marker.storedRoots = listAttesterRoots(config.Start.Sets)
-	f.applySavedSets(config.Start.Sets)
+	}}
+	f.fencer = newFencer(&f.stepContext)
 	f.config.Start.State = stored.State{}
 	return f
 }
@@ -179,7 +157,7 @@ func (f *Firer) BeginStep(now clock.Reading) {
 	f.effects, f.now = Effects{Publish: f.effects.Publish[:0]}, now
 	if isFirstStep {
 		f.startedAt = now.Counter
-		f.measureDowntime()
+		f.fencer.measureDowntime()
 	}
 }
 
@@ -197,12 +175,8 @@ func (f *Firer) ReplaceChain() {
 	f.batches, f.effects.Prepare = batchCache{}, nil
 	clear(f.cursor.beforeAddition[:])
 	f.spec = f.schedule.GetSpec()
-	for index := range f.fences {
-		if fence := &f.fences[index]; fence.hasTimes() {
-			fence.LastEpoch = min(fence.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(fence.DueBefore)))
-		}
-	}
-	f.requestFence(record.Fence{}, f.now.Counter, cause)
+	f.fencer.limitLastEpochs()
+	f.fencer.requestFence(record.Fence{}, f.now.Counter, cause)
 }
 
 // SetReading replaces the reading of the current step.
@@ -212,7 +186,7 @@ func (f *Firer) SetReading(now clock.Reading) { f.now = now }
 func (f *Firer) ApplyListChange(change ListChange) {
 	f.list.generation = change.Generation
 	if !f.applyHandover(change.Handover) && change.Added != nil {
-		f.requestFence(*change.Added, f.now.Counter, "validators were added")
+		f.fencer.requestFence(*change.Added, f.now.Counter, "validators were added")
 		if f.cursor.state != cursorUnset {
 			f.retainDutiesBeforeAddition()
 		}
@@ -226,24 +200,23 @@ func (f *Firer) FenceReassignedKeys(validators []duty.Validator) {
 	}
 	const cause = "a lookup has changed the indices of validators"
 	reassigned := record.NewFence(validators)
-	f.requestFence(reassigned, f.now.Counter, cause)
+	f.fencer.requestFence(reassigned, f.now.Counter, cause)
 	// A record that was saved ahead has the former indices, and can be of a slot that follows that fence.
 	if count := len(f.pending); count > 0 {
 		header := &f.pending[count-1].Header
 		reassigned.DueBefore, reassigned.LastEpoch = header.SlotEnd, header.Epoch
-		f.fences = append(f.fences, fence{Fence: reassigned, commit: f.storage.requestCommit(), cause: cause})
-		f.restrictionVersion++
+		f.fencer.addFence(reassigned, cause)
 	}
 }
 
 // Cancel is the last input. Its effects can hold one more commit, to run after the one in flight.
 func (f *Firer) Cancel() {
 	f.abortRecords(f.cursor.slot+1, duty.ReasonCancelled)
-	f.effects.RefreshesMarker = f.canRefreshMarker()
+	f.effects.RefreshesMarker = f.fencer.canRefreshMarker()
 	if f.cursor.state == cursorUnset || f.storage.needsRebind {
 		return
 	}
-	if f.history.isLoaded && f.hasUnsavedState() && !f.hasFenceWithoutTimes() {
+	if f.history.isLoaded && f.hasUnsavedState() && !f.fencer.hasFenceWithoutTimes() {
 		f.effects.Store = f.newCommit() // The commit in flight can fail, so this one repeats its content.
 	}
 }
@@ -253,15 +226,15 @@ func (f *Firer) ProcessDueWork() {
 	f.spec = f.schedule.GetSpec()
 	if f.spec != nil && f.now.Confirmed {
 		f.startCursor()
-		f.assignFenceTimes()
+		f.fencer.assignFenceTimes()
 	}
 	if f.cursor.state != cursorUnset {
-		f.updateRootPermissions()
-		f.fenceMovedAttestations()
+		f.fencer.updateRootPermissions()
+		f.fencer.fenceMovedAttestations()
 		f.advanceCursor()
 		f.submitBackgroundWork()
 	}
-	f.refreshMarker()
+	f.effects.RefreshesMarker = f.fencer.refreshMarker(len(f.pending) > 0 || len(f.effects.Publish) > 0)
 	f.submitCommit()
 }
 
@@ -274,7 +247,7 @@ func (f *Firer) GetNextDeadline() clock.Instant {
 	if b := &f.background; f.cursor.state != cursorUnset {
 		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt)
 	}
-	return next.GetNext(f.now.Elapsed, f.storage.retryAt, f.getMarkerDeadline())
+	return next.GetNext(f.now.Elapsed, f.storage.retryAt, f.fencer.getMarkerDeadline())
 }
 
 // CheckInvariants returns an error if the current step has broken the package's invariant.

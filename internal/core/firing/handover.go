@@ -24,8 +24,8 @@ type Handover struct {
 // DescribeHandover describes the validators of moved as of the last step. It leaves Unfenced nil without listsUnfenced.
 // ok is false while the records or the end of a fence are unknown.
 func (f *Firer) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (h Handover, ok bool) {
-	lacksTimestamp := func(fence fence) bool { return !fence.hasTimes() || fence.waitsForClock() }
-	if !f.canAdvanceCursor() || f.now.Ambiguous || slices.ContainsFunc(f.fences, lacksTimestamp) {
+	areFencesFinal := !f.fencer.hasFenceWithoutTimes() && !f.fencer.waitsForClock()
+	if !f.canAdvanceCursor() || f.now.Ambiguous || !areFencesFinal {
 		return h, false
 	}
 	h.EndSlot = f.cursor.slot
@@ -34,7 +34,7 @@ func (f *Firer) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (h
 	}
 	h.FirstSlot = f.findFirstUnusedSlot(moved, h.EndSlot)
 	set := f.schedule.GetSet(duty.Attester, h.FirstSlot)
-	isCurrent := f.getDeadlineDelay(f.cursor.slot) > 0 && f.storage.hasCommitted && f.storage.lastError == nil
+	isCurrent := f.getDeadlineDelay(f.cursor.slot) > 0 && f.commits.hasCommitted && f.storage.lastError == nil
 	isSlotDone := f.cursor.state == cursorBeforeSlot || f.getLastDueDelay() == 0 && !f.hasUnreservedDuties()
 	h.IsIdle = isCurrent && isSlotDone && len(f.pending) == 0
 	if h.FirstSlot != h.EndSlot || !f.schedule.GetDuties(duty.Attester, h.FirstSlot).IsComplete {
@@ -60,8 +60,8 @@ func (f *Firer) findFirstUnusedSlot(moved *dutyset.Registry, slot duty.Slot) dut
 			}
 		}
 	}
-	for index := range f.fences {
-		slot = max(slot, f.spec.SlotAt(f.fences[index].DueBefore.Add(-1))+1)
+	for _, fence := range f.fencer.listFences() {
+		slot = max(slot, f.spec.SlotAt(fence.DueBefore.Add(-1))+1)
 	}
 	return slot
 }
@@ -76,7 +76,7 @@ func (f *Firer) listUnfenced(moved *dutyset.Registry, set *dutyset.Set, firstSlo
 			continue
 		}
 		f.identities.markRecorded(f.spec, duty.Attester, rowsKey{slot, set, moved}, &exclusions)
-		f.markFencedAndLocked(duty.Attester, slot, set, &exclusions)
+		f.fencer.markFencedAndLocked(duty.Attester, slot, set, &exclusions)
 		for rowIndex, value := range exclusions.values {
 			if value != notExcluded {
 				excluded = append(excluded, exclusions.rows.Validators[rowIndex])
@@ -94,27 +94,26 @@ func (f *Firer) listUnfenced(moved *dutyset.Registry, set *dutyset.Set, firstSlo
 // the addition. They do not once their first slot has ended, because the old node's answer is then out of date.
 func (f *Firer) applyHandover(fences []record.Fence) bool {
 	for _, added := range fences {
-		f.fences = append(f.fences, fence{Fence: added, commit: f.storage.requestCommit()})
-		f.restrictionVersion++
+		f.fencer.addFence(added, "")
 	}
 	if len(fences) == 0 || f.cursor.state == cursorUnset ||
 		f.getDeadlineDelay(f.spec.SlotAt(fences[0].DueBefore)) <= 0 {
 		return false
 	}
-	if f.precedesHandover(f.cursor.slot) {
+	if f.fencer.precedesHandover(f.cursor.slot) {
 		f.retainDutiesBeforeAddition()
 	}
 	return true
 }
 
 // precedesHandover reports whether the old node of a handover was responsible for slot.
-func (f *Firer) precedesHandover(slot duty.Slot) bool {
+func (f *fencer) precedesHandover(slot duty.Slot) bool {
 	return slices.ContainsFunc(f.fences,
 		func(fence fence) bool { return fence.IsHandover && f.spec.SlotStart(slot).Before(fence.DueBefore) })
 }
 
 // markHandedOver excludes, without an event, the duties of slot that an old node was responsible for.
-func (f *Firer) markHandedOver(slot duty.Slot, exclusions *exclusionList) {
+func (f *fencer) markHandedOver(slot duty.Slot, exclusions *exclusionList) {
 	for index := range f.fences {
 		if fence := &f.fences[index]; fence.IsHandover && f.spec.SlotStart(slot).Before(fence.DueBefore) {
 			for rowIndex, validator := range exclusions.rows.Validators {
@@ -128,14 +127,14 @@ func (f *Firer) markHandedOver(slot duty.Slot, exclusions *exclusionList) {
 
 // isHandedOverUnder reports whether a handover permits the validator's attestation under set, and l has the same root.
 // The lock's set lacks that validator, but its root names the slot.
-func (f *Firer) isHandedOverUnder(l *lock, set *dutyset.Set, index duty.ValidatorIndex) bool {
+func (f *fencer) isHandedOverUnder(l *lock, set *dutyset.Set, index duty.ValidatorIndex) bool {
 	return set != nil && set.DependentRoot == l.Root && slices.ContainsFunc(f.fences, func(fence fence) bool {
 		return fence.IsHandover && fence.PermittedRoot == l.Root && fence.CoversValidator(index, duty.PublicKey{})
 	})
 }
 
 // getHandoverPermission needs no confirmation of the root, because the old node has said what it has fired.
-func (f *Firer) getHandoverPermission(fence *fence) rootPermission {
+func (f *fencer) getHandoverPermission(fence *fence) rootPermission {
 	set := f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(fence.LastEpoch))
 	if set != nil && set.DependentRoot != fence.PermittedRoot {
 		return permissionDenied

@@ -31,18 +31,18 @@ func (l *lock) referencesSlotsOf(set *stored.Set) bool {
 }
 
 // loadLocks takes over the stored locks. An unconfirmed one is written again, because its sync may have failed.
-func (f *Firer) loadLocks() {
+func (f *fencer) loadLocks() {
 	for _, loaded := range f.config.Start.Locks {
 		l := lock{Lock: loaded.Lock, set: loaded.Duties, mayBeStored: true}
 		if !l.IsConfirmed {
-			l.commit = f.storage.getNextCommit()
+			l.commit = f.commits.getNextCommit()
 		}
 		f.locks = append(f.locks, l)
 	}
 }
 
 // findExemption returns the newest confirmed lock of the store, or zero.
-func (f *Firer) findExemption() (newest record.LockID) {
+func (f *fencer) findExemption() (newest record.LockID) {
 	for _, loaded := range f.config.Start.Locks {
 		if loaded.IsConfirmed && loaded.Epoch >= newest.Epoch {
 			newest = loaded.LockID
@@ -52,7 +52,7 @@ func (f *Firer) findExemption() (newest record.LockID) {
 }
 
 // findLock returns a lock of epoch, or nil.
-func (f *Firer) findLock(epoch duty.Epoch) *lock {
+func (f *fencer) findLock(epoch duty.Epoch) *lock {
 	if index := slices.IndexFunc(f.locks, func(l lock) bool { return l.Epoch == epoch }); index >= 0 {
 		return &f.locks[index]
 	}
@@ -62,12 +62,12 @@ func (f *Firer) findLock(epoch duty.Epoch) *lock {
 // NeedsJustification reports whether Schedule.IsPreviousEpochJustified(epoch) is pending.
 func (f *Firer) NeedsJustification(epoch duty.Epoch) bool {
 	isCurrentEpoch := f.cursor.state != cursorUnset && epoch == f.getEpoch()
-	return isCurrentEpoch && f.findLock(epoch) == nil && len(f.schedule.GetRegistry().GetIndices()) > 0
+	return isCurrentEpoch && f.fencer.findLock(epoch) == nil && len(f.schedule.GetRegistry().GetIndices()) > 0
 }
 
 // applySavedSets notes the attester sets that a lock can name. The store has deleted each other set that no commit
 // names, so a lock on such a set is dropped, and created again.
-func (f *Firer) applySavedSets(sets []stored.Set) {
+func (f *fencer) applySavedSets(sets []stored.Set) {
 	f.savedSets = slices.DeleteFunc(slices.Clone(sets), func(set stored.Set) bool {
 		return set.Endpoint != dutyset.AttesterEndpoint
 	})
@@ -91,23 +91,27 @@ func (f *Firer) applySavedSets(sets []stored.Set) {
 // canWriteLock reports whether a commit can carry a lock entry for epoch. The epoch must have certainly begun: in the
 // previous one, a wiped successor is not fenced for it. The stored list must be current: a validator that has left
 // for another node before the epoch may attest there.
-func (f *Firer) canWriteLock(epoch duty.Epoch) bool {
+func (f *fencer) canWriteLock(epoch duty.Epoch) bool {
 	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch)) && f.list.isCurrent() &&
 		f.getTakeoverDelay() <= 0
 }
 
+func (f *fencer) hasUnsavedLock() bool {
+	return slices.ContainsFunc(f.locks, func(l lock) bool { return !f.isDurable(l.commit) && f.canWriteLock(l.Epoch) })
+}
+
 // updateLocks creates the lock of the cursor's epoch, and confirms a lock whose first entry is durable.
-func (f *Firer) updateLocks() {
+func (f *fencer) updateLocks() {
 	epoch := f.getEpoch()
 	f.locks = slices.DeleteFunc(f.locks, func(l lock) bool { return l.Epoch < epoch })
 	// No later boot can postpone a fence that waits for the Date headers, and the lock would exempt the epoch from that
 	// boot's fence.
-	if !f.canWriteLock(epoch) || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.waitsForClock() }) {
+	if !f.canWriteLock(epoch) || f.waitsForClock() {
 		return
 	}
 	for index := range f.locks {
 		if l := &f.locks[index]; l.Epoch == epoch && f.isDurable(l.commit) && !l.IsConfirmed {
-			l.IsConfirmed, l.commit = true, f.storage.getNextCommit()
+			l.IsConfirmed, l.commit = true, f.commits.getNextCommit()
 		}
 	}
 	// An assignment that moves to an earlier slot after the lock is lost on all operators, so a lock requires
@@ -126,7 +130,7 @@ func (f *Firer) updateLocks() {
 	if index >= 0 && duties.IsComplete && duties.IsVerified {
 		id := record.LockID{Epoch: epoch, Set: f.savedSets[index].Digest, Offset: f.spec.Offset(duty.Attester, epoch)}
 		entry := record.Lock{LockID: id, Root: duties.Set.DependentRoot}
-		f.locks = append(f.locks, lock{Lock: entry, commit: f.storage.getNextCommit(), set: duties.Set})
+		f.locks = append(f.locks, lock{Lock: entry, commit: f.commits.getNextCommit(), set: duties.Set})
 		f.restrictionVersion++
 	}
 }
@@ -134,7 +138,7 @@ func (f *Firer) updateLocks() {
 // markLocked excludes each attestation that a lock of its epoch does not permit, also of a validator that the set
 // lacks. A lock permits the slot that it names, and a later one unless a fence blocks the named slot. Every process
 // that starts after such an attestation has its record, or a fence that blocks the named slot.
-func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
+func (f *fencer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	for index := range f.locks {
 		l := &f.locks[index]
 		if l.Epoch != f.spec.EpochOf(slot) || l.set != nil && l.set == set {

@@ -81,7 +81,7 @@ func (f *Firer) publishMisses(reason duty.Reason) {
 			if !slices.ContainsFunc(misses, func(other record.Record) bool { return other.Header.ID == r.Header.ID }) {
 				misses = append(misses, r)
 				f.storage.outcomes.addOutcome(r)
-				f.storage.requestCommit()
+				f.commits.requestCommit()
 			}
 		}
 	}
@@ -131,7 +131,8 @@ func (f *Firer) listUnfiredDuties(dutyType duty.Type, reason duty.Reason) (unfir
 		unknown.UnresolvedClusters = duties.Set.ListUnresolvedClusters(registry, f.schedule.IsLookupRecent())
 	}
 	if !f.hasUnknownDuties(dutyType, duties) {
-		if dutyType == duty.Proposer && f.hasDuties(dutyType, slot) || f.precedesHandover(slot) { // A slot has one proposer.
+		if dutyType == duty.Proposer && f.hasDuties(dutyType, slot) ||
+			f.fencer.precedesHandover(slot) { // A slot has one proposer.
 			return unfired
 		}
 		unknown.Reason = duty.ReasonHistoryUnknown
@@ -144,9 +145,7 @@ func (f *Firer) listMovedAttestations() []miss.Duties {
 	slot, firstSlot := f.cursor.slot, f.spec.FirstSlot(f.getEpoch())
 	source := miss.Source{Set: f.schedule.GetSet(duty.Attester, slot), Registry: f.schedule.GetRegistry()}
 	source.Key = miss.Key{Endpoint: dutyset.AttesterEndpoint, FirstSlot: firstSlot, EndSlot: slot}
-	for index := range f.fences {
-		source.Fences = append(source.Fences, f.fences[index].Fence)
-	}
+	source.Fences = f.fencer.listFences()
 	timing := miss.Timing{Spec: f.spec, MaxDrift: f.config.MaxDrift}
 	assignment := source.BuildAssignment(timing, func(earlier duty.Slot) bool {
 		root, isClosed := f.report.rootsBySlot[earlier]

@@ -39,24 +39,24 @@ func listAttesterRoots(sets []stored.Set) map[duty.Epoch]duty.Root {
 // MarkSetsOfDowntime sets IsOfDowntime in the attester sets that have come into use since this start, until its fence
 // is durable and its takeover delay has ended. After a crash before then, the next process counts this run as downtime.
 func (f *Firer) MarkSetsOfDowntime(sets []stored.Set) {
-	isDowntime := !f.canRefreshMarker() || f.getTakeoverDelay() > 0
+	isDowntime := !f.fencer.canRefreshMarker() || f.fencer.getTakeoverDelay() > 0
 	for index := range sets {
 		set := &sets[index]
-		isNew := set.Endpoint == dutyset.AttesterEndpoint && set.Root != f.marker.storedRoots[set.Epoch]
+		isNew := set.Endpoint == dutyset.AttesterEndpoint && set.Root != f.fencer.marker.storedRoots[set.Epoch]
 		set.IsOfDowntime = isDowntime && isNew
 	}
 }
 
 // isRecentInit reports whether this is the first start of the store, and downtime, the time since its init, is under an
 // epoch.
-func (f *Firer) isRecentInit(downtime time.Duration) bool {
+func (f *fencer) isRecentInit(downtime time.Duration) bool {
 	epochDuration := f.spec.SlotDuration * time.Duration(f.spec.SlotsPerEpoch)
 	return f.config.Start.ListOrigin == stored.ListNeverUsed && downtime < epochDuration
 }
 
 // assignPermittedRoot follows each change of the fence's LastEpoch. The stored sets precede only the last downtime, so
 // the fence of an earlier process keeps its root.
-func (f *Firer) assignPermittedRoot(fence *fence) {
+func (f *fencer) assignPermittedRoot(fence *fence) {
 	if fence.IsDueOnly && fence.Clock.Counter == time.Duration(f.startedAt) {
 		fence.PermittedRoot = f.marker.storedRoots[fence.LastEpoch]
 	}
@@ -66,12 +66,12 @@ func (f *Firer) assignPermittedRoot(fence *fence) {
 func (f *fence) hasPermittedRoot() bool { return f.PermitsAnyRoot || !f.PermittedRoot.IsZero() }
 
 // blocksEveryRoot reports whether the fence blocks all attestations of its last epoch, whatever the upstreams answer.
-func (f *Firer) blocksEveryRoot(fence *fence) bool {
+func (f *fencer) blocksEveryRoot(fence *fence) bool {
 	return f.coversEpoch(fence) && !fence.hasPermittedRoot()
 }
 
 // updateRootPermissions compares each fence's permitted root with the root in use.
-func (f *Firer) updateRootPermissions() {
+func (f *fencer) updateRootPermissions() {
 	for index := range f.fences {
 		fence := &f.fences[index]
 		if !fence.hasPermittedRoot() || fence.LastEpoch < f.getEpoch() {
@@ -90,7 +90,7 @@ func (f *Firer) updateRootPermissions() {
 
 // hasPermittedRootConflict reports whether an upstream serves another root than the permitted one. After a first start,
 // that is the root in use.
-func (f *Firer) hasPermittedRootConflict(fence *fence) bool {
+func (f *fencer) hasPermittedRootConflict(fence *fence) bool {
 	root := fence.PermittedRoot
 	if inUse := f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(fence.LastEpoch)); fence.PermitsAnyRoot && inUse != nil {
 		root = inUse.DependentRoot
@@ -100,16 +100,16 @@ func (f *Firer) hasPermittedRootConflict(fence *fence) bool {
 
 // revokePermittedRoot makes the fence block its whole epoch, also after a restart. A standby can have attested under
 // any root that an upstream serves, even one that loses this process's vote.
-func (f *Firer) revokePermittedRoot(fence *fence) {
+func (f *fencer) revokePermittedRoot(fence *fence) {
 	delete(f.marker.storedRoots, fence.LastEpoch)
 	fence.PermittedRoot = duty.Root{}
 	fence.PermitsAnyRoot = false
 	fence.permission = permissionDenied
-	fence.commit = f.storage.requestCommit()
+	fence.commit = f.commits.requestCommit()
 	f.restrictionVersion++
 }
 
-func (f *Firer) getRootPermission(fence *fence) rootPermission {
+func (f *fencer) getRootPermission(fence *fence) rootPermission {
 	duties := f.schedule.GetDuties(duty.Attester, f.spec.FirstSlot(fence.LastEpoch))
 	switch {
 	case fence.IsHandover:
@@ -126,13 +126,13 @@ func (f *Firer) getRootPermission(fence *fence) rootPermission {
 
 // isPermissionPending reports whether only a missing confirmation makes the fence block the attestations of its last
 // epoch.
-func (f *Firer) isPermissionPending(fence *fence) bool {
+func (f *fencer) isPermissionPending(fence *fence) bool {
 	return fence.permission == permissionPending && fence.hasPermittedRoot() && f.coversEpoch(fence)
 }
 
 // waitsForRootConfirmation reports whether the duties of a type and slot can still fire once an upstream answers. They
 // are reported as missed only at their deadline.
-func (f *Firer) waitsForRootConfirmation(dutyType duty.Type, slot duty.Slot) bool {
+func (f *fencer) waitsForRootConfirmation(dutyType duty.Type, slot duty.Slot) bool {
 	return dutytable.IsUniquePerEpoch(dutyType) && slices.ContainsFunc(f.fences, func(fence fence) bool {
 		isAfterDowntime := fence.LastEpoch == f.spec.EpochOf(slot) && !f.spec.SlotStart(slot).Before(fence.DueBefore)
 		return isAfterDowntime && f.isPermissionPending(&fence)
@@ -140,7 +140,7 @@ func (f *Firer) waitsForRootConfirmation(dutyType duty.Type, slot duty.Slot) boo
 }
 
 // describeFence returns the cause of the fence, and what can end it early.
-func (f *Firer) describeFence(fence *fence) string {
+func (f *fencer) describeFence(fence *fence) string {
 	if !f.isPermissionPending(fence) {
 		return fence.cause
 	}

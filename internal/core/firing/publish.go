@@ -69,16 +69,16 @@ func (f *Firer) hasEvidenceConflictTimedOut(p *pendingRecord) bool {
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
 func (f *Firer) getFiringDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return max(f.getDueDelay(dutyType, slot), f.getVoteDelay(dutyType, slot), f.getDateHeaderDelay(dutyType, slot))
+	return max(f.getDueDelay(dutyType, slot), f.getVoteDelay(dutyType, slot), f.fencer.getDateHeaderDelay(dutyType, slot))
 }
 
 // getCommitDelay returns the time until the duties of a type and slot can be reserved.
 func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	if f.waitsForRootConfirmation(dutyType, slot) {
+	if f.fencer.waitsForRootConfirmation(dutyType, slot) {
 		return f.getDeadlineDelay(slot)
 	}
 	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot),
-		f.getDateHeaderDelay(dutyType, slot), f.getTakeoverDelay())
+		f.fencer.getDateHeaderDelay(dutyType, slot), f.fencer.getTakeoverDelay())
 }
 
 // reserveRecords reserves the identities of the duties whose commit is due, for submitCommit to write in this step.
@@ -118,7 +118,7 @@ func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
 		f.markFired(&r.Header)
 	}
 	f.pending = slices.Insert(f.pending, index,
-		pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed})
+		pendingRecord{Record: r, commit: f.commits.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed})
 	f.storage.retryAt = 0
 }
 
@@ -207,7 +207,7 @@ func (f *Firer) publishFirstRecord() (isPublished bool) {
 	}
 	p = &f.pending[0] // append can have moved it.
 	if p.Rows != storedRows {
-		p.commit = f.storage.getNextCommit()
+		p.commit = f.commits.getNextCommit()
 		f.identities.addEntry(p.Header.Type, newRecordEntry(&p.Record))
 	}
 	switch {
@@ -290,8 +290,8 @@ func (f *Firer) hasMovedValidator(p *pendingRecord) bool {
 // recheckRows applies the removals, fences and locks that have appeared since p was reserved.
 func (f *Firer) recheckRows(p *pendingRecord) partition {
 	exclusions, registry := exclusionList{rows: p.Rows}, f.schedule.GetRegistry()
-	if p.key.registry != registry || p.key.restrictionVersion != f.restrictionVersion {
-		f.markFencedAndLocked(p.Header.Type, p.Header.Slot, p.key.set, &exclusions)
+	if p.key.registry != registry || p.key.restrictionVersion != f.fencer.restrictionVersion {
+		f.fencer.markFencedAndLocked(p.Header.Type, p.Header.Slot, p.key.set, &exclusions)
 		for rowIndex, index := range p.Rows.Validators {
 			if _, isListed := registry.FindIndex(duty.Validator{Index: index}); !isListed {
 				exclusions.markRow(rowIndex, excludedAsRemoved)
@@ -362,7 +362,7 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 	}
 	r.Rows = outcomeRows
 	f.storage.outcomes.addOutcome(r)
-	f.storage.requestCommit()
+	f.commits.requestCommit()
 }
 
 // newDutyHeader returns an undecided header. The caller sets its ID.

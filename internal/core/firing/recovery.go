@@ -29,7 +29,7 @@ func (f *Firer) applyHistory(result record.Result) error {
 		return nil
 	case errors.Is(result.Err, record.ErrIncompleteHistory):
 		// No lock exempts from this fence, because a lost record can be older than the lock and have another instant.
-		f.requestFence(record.Fence{}, f.startedAt, result.Err.Error())
+		f.fencer.requestFence(record.Fence{}, f.startedAt, result.Err.Error())
 	case result.Err != nil:
 		return result.Err
 	}
@@ -60,12 +60,11 @@ func (f *Firer) applyHistory(result record.Result) error {
 // nanoseconds at its first event, and so below true time. After a lost history it must be above the true time of the
 // start, to exceed those that the store has lost. That takes at most 2 × MaxDrift, during which the fence blocks every
 // duty.
-func (f *Firer) getProcessGenerationDelay() (delay time.Duration) {
-	for index := range f.fences {
-		if fence := &f.fences[index]; fence.IsGlobal() && !fence.IsDueOnly && f.cursor.processGeneration == 0 {
-			delay = max(delay, fence.DueBefore.Sub(f.now.Earliest))
-		}
+func (f *Firer) getProcessGenerationDelay() time.Duration {
+	if f.cursor.processGeneration != 0 {
+		return 0
 	}
+	delay := max(f.fencer.getHistoryLossEnd().Sub(f.now.Earliest), 0)
 	return min(delay, f.startedAt.Add(2*f.config.MaxDrift).Sub(f.now.Counter))
 }
 
@@ -93,9 +92,9 @@ func (f *Firer) resumeRecoveredRecords() {
 		case p.IsUndecided():
 			p.Header.Reason = duty.ReasonHistoryUnknown
 			f.storage.outcomes.addOutcome(record.Record{Header: p.Header, IsAhead: p.IsAhead, SavedAs: p.SavedAs})
-			f.storage.requestCommit()
-		case p.canFire() && (!p.IsDurable || !f.storage.hasCommitted):
-			p.commit = f.storage.getNextCommit()
+			f.commits.requestCommit()
+		case p.canFire() && (!p.IsDurable || !f.commits.hasCommitted):
+			p.commit = f.commits.getNextCommit()
 		}
 		resumed = append(resumed, p)
 	}
@@ -126,10 +125,7 @@ func (f *Firer) hasRedeliveryTimedOut(p *pendingRecord) bool {
 // another ID. A standby cannot have, because its own fence blocks them, so the fence of a downtime does not count. A
 // record after firstSlot was written on a fast clock, so the fence of a history loss since then can end before it.
 func (f *Firer) canDeliverAgain(r *record.Record) bool {
-	followsHistoryLoss := slices.ContainsFunc(f.fences, func(loss fence) bool {
-		return loss.IsGlobal() && !loss.IsDueOnly && loss.DueBefore.After(r.Header.SlotStart)
-	})
-	if followsHistoryLoss || r.Header.Slot > f.history.firstSlot {
+	if f.fencer.getHistoryLossEnd().After(r.Header.SlotStart) || r.Header.Slot > f.history.firstSlot {
 		return false
 	}
 	return !slices.ContainsFunc(r.Rows.Validators, func(index duty.ValidatorIndex) bool {

@@ -62,23 +62,11 @@ func (f *Firer) HandlePause() {
 func (f *Firer) startCursor() {
 	if f.cursor.state == cursorUnset {
 		f.cursor = slotCursor{state: cursorBeforeSlot, slot: f.spec.SlotAt(f.now.Latest)}
-		f.storage.requestCommit() // It tests the disk, binds the chain and advances the marker.
-		f.loadLocks()
-		f.loadFences()
+		f.commits.requestCommit() // It tests the disk, binds the chain and advances the marker.
+		f.fencer.loadLocks()
+		f.fencer.loadFences()
 		f.config.Start.Locks = nil
 	}
-}
-
-func (f *Firer) getEpoch() duty.Epoch { return f.spec.EpochOf(f.cursor.slot) }
-
-// getStartDelay returns the time until slot has certainly started.
-func (f *Firer) getStartDelay(slot duty.Slot) time.Duration {
-	return f.spec.SlotStart(slot).Sub(f.now.Earliest)
-}
-
-// getDeadlineDelay returns the time until slot may have ended.
-func (f *Firer) getDeadlineDelay(slot duty.Slot) time.Duration {
-	return f.spec.SlotStart(slot + 1).Sub(f.now.Latest)
 }
 
 func (f *Firer) canAdvanceCursor() bool { return f.now.Confirmed && f.history.isLoaded }
@@ -100,7 +88,7 @@ func (f *Firer) advanceCursor() {
 		return
 	}
 	f.cursor.resumeAt = 0
-	f.updateLocks()
+	f.fencer.updateLocks()
 	if f.cursor.state == cursorInSlot && isInWindow {
 		f.publishRecords()
 	}
@@ -117,7 +105,7 @@ func (f *Firer) getCursorDeadline() clock.Instant {
 	}
 	now := f.now.Elapsed
 	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getProcessGenerationDelay()),
-		now.Add(f.getTakeoverDelay()),
+		now.Add(f.fencer.getTakeoverDelay()),
 		now.Add(f.getDeadlineDelay(f.cursor.slot)))
 	if len(f.pending) > 0 {
 		next = next.GetNext(now, now.Add(f.getLastCommitDelay(f.cursor.slot)), f.pending[0].reservedAt.Add(voteWaitTimeout))
@@ -189,7 +177,7 @@ func (f *Firer) skipUnknownEpochs() {
 // retainDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time
 // blocks.
 func (f *Firer) retainDutiesBeforeAddition() {
-	if !f.spec.SlotStart(f.cursor.slot).Before(f.addFenceMargin(f.now.Accepted.Latest)) {
+	if !f.spec.SlotStart(f.cursor.slot).Before(f.fencer.addFenceMargin(f.now.Accepted.Latest)) {
 		return
 	}
 	for dutyType := range duty.TypeCount {

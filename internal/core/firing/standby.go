@@ -37,7 +37,7 @@ type markerState struct {
 }
 
 // measureDowntime runs in the first step. The time between an init and the first start counts as a downtime too.
-func (f *Firer) measureDowntime() {
+func (f *fencer) measureDowntime() {
 	start, m := &f.config.Start, &f.marker
 	refreshedAt := f.now.Counter.Add(-start.Marker.GetAge(time.Duration(f.now.Counter), f.now.Wall))
 	m.stoppedAt, m.isContinuous = refreshedAt, start.HistoryLoss == "" &&
@@ -53,7 +53,7 @@ func (f *Firer) measureDowntime() {
 
 // getTakeoverRemainder returns the part of the fence's takeoverDelay that follows at. It is not positive unless fence
 // is global and of this boot.
-func (f *Firer) getTakeoverRemainder(fence *record.Fence, at clock.Counter) time.Duration {
+func (f *fencer) getTakeoverRemainder(fence *record.Fence, at clock.Counter) time.Duration {
 	if !fence.IsGlobal() || fence.Clock.BootID != f.config.Start.BootID {
 		return 0
 	}
@@ -62,7 +62,7 @@ func (f *Firer) getTakeoverRemainder(fence *record.Fence, at clock.Counter) time
 
 // getTakeoverDelay returns the time until the process can fire and lock. The fence itself blocks that period, unless a
 // step or a time source has since corrected a slow clock.
-func (f *Firer) getTakeoverDelay() time.Duration {
+func (f *fencer) getTakeoverDelay() time.Duration {
 	var delay time.Duration
 	for index := range f.fences {
 		delay = max(delay, f.getTakeoverRemainder(&f.fences[index].Fence, f.now.Counter))
@@ -71,9 +71,9 @@ func (f *Firer) getTakeoverDelay() time.Duration {
 }
 
 // canRefreshMarker is false while a later time in the marker would hide a downtime whose fence is not durable.
-func (f *Firer) canRefreshMarker() bool { return f.storage.hasCommitted || f.marker.isContinuous }
+func (f *fencer) canRefreshMarker() bool { return f.commits.hasCommitted || f.marker.isContinuous }
 
-func (f *Firer) getMarkerDeadline() clock.Instant {
+func (f *fencer) getMarkerDeadline() clock.Instant {
 	if !f.canRefreshMarker() {
 		return clock.Never
 	}
@@ -82,17 +82,23 @@ func (f *Firer) getMarkerDeadline() clock.Instant {
 
 // refreshMarker keeps the marker's age within markerRefreshInterval. A commit writes the marker too. From half of that
 // age on, any step outside a firing refreshes it, which saves a wake-up.
-func (f *Firer) refreshMarker() {
+func (f *fencer) refreshMarker(isFiring bool) (isDue bool) {
 	remaining := f.getMarkerDeadline().Sub(f.now.Elapsed)
-	isFiring := len(f.pending) > 0 || len(f.effects.Publish) > 0
-	if remaining <= 0 || remaining <= markerRefreshInterval/2 && !isFiring {
-		f.effects.RefreshesMarker, f.marker.refreshedAt = true, f.now.Elapsed
+	isDue = remaining <= 0 || remaining <= markerRefreshInterval/2 && !isFiring
+	if isDue {
+		f.marker.refreshedAt = f.now.Elapsed
 	}
+	return isDue
+}
+
+// noteMarkerWrite follows a commit that was submitted at submittedAt.
+func (f *fencer) noteMarkerWrite(submittedAt clock.Instant) {
+	f.marker.refreshedAt = max(f.marker.refreshedAt, submittedAt)
 }
 
 // getUncountedDowntime returns how far the clock in use is ahead of one that it has replaced since the previous process
 // stopped. The counter stops while a virtual machine is paused, so only that step shows this part of the downtime.
-func (f *Firer) getUncountedDowntime() time.Duration {
+func (f *fencer) getUncountedDowntime() time.Duration {
 	former := f.now.Record.Former
 	if former == (clock.FormerClock{}) || former.UsedUntil < f.marker.stoppedAt {
 		return 0
@@ -101,7 +107,7 @@ func (f *Firer) getUncountedDowntime() time.Duration {
 }
 
 // requestStandbyFence blocks what a standby can have fired since the previous process stopped.
-func (f *Firer) requestStandbyFence() {
+func (f *fencer) requestStandbyFence() {
 	f.marker.isContinuous = false
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
@@ -113,7 +119,7 @@ func (f *Firer) requestStandbyFence() {
 // inside an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B
 // moves the attestation to slot 7. That takes a standby without an epoch fence, such as one of an earlier release. The
 // new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
-func (f *Firer) fenceMovedAttestations() {
+func (f *fencer) fenceMovedAttestations() {
 	for index := range f.fences {
 		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.blocksEveryRoot(standby) {
 			continue
@@ -134,15 +140,14 @@ func (f *Firer) fenceMovedAttestations() {
 				return other.LastEpoch == moved.LastEpoch && slices.Equal(other.Indices, moved.Indices)
 			}
 			if len(moved.Indices) > 0 && !slices.ContainsFunc(f.fences, isEqual) {
-				f.fences = append(f.fences, fence{Fence: moved, commit: f.storage.requestCommit()})
-				f.restrictionVersion++
+				f.addFence(moved, "")
 			}
 		}
 	}
 }
 
 // isReplaced is false for the attester set in use, and for one that has arrived before the vote on its root.
-func (f *Firer) isReplaced(set stored.Set) bool {
+func (f *fencer) isReplaced(set stored.Set) bool {
 	slot := f.spec.FirstSlot(set.Epoch)
 	if inUse := f.schedule.GetSet(duty.Attester, slot); inUse != nil {
 		return inUse != set.Duties
@@ -152,7 +157,7 @@ func (f *Firer) isReplaced(set stored.Set) bool {
 
 // listMovedValidators returns the validators that replaced assigns to the standby's downtime, and the set in use does
 // not.
-func (f *Firer) listMovedValidators(standby *fence, replaced *dutyset.Set) []duty.ValidatorIndex {
+func (f *fencer) listMovedValidators(standby *fence, replaced *dutyset.Set) []duty.ValidatorIndex {
 	endSlot := f.spec.SlotAt(standby.DueBefore) + 1
 	moved := replaced.ListValidators(standby.FirstSlot, endSlot)
 	if inUse := f.schedule.GetSet(duty.Attester, endSlot-1); inUse != nil {
@@ -167,7 +172,7 @@ func (f *Firer) listMovedValidators(standby *fence, replaced *dutyset.Set) []dut
 
 // blocksMovedAttestations reports whether a fence of fenceMovedAttestations names a validator that has yet to attest by
 // inUse. Such a fence has no clock, and accompanies the fence of a downtime.
-func (f *Firer) blocksMovedAttestations(inUse *dutyset.Set) bool {
+func (f *fencer) blocksMovedAttestations(inUse *dutyset.Set) bool {
 	epoch := f.getEpoch()
 	if !slices.ContainsFunc(f.fences, func(standby fence) bool {
 		return standby.IsDueOnly && standby.LastEpoch == epoch

@@ -58,7 +58,7 @@ type FenceStatus struct {
 // GetStatus returns the status as of the last step.
 func (f *Firer) GetStatus() Status {
 	status := Status{
-		StoreError: f.storage.lastError, HasCommitted: f.storage.hasCommitted, HasStarted: f.cursor.state != cursorUnset,
+		StoreError: f.storage.lastError, HasCommitted: f.commits.hasCommitted, HasStarted: f.cursor.state != cursorUnset,
 	}
 	status.Uptime, status.HasMissedDeadline = f.now.Counter.Sub(f.startedAt), f.storage.hasMissedDeadline
 	if f.storage.inFlight != nil {
@@ -69,12 +69,18 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.Slot = f.cursor.slot
-	status.PrecedesHandover = f.precedesHandover(f.cursor.slot)
-	status.IsTakingOver = f.getTakeoverDelay() > 0
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	status.IsClosingPausedSlots = f.canAdvanceCursor() && f.cursor.resumeAt != 0 && f.getDeadlineDelay(f.cursor.slot) <= 0
 	isSubmitted := func(p pendingRecord) bool { return p.Header.Status == duty.Fired && !p.isRecovered }
 	status.HasRecordInFlight = f.canAdvanceCursor() && slices.ContainsFunc(f.pending, isSubmitted)
+	f.fencer.fillStatus(&status)
+	return status
+}
+
+// fillStatus sets the fields that describe fences and locks. It reads status.Epoch.
+func (f *fencer) fillStatus(status *Status) {
+	status.PrecedesHandover = f.precedesHandover(f.cursor.slot)
+	status.IsTakingOver = f.getTakeoverDelay() > 0
 	for index := range f.fences {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]
@@ -98,14 +104,23 @@ func (f *Firer) GetStatus() Status {
 		status.IsLockUnusable = l.set == nil || inUse != nil && inUse.DependentRoot != l.set.DependentRoot
 	}
 	status.BlocksMovedAttestations = inUse != nil && f.blocksMovedAttestations(inUse)
-	return status
 }
 
-func (f *Firer) blocksEveryType(fence *fence, slot duty.Slot) bool {
+func (f *fencer) blocksEveryType(fence *fence, slot duty.Slot) bool {
 	for dutyType := range duty.TypeCount {
 		if !f.getFenceEnd(fence, dutyType).After(f.spec.SlotStart(slot)) {
 			return false
 		}
 	}
 	return true
+}
+
+// GetFenceEnd returns the start of the first slot in which no fence blocks a duty of dutyType, or zero without a fence.
+func (f *Firer) GetFenceEnd(dutyType duty.Type) (lastEnd time.Time) {
+	for index := range f.fencer.fences {
+		if end := f.fencer.getFenceEnd(&f.fencer.fences[index], dutyType); end.After(lastEnd) {
+			lastEnd = end
+		}
+	}
+	return lastEnd
 }

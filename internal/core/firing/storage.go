@@ -20,11 +20,6 @@ const (
 	idleRetryDelay  = 500 * time.Millisecond
 )
 
-// commitNumber numbers the commits of a process from 1. Each record, fence, lock and list holds the number of the first
-// commit that carries it, or 0 if it came from the store. A commit carries everything that is not durable, so a value
-// is durable once that commit or a later one has succeeded.
-type commitNumber uint64
-
 // listState follows the validator list into the store. The state writer makes a list durable, and a commit names it.
 type listState struct {
 	// generation counts the changes of the list, and savedGeneration is that of the list that id names.
@@ -42,9 +37,6 @@ func (l *listState) isCurrent() bool { return l.savedGeneration == l.generation 
 type storageState struct {
 	inFlight    *record.Operation
 	submittedAt clock.Instant
-	// started is the last commit that has started, durable the last that has succeeded, and requested the last that
-	// is needed even without a record or a lock.
-	started, durable, requested commitNumber
 	// lastDuration is that of the last commit without a pause, and lastSlot the cursor's slot at the last commit's
 	// start.
 	lastDuration time.Duration
@@ -55,24 +47,12 @@ type storageState struct {
 	hasBlockedWrite bool
 	// hasMissedDeadline is true if a slow sync has cost duties of the slot before the cursor's.
 	hasMissedDeadline bool
-	// hasCommitted is true once a commit has stored the start's fences and advanced the marker.
-	hasCommitted bool
 	// needsRebind is true from ReplaceChain until a commit has bound the store to the new chain.
 	needsRebind bool
 	lastError   error
 	retryAt     clock.Instant
 	outcomes    outcomeQueue
 }
-
-func (s *storageState) getNextCommit() commitNumber { return s.started + 1 }
-
-// requestCommit makes the next commit happen, and returns its number.
-func (s *storageState) requestCommit() commitNumber {
-	s.requested = s.getNextCommit()
-	return s.requested
-}
-
-func (f *Firer) isDurable(commit commitNumber) bool { return commit <= f.storage.durable }
 
 // waitsForSlowSync reports whether duties of the cursor's slot wait for a sync that is slow, or that has followed a
 // slow one.
@@ -122,7 +102,7 @@ func (f *Firer) submitCommit() {
 	case f.cursor.state != cursorUnset && !f.history.isLoaded:
 		request := record.HistoryRequest{FromSlot: f.spec.FirstSlot(f.getEpoch()), DefinitionsFromSlot: f.cursor.slot}
 		s.inFlight = &record.Operation{Kind: record.LoadHistory, History: request}
-	case f.needsCommit() && !f.hasFenceWithoutTimes():
+	case f.needsCommit() && !f.fencer.hasFenceWithoutTimes():
 		s.inFlight = f.newCommit()
 	}
 	f.effects.Store, s.submittedAt = s.inFlight, f.now.Elapsed
@@ -143,8 +123,7 @@ func (f *Firer) needsCommit() bool {
 
 // hasUnsavedState reports whether anything but a record waits for a commit.
 func (f *Firer) hasUnsavedState() bool {
-	return !f.isDurable(f.storage.requested) ||
-		slices.ContainsFunc(f.locks, func(l lock) bool { return !f.isDurable(l.commit) && f.canWriteLock(l.Epoch) })
+	return !f.isDurable(f.commits.requested) || f.fencer.hasUnsavedLock()
 }
 
 // limitCommitEstimate bounds the time that is set aside for a commit. Due times are a third of a slot apart, so half of
@@ -170,7 +149,7 @@ func (f *Firer) isCommitImminent() bool {
 // newCommit returns a commit of everything that is not durable. Each fence must have its times.
 func (f *Firer) newCommit() *record.Operation {
 	s := &f.storage
-	s.started++
+	f.commits.started++
 	s.lastSlot = f.cursor.slot
 	commit := record.Commit{
 		MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit(), CompleteSince: s.outcomes.droppedUntil,
@@ -184,26 +163,29 @@ func (f *Firer) newCommit() *record.Operation {
 	if !f.isDurable(f.list.commit) {
 		commit.List = f.list.id
 	}
-	for index := range f.locks {
-		switch l := &f.locks[index]; {
-		case f.isDurable(l.commit):
-		case f.canWriteLock(l.Epoch):
-			commit.Locks, l.mayBeStored = append(commit.Locks, l.Lock), true
-		default:
-			l.commit = s.getNextCommit()
-		}
-	}
-	for index := range f.fences {
-		if fence := &f.fences[index]; !f.isDurable(fence.commit) {
-			commit.Fences = append(commit.Fences, fence.Fence)
-		}
-	}
+	f.fencer.appendUnsaved(&commit)
 	for index := range f.pending {
 		if p := &f.pending[index]; !f.isDurable(p.commit) && !p.IsDurable {
 			commit.Records, commit.Fences = append(commit.Records, p.Record), f.appendUnsavedKeyFence(commit.Fences, &p.Record)
 		}
 	}
 	return &record.Operation{Kind: record.CommitRecords, Commit: commit}
+}
+
+// appendUnsavedKeyFence appends a fence of the keys that attest in r under an index that the saved list does not give
+// them. The next process knows attestations only by index, and its lookup can return another one.
+func (f *Firer) appendUnsavedKeyFence(fences []record.Fence, r *record.Record) []record.Fence {
+	saved := f.list.savedRegistry
+	if !dutytable.IsUniquePerEpoch(r.Header.Type) || saved == nil || saved.HasSameMembers(f.schedule.GetRegistry()) {
+		return fences
+	}
+	validators := saved.ListUnmatchedKeys(r.Rows.Definitions)
+	if len(validators) == 0 {
+		return fences
+	}
+	fence := record.NewFence(validators)
+	fence.DueBefore, fence.LastEpoch, fence.FirstSlot = r.Header.SlotStart, r.Header.Epoch, r.Header.Slot
+	return append(fences, fence)
 }
 
 // CompleteOperation applies the result of Effects.Store. After an error a commit tests the disk.
@@ -217,7 +199,7 @@ func (f *Firer) CompleteOperation(result record.Result) {
 		f.completeCommit(&operation.Commit, result.Err)
 	}
 	if s.lastError != nil {
-		s.requestCommit()
+		f.commits.requestCommit()
 		s.retryAt = f.now.Elapsed.Add(idleRetryDelay)
 		if len(f.pending) > 0 {
 			s.retryAt = f.now.Elapsed.Add(writeRetryDelay)
@@ -232,7 +214,7 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	}
 	s.outcomes.finishCommit(err)
 	if errors.Is(err, record.ErrOtherWriter) {
-		f.requestFence(record.Fence{}, f.now.Counter, record.ErrOtherWriter.Error())
+		f.fencer.requestFence(record.Fence{}, f.now.Counter, record.ErrOtherWriter.Error())
 	}
 	if err != nil {
 		return
@@ -240,10 +222,11 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	for index := range f.pending {
 		f.updateSyncDuration(&f.pending[index])
 	}
-	s.durable = s.started
+	f.commits.durable = f.commits.started
 	if commit.Chain != (record.ChainID{}) {
-		s.hasCommitted, s.needsRebind = true, s.needsRebind && !commit.Rebinds
-		f.marker.refreshedAt = max(f.marker.refreshedAt, s.submittedAt)
+		f.commits.hasCommitted = true
+		s.needsRebind = s.needsRebind && !commit.Rebinds
+		f.fencer.noteMarkerWrite(s.submittedAt)
 	}
 }
 

@@ -53,7 +53,7 @@ type Source struct {
 func (s *Source) BuildAssignment(timing Timing, isSkipped func(duty.Slot) bool) *Assignment {
 	assignment := &Assignment{Key: s.Key, Rows: make([]*record.Rows, s.EndSlot-s.FirstSlot)}
 	for _, fence := range s.Fences {
-		if fence.IsGlobal() && !fence.IsDueOnly && fence.DueBefore.After(timing.Spec.GenesisTime) {
+		if fence.IsOfHistoryLoss() && fence.DueBefore.After(timing.Spec.GenesisTime) {
 			endSlot := timing.Spec.SlotAt(fence.DueBefore.Add(-time.Nanosecond)) + 1
 			assignment.HistorySlot = max(assignment.HistorySlot, endSlot)
 		}
