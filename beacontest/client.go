@@ -79,7 +79,7 @@ func (c *client) sendRequest(ctx context.Context, endpoint Endpoint, rowCount in
 	if err := ctx.Err(); err != nil {
 		return nodeState{}, err
 	}
-	a := c.node.admitRequest(endpoint, uint64(rowCount), c.clock.Now())
+	a := c.node.scheduleRequest(endpoint, uint64(rowCount), c.clock.Now())
 	if err := c.clock.SleepUntil(ctx, a.evaluationTime); err != nil {
 		c.node.cancelRequest(&a, c.clock.Now())
 		return nodeState{}, err

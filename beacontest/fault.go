@@ -17,10 +17,10 @@ type FaultKind string
 // The fault kinds. A comment names the parameters that the kind reads, with their defaults.
 var (
 	FaultHang = defineFault("hang",
-		failsRequests|impairsStream) // Requests block until the fault ends, and streams are silent.
-	FaultCutOff = defineFault("cut_off", failsRequests|impairsStream) // Connections close without a response.
+		failsRequests|degradesStream) // Requests block until the fault ends, and streams are silent.
+	FaultCutOff = defineFault("cut_off", failsRequests|degradesStream) // Connections close without a response.
 	FaultError  = defineFault("error",
-		failsRequests|impairsStream) // Requests fail with StatusCode (500). Open streams continue.
+		failsRequests|degradesStream) // Requests fail with StatusCode (500). Open streams continue.
 	FaultSlow        = defineFault("slow", 0) // Each request takes Delay (900 ms) longer.
 	FaultRateLimited = defineFault("rate_limited",
 		0) // A request within 1/Rate (20) seconds of the last accepted one gets 429.
@@ -54,18 +54,18 @@ var (
 	FaultWrongSpec = defineFault("wrong_spec",
 		changesIdentity) // The spec has twice the slot duration. Streams close at the start and the end.
 
-	FaultStreamStalled = defineFault("stream_stalled", impairsStream) // Streams stay open and lose every event.
+	FaultStreamStalled = defineFault("stream_stalled", degradesStream) // Streams stay open and lose every event.
 	FaultStreamDropped = defineFault("stream_dropped",
-		impairsStream) // Streams close, and new ones close after their headers.
+		degradesStream) // Streams close, and new ones close after their headers.
 	FaultStreamLossy = defineFault("stream_lossy",
-		impairsStream) // Streams lose each event with Probability (0.5).
+		degradesStream) // Streams lose each event with Probability (0.5).
 	FaultStreamBuffered = defineFault("stream_buffered",
-		impairsStream) // A proxy forwards events only once it holds 8, and keeps the last.
+		degradesStream) // A proxy forwards events only once it holds 8, and keeps the last.
 	FaultStreamUnanswered = defineFault("stream_unanswered",
-		impairsStream) // A subscription that lists head_v2 gets no response.
-	FaultReorgWithoutHead = defineFault("reorg_without_head", impairsStream) // A reorg sends only chain_reorg.
+		degradesStream) // A subscription that lists head_v2 gets no response.
+	FaultReorgWithoutHead = defineFault("reorg_without_head", degradesStream) // A reorg sends only chain_reorg.
 	FaultFutureHead       = defineFault("future_head",
-		impairsStream) // The first head event announces a slot Depth (1,000) ahead.
+		degradesStream) // The first head event announces a slot Depth (1,000) ahead.
 
 	FaultTruncatedBody = defineFault("truncated_body", failsRequests) // The JSON body ends early.
 	FaultOversizedBody = defineFault("oversized_body",
@@ -80,9 +80,9 @@ var (
 
 	// FaultUnderstatedReorg sends only chain_reorg for a reorg, and its depth is 1 plus the number of new blocks above
 	// the old head's slot. Nimbus did both before 26.8.
-	FaultUnderstatedReorg = defineFault("understated_reorg", impairsStream)
+	FaultUnderstatedReorg = defineFault("understated_reorg", degradesStream)
 	// FaultExchangedEventRoots exchanges the two dependent roots of each head event.
-	FaultExchangedEventRoots = defineFault("exchanged_event_roots", impairsStream)
+	FaultExchangedEventRoots = defineFault("exchanged_event_roots", degradesStream)
 	// FaultEmptyPayloadCommittee answers a payload committee request without rows until the head is in its epoch.
 	FaultEmptyPayloadCommittee = defineFault("empty_payload_committee", failsDuties)
 	// FaultEarlyRequestHangs never answers a request to Endpoint (proposer) that arrives before its epoch on the node's
@@ -117,9 +117,9 @@ type Fault struct {
 type effect uint16
 
 const (
-	failsRequests effect = 1 << iota // No request gets a valid response.
-	failsDuties                      // Some duty request gets no valid response.
-	impairsStream                    // A subscriber does not get each head at once.
+	failsRequests  effect = 1 << iota // No request gets a valid response.
+	failsDuties                       // Some duty request gets no valid response.
+	degradesStream                    // A subscriber does not get each head at once.
 	stopsHead
 	followsFork
 	setsOptimistic

@@ -24,9 +24,9 @@ type Node struct {
 	uniformView *view
 	random      *rand.Rand
 	queue       requestQueue
-	// nextAdmission is the time from which FaultRateLimited accepts a request again.
-	nextAdmission time.Duration
-	counts        []RequestCount
+	// nextAcceptedAt is the time from which FaultRateLimited accepts a request again.
+	nextAcceptedAt time.Duration
+	counts         []RequestCount
 }
 
 // Config defines a node together with its chain.
@@ -129,8 +129,8 @@ func (n *Node) drawFraction() float64 {
 	return n.random.Float64()
 }
 
-// admission is the schedule of one request.
-type admission struct {
+// requestSchedule is the schedule of one request.
+type requestSchedule struct {
 	backend int
 	ticket  ticket
 	// The node reads its state at evaluationTime, so a response can be stale when it arrives responseDelay later.
@@ -139,9 +139,9 @@ type admission struct {
 	rejection error
 }
 
-// admitRequest draws the backend and the latency of a request that is sent at time at, and queues it.
-func (n *Node) admitRequest(endpoint Endpoint, rowCount uint64, at time.Duration) admission {
-	a := admission{backend: 1 + int(n.drawFraction()*backendCount), ticket: noTicket}
+// scheduleRequest draws the backend and the latency of a request that is sent at time at, and queues it.
+func (n *Node) scheduleRequest(endpoint Endpoint, rowCount uint64, at time.Duration) requestSchedule {
+	a := requestSchedule{backend: 1 + int(n.drawFraction()*backendCount), ticket: noTicket}
 	v, _ := n.getView(endpoint, a.backend, at)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -158,8 +158,8 @@ func (n *Node) admitRequest(endpoint Endpoint, rowCount uint64, at time.Duration
 	return a
 }
 
-// admitSubscription counts a subscription, which has neither a latency nor a cost, and applies the rate limit to it.
-func (n *Node) admitSubscription(v *view, at time.Duration) error {
+// acceptSubscription counts a subscription, which has neither a latency nor a cost, and applies the rate limit to it.
+func (n *Node) acceptSubscription(v *view, at time.Duration) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	rejection := n.applyRateLimit(v, at)
@@ -167,7 +167,7 @@ func (n *Node) admitSubscription(v *view, at time.Duration) error {
 	return rejection
 }
 
-func (n *Node) cancelRequest(a *admission, at time.Duration) {
+func (n *Node) cancelRequest(a *requestSchedule, at time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if at < a.ticket.end {
@@ -179,10 +179,10 @@ func (n *Node) cancelRequest(a *admission, at time.Duration) {
 // applyRateLimit models nginx's limit_req without a burst, which sends no Retry-After.
 func (n *Node) applyRateLimit(v *view, at time.Duration) error {
 	if fault := v.findFault(FaultRateLimited); fault != nil {
-		if at < n.nextAdmission {
+		if at < n.nextAcceptedAt {
 			return &upstream.StatusError{StatusCode: http.StatusTooManyRequests, Message: "request rate is above the limit"}
 		}
-		n.nextAdmission = at + time.Duration(float64(time.Second)/fault.Rate)
+		n.nextAcceptedAt = at + time.Duration(float64(time.Second)/fault.Rate)
 	}
 	return nil
 }

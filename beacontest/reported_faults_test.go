@@ -77,7 +77,7 @@ func countRows(t *testing.T, request dutyMethod, epoch duty.Epoch) (rowCount int
 
 type dutyMethod func(context.Context, duty.Epoch, []duty.ValidatorIndex, upstream.AddDutyFunc) (duty.Root, error)
 
-func TestDutyFaultsDependOnTheEpochAndOutlastTheirEnd(t *testing.T) {
+func TestDutyFaultsDependOnTheEpochAndSurviveTheirEnd(t *testing.T) {
 	earlyHang := beacontest.Fault{Kind: beacontest.FaultEarlyRequestHangs, Endpoint: beacontest.EndpointAttester}
 	for _, test := range []struct {
 		fault         beacontest.Fault

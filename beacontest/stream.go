@@ -68,7 +68,7 @@ func (s *stream) connect(ctx context.Context) (err error) {
 	if s.view, s.timeline = s.node.getView(EndpointEvents, streamBackend, at); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	for err = s.node.admitSubscription(s.view, at); err == nil; err = s.waitForNextView(ctx) {
+	for err = s.node.acceptSubscription(s.view, at); err == nil; err = s.waitForNextView(ctx) {
 		isUnanswered := s.view.isHung() ||
 			s.view.hasFault(FaultStreamUnanswered) && slices.Contains(s.topics, upstream.HeadV2Topic)
 		if err := s.view.getFailure(EndpointEvents, &s.node.config); err != nil || !isUnanswered {

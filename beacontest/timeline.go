@@ -194,7 +194,7 @@ func (t *timeline) computeState(at time.Duration) State {
 	state := State{
 		Until: stream.until, ImportedHead: stream.head, ClockError: t.getClockError(stream, at),
 		AnswersAll:   true,
-		AnnouncesAll: !stream.hasEffect(impairsStream) && !slices.Contains(t.config.MissingEndpoints, EndpointEvents),
+		AnnouncesAll: !stream.hasEffect(degradesStream) && !slices.Contains(t.config.MissingEndpoints, EndpointEvents),
 	}
 	for index := range t.faults {
 		if fault := &t.faults[index]; fault.Start <= at && at < fault.End {

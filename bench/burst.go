@@ -14,18 +14,18 @@ import (
 )
 
 const (
-	calmQueriesPerSecond  = 1000
-	burstQueriesPerSecond = 30_000
-	calmDuration          = 4 * time.Second
-	burstCount            = 5
+	baselineQueriesPerSecond = 1000
+	burstQueriesPerSecond    = 30_000
+	baselineDuration         = 4 * time.Second
+	burstCount               = 5
 )
 
 // measureBursts raises the query rate for one second, for a daemon with default settings and for a trivial handler.
 func measureBursts(w *worker) {
 	w.ProcessorCount, w.NodeCPUs = 0, ""
 	d := w.startDaemon(noLatency)
-	node := &queryLoad{worker: w, address: d.address, queriesPerSecond: calmQueriesPerSecond}
-	ctx, cancel := context.WithTimeout(context.Background(), calmDuration/time.Duration(w.Divisor))
+	node := &queryLoad{worker: w, address: d.address, queriesPerSecond: baselineQueriesPerSecond}
+	ctx, cancel := context.WithTimeout(context.Background(), baselineDuration/time.Duration(w.Divisor))
 	defer cancel()
 	initialCPUSeconds := d.readCPUSeconds()
 	node.sendQueries(ctx)
@@ -50,7 +50,7 @@ func (q *queryLoad) sendBurst() (maxLatency time.Duration) {
 	var idle []pooledConnection
 	var group sync.WaitGroup
 	sendAt, keys := time.Now(), q.newHotKeys()
-	for _, rate := range [...]int{calmQueriesPerSecond, burstQueriesPerSecond / q.Divisor} {
+	for _, rate := range [...]int{baselineQueriesPerSecond, burstQueriesPerSecond / q.Divisor} {
 		for range rate {
 			sendAt = sendAt.Add(time.Second / time.Duration(rate))
 			time.Sleep(time.Until(sendAt))

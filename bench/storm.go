@@ -58,7 +58,7 @@ func (w *worker) measureBesideQueries(prefix string, d *daemon, applyBurst func(
 	queries := openLoopConfig{
 		Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address,
 		EndTime:          time.Now().Add(w.getConnectionLead() / time.Duration(min(w.Divisor, 4))),
-		QueriesPerSecond: calmQueriesPerSecond,
+		QueriesPerSecond: baselineQueriesPerSecond,
 	}
 	var group sync.WaitGroup
 	group.Go(func() { fatal.ExitOnError(w.collectSamples(prefix+"established_", queryRole, queries)) })

@@ -40,13 +40,13 @@ func measureSurvey(w *worker) {
 			"NEXT", fmt.Sprint(slot+1+rand.N[duty.Slot](slotsPerEpoch)), "NOW", fmt.Sprint(slot-1), "URL", d.getURL(),
 			"PEER", peer.getURL(),
 		)
-		w.surveyRoutes(d, inputs)
-		w.surveyCommands(d, inputs)
+		w.measureRoutes(d, inputs)
+		w.measureCommands(d, inputs)
 	}
 	w.addValues("peak_rss_mib", d.getPeakResidentMiB())
 	d.terminateProcess()
 	peer.terminateProcess()
-	w.surveyLibrary(validators)
+	w.measureLibrary(validators)
 }
 
 // startPeerDaemon starts a second operator on the same upstream, which a quorum report with a margin needs.
@@ -58,7 +58,7 @@ func (w *worker) startPeerDaemon() *daemon {
 	return d
 }
 
-func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
+func (w *worker) measureRoutes(d *daemon, inputs *strings.Replacer) {
 	for _, target := range []string{
 		"/livez", "/readyz", "/metrics", "/v1/status", "/v1/validators", "/v1/validators?cluster=SMALL",
 		"/v1/duties/attester/NEXT/KEY", "/v1/duties/attester/NEXT?cluster=LARGE", "/v1/duties/aggregator/NEXT",
@@ -73,7 +73,7 @@ func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
 	}
 }
 
-func (w *worker) surveyCommands(d *daemon, inputs *strings.Replacer) {
+func (w *worker) measureCommands(d *daemon, inputs *strings.Replacer) {
 	for _, command := range []string{
 		"status", "reload", "validators", "validators --json", "validators --cluster SMALL", "duties",
 		"duties --cluster SMALL",
@@ -89,7 +89,7 @@ func (w *worker) surveyCommands(d *daemon, inputs *strings.Replacer) {
 	}
 }
 
-func (w *worker) surveyLibrary(validators []duty.Validator) {
+func (w *worker) measureLibrary(validators []duty.Validator) {
 	s := w.startScheduler(noLatency)
 	for range max(1, surveyRepeatCount/w.Divisor) {
 		selected, slot := validators[rand.N(len(validators))], w.getCurrentSlot()

@@ -18,13 +18,13 @@ type EventID struct {
 
 // Compare orders IDs as the event log does.
 func (id EventID) Compare(other EventID) int {
-	return cmp.Or(cmp.Compare(id.Slot, other.Slot), cmp.Compare(id.getSortIncarnation(), other.getSortIncarnation()),
+	return cmp.Or(cmp.Compare(id.Slot, other.Slot), cmp.Compare(id.getSortGeneration(), other.getSortGeneration()),
 		cmp.Compare(id.Sequence, other.Sequence))
 }
 
-// getSortIncarnation returns Incarnation, or 0 for a slot event. A process that restarts inside a slot has a higher
+// getSortGeneration returns Incarnation, or 0 for a slot event. A process that restarts inside a slot has a higher
 // Incarnation than the duty events of its predecessor, and its slot event must still sort before those.
-func (id EventID) getSortIncarnation() uint64 {
+func (id EventID) getSortGeneration() uint64 {
 	if id.Sequence == 0 {
 		return 0
 	}
@@ -52,12 +52,12 @@ func (id EventID) String() string {
 // UnmarshalText decodes the form that MarshalText encodes.
 func (id *EventID) UnmarshalText(text []byte) error {
 	slotText, rest, _ := bytes.Cut(text, []byte("-"))
-	incarnationText, sequenceText, _ := bytes.Cut(rest, []byte("-"))
+	generationText, sequenceText, _ := bytes.Cut(rest, []byte("-"))
 	slot, slotErr := strconv.ParseUint(string(slotText), 10, 64)
-	incarnation, incarnationErr := strconv.ParseUint(string(incarnationText), 16, 64)
+	processGeneration, generationErr := strconv.ParseUint(string(generationText), 16, 64)
 	sequence, sequenceErr := strconv.ParseUint(string(sequenceText), 10, 32)
-	if cmp.Or(slotErr, incarnationErr, sequenceErr) == nil && incarnation != 0 {
-		*id = EventID{Slot(slot), incarnation, uint32(sequence)}
+	if cmp.Or(slotErr, generationErr, sequenceErr) == nil && processGeneration != 0 {
+		*id = EventID{Slot(slot), processGeneration, uint32(sequence)}
 		return nil
 	}
 	return fmt.Errorf("%.80q is not a dutyd event ID", string(text))

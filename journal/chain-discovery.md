@@ -17,7 +17,7 @@ for its genesis, and that chain's duties fired. The trigger was an error of the 
 
 Without a stream, a second upstream can still confirm a root that a brief switch has made known, until it names an unknown one.
 
-A closed stream now also ends the delay between successful probes. `upstream_that_returns_from_behind_on_another_branch_suspends_the_root_in_use`
+A closed stream now also ends the delay between successful probes. `upstream_that_returns_from_behind_on_another_branch_blocks_the_root_in_use`
 failed for 6 of 200 seeds of its jitter before any change, because that delay had grown to seconds.
 
 ## A head without a stream

@@ -105,7 +105,7 @@ Third kind, a cause for each gap: the four tests of disk faults in `internal/act
 Third kind, unknown instead of a list:
 
 - `internal/actor`: `TestDutiesOfADowntimeAreReportedOnce`, `TestDowntimeUnderAStoredFenceHasAnUnknownHistory`, `TestSecondStartReportsTheDowntimeWithTheListOfTheStop`,
-  `TestStopAfterAPauseAcrossAnEpochStartReportsItsSlots`, `TestCompleteRangesOutlastRebootsAndAnUnfinishedReport` and `TestAttestationThatAReorgMovesIntoThePastIsUnknownAfterAReboot`.
+  `TestStopAfterAPauseAcrossAnEpochStartReportsItsSlots`, `TestCompleteRangesSurviveRebootsAndAnUnfinishedReport` and `TestAttestationThatAReorgMovesIntoThePastIsUnknownAfterAReboot`.
 - `scheduler`: `TestDowntimeOfAnEarlierEpochIsUnknownAfterAReorg`, `TestResumedStreamReportsProposalsThatResolveLateAsUnknown`, the tests of unresolved additions in `downtime_test.go`,
   one case of `TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord`, `TestSecondRestartBeforeFuluLeavesTheUnresolvedProposalsUnknown`,
   `TestLongDowntimeIsUnknownForAValidatorThatIsDepositedInIt`, `TestLostMarkerCostsNoAttestationOfALockedEpoch`, and the two tests of proposals that were lost in an earlier epoch. The first of those no longer restarts.

@@ -101,7 +101,7 @@ The marker adds three wake-ups, and one subscriber two more for its socket's bac
 | The first, with one refresh a second, which fences restarts of 0.2 s | 0.108 | 0.273 |
 | `90bd462` | 0.050 | 0.226 |
 
-The idle step was neutral on 900 seeds, apart from late firings under wrong clocks: 5,577 before and 5,661 after, mostly from two seeds. But the script `upstream_that_returns_from_behind_on_another_branch_suspends_the_root_in_use`
+The idle step was neutral on 900 seeds, apart from late firings under wrong clocks: 5,577 before and 5,661 after, mostly from two seeds. But the script `upstream_that_returns_from_behind_on_another_branch_blocks_the_root_in_use`
 lost a proposal with it, so the vote relies on frequent steps where it lists no deadline. A lost duty outweighs 0.05% of a core.
 
 `experiments/markerwakeup` is a Go process that only writes a marker every 250 ms. Its 384 wake-ups are the floor of 96 s:

@@ -141,7 +141,7 @@ Each is of a behaviour that this design gives up, and keeps its fault.
 |-|-|-|
 | `TestDowntimeAcrossAnEpochStartBarsItsAttestations`, now `TestStandbyAcrossAnEpochStartIsNotRepeated` | No repeat after a standby under an unseen root | The same with the manual's step, under a third root, and without a confirmation |
 | `TestRandomHandoversNeverRepeatADuty` | Any roots, markers kept | Any roots with the manual's step, and one root with markers kept |
-| `TestEpochThatAStandbyFenceBarsIsNotLocked`, `TestStoredFenceOfADowntimeKeepsItsCause` | The downtime alone blocked the epoch | A reorg in the downtime blocks it |
+| `TestEpochThatAStandbyFenceBlocksIsNotLocked`, `TestStoredFenceOfADowntimeKeepsItsCause` | The downtime alone blocked the epoch | A reorg in the downtime blocks it |
 | `TestDowntimeIncludesAPauseOfTheCounter` | A pause of 19 slots after `init` blocked the epoch | It blocks one slot, and an added pause of 51 slots blocks the epoch |
 | `TestDowntimeBlocksAttestationsByWholeSlotsAndOtherTypesByDueTime`, now `TestDowntimeBlocksTheDutiesOfItsLastSlot`, and one row of `TestWhichFiringsAreRequired` | At 2 s slots, a duty that was due just after the fence fired | A constant of the mechanism: it is blocked. `TestFenceOfAStart` and a new row have the boundary at 12 s slots. |
 

@@ -9,9 +9,9 @@ A model that wrote none of them reviewed `861022f..6755d18`, by reading only. Ki
    - The checker excuses `beside_moved_attestation` in every run, against the design's second restart rule.
    - Seed 6 of `TestOneHealthyUpstreamIsEnough` is a new expected failure of outcome 2.
 2. **Three clock tests are weaker, and of neither kind.**
-   - `TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock`: one case's delay fell from 1,400 to 400 ms. Its companion checks nothing for 1.4 s, while a clock 30 slots fast is used. Clock invariant 2 explains this, but the design does not give it up by name.
+   - `TestMinorityThatSharesTheErrorOfARebootDoesNotPermitTheClock`: one case's delay fell from 1,400 to 400 ms. Its companion checks nothing for 1.4 s, while a clock 30 slots fast is used. Clock invariant 2 explains this, but the design does not give it up by name.
    - `TestRestartDuringTheVoteOfAnAdditionAppliesTheLeadToEachFence` requires two lost attestations that used to fire. It should be an expected failure.
-   - `TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndOutlivesIt` gets another block before the upstream's removal. The one-head case is untested.
+   - `TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndSurvivesIt` gets another block before the upstream's removal. The one-head case is untested.
 3. **A safety mutant names a renamed test.** "downtime never bars the epoch" runs `TestDowntimeAcrossAnEpochStartBarsItsAttestations`, which no longer exists. So `make test-simulation-mutants` must fail.
 4. **Checker rules are looser without a basis in the design.**
    - `isRedelivery` accepts a duplicate record after any restart. It never checks the stated reason, a cursor that the store lacks.
@@ -25,7 +25,7 @@ A model that wrote none of them reviewed `861022f..6755d18`, by reading only. Ki
 7. **Other weaker assertions.**
    - The upgrade test requires a refused rollback. The changelog says so, but the design does not give up rollbacks.
    - `TestDutiesOfADowntimeAreReportedOnce` counts before the second kill, so it misses a repeated observation.
-   - `TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock` checks at most 30 of a slew's 73 minutes.
+   - `TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheHoldoverClock` checks at most 30 of a slew's 73 minutes.
    - `assertSafety` waives the new `miss_not_reported` for any `lossBudget`, also under disk faults. The last two limits are unlisted.
 8. **Seeds.** I found none changed to make a test pass. `TestLimits`' 40 seeds are stricter for declaring a fix, but one failure in 40 suffices, so a rising failure rate is invisible. The 15 plans that left it run one seed each. `brief_step_beside_a_time_source` (seed 33, now 64) is among them, unlisted, while its bug is open.
 9. **The lists have errors.** `TestOutcomesThatNoCommitCarriesAreBounded` is listed as both kept and deleted; it is deleted. Unlisted but legitimate: the adapter's tests, the `TrustStore` case, and many renames and removed expected failures. The mutant for `TestReorgNeverYieldsAStaleAnswer` gained an unlisted second defect.

@@ -25,7 +25,7 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 9800442 | A stall of the first upstream elected the second's root, although a first that lags beside a fork gives the same input. | A stalled view opposes like a healthy one. A reorg within 8 slots of a freeze now costs duties until then. | `lagging_first_beside_a_fork` |
 | 10201 | A lower head that is an ancestor was never followed. | It is after 3 s, if the node has the block that it left and is under 8 slots lower. | `sole_upstream_returns_to_an_ancestor_without_an_event` |
 | 10707, 11156 | A root that could not be tested was believed, also right after a refuted one, or if it emptied a known epoch. | It is dropped in both cases, and an invalid body no longer counts as a refused route. | Scripts in `untested_roots.txt` |
-| 10632 | A lagging backend's header made a rival provisional, which ended the suspension. | A rival that is no earlier than the root in use is no old head. | A script in `suspensions.txt` |
+| 10632 | A lagging backend's header made a rival provisional, which ended the suspension. | A rival that is no earlier than the root in use is no old head. | A script in `evidence_conflicts.txt` |
 | 13201, 13304 | A response with a root that the stream had left always counted as a lagging endpoint. | Not after a response has followed the stream. | `response_returns_to_a_root_that_the_stream_has_left` |
 | 13078, 13143 | A majority in empty slots counted as stalled once a fork had won in its absence. | It is stalled only behind a known block. | `majority_in_empty_slots_returns_beside_a_fork` |
 | A replica seed | The head event of a reorg to an old slot counted as catching up if it preceded its `chain_reorg`. | Both orders have the same effect. | `head_precedes_its_reorg_before_an_epoch` |
@@ -112,7 +112,7 @@ Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing whe
 
 | Test | Kind | Change |
 |-|-|-|
-| `stall_suspends_the_root_after_one_second_and_replaces_it_after_three`, `stalled_first_upstream_loses_a_tie`, `stall_that_precedes_a_restart_or_reload_loses_a_later_tie`, `upstream_that_has_lost_a_tie_by_a_stall_is_polled` (all renamed), `duty_waits_while_a_stall_that_decides_a_tie_is_unconfirmed`, `pause_does_not_end_a_stall`, `restart_or_reload_does_not_end_a_stall`, `stall_on_the_root_in_use_outlasts_a_reorg_during_a_restart_or_reload`, `stalled_upstream_that_follows_the_reorg_without_an_event_does_not_restore_the_orphan`, `stalled_upstream_that_has_caught_up_during_a_restart_wins_the_tie`, `upstream_that_imports_each_block_slots_late_does_not_keep_an_orphan`, `upstream_that_is_four_slots_late_does_not_keep_an_orphan`, `frozen_upstream_without_the_header_endpoint_counts_as_stalled`, `TestFrozenUpstreamLosesItsVote`, `TestVoteFollowsTheCanonicalRoot/first_is_frozen_before_a_reorg` | 3 | Neither root is used until the stalled upstream follows or is 8 slots behind. |
+| `stall_suspends_the_root_after_one_second_and_replaces_it_after_three`, `stalled_first_upstream_loses_a_tie`, `stall_that_precedes_a_restart_or_reload_loses_a_later_tie`, `upstream_that_has_lost_a_tie_by_a_stall_is_polled` (all renamed), `duty_waits_while_a_lag_that_decides_a_tie_is_unconfirmed`, `pause_does_not_end_a_lag`, `restart_or_reload_does_not_end_a_lag`, `lag_on_the_root_in_use_outlasts_a_reorg_during_a_restart_or_reload`, `lagging_upstream_that_follows_the_reorg_without_an_event_does_not_restore_the_orphan`, `lagging_upstream_that_has_caught_up_during_a_restart_wins_the_tie`, `upstream_that_imports_each_block_slots_late_does_not_keep_an_orphan`, `upstream_that_is_four_slots_late_does_not_keep_an_orphan`, `frozen_upstream_without_the_header_endpoint_counts_as_lagging`, `TestFrozenUpstreamLosesItsVote`, `TestVoteFollowsTheCanonicalRoot/first_is_frozen_before_a_reorg` | 3 | Neither root is used until the stalled upstream follows or is 8 slots behind. |
 | `reorg_beside_a_hung_or_slow_stalled_upstream_is_followed_at_once` (renamed) | 3 | It is followed once that upstream's probe has timed out. |
 | `outvoted_fork_does_not_win_a_short_outage_of_the_majority` | 3 | A majority that refuses requests loses its duties, as one that hangs did. |
 | `only_upstream_is_used_whatever_its_flag` (renamed) | 3 | The flag begins after a validated head. A new script expects no firing under a flag that precedes a first start. |

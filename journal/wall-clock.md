@@ -125,20 +125,20 @@ Each keeps its fault. A test that asserted `kept_selected` now asserts a holdove
 | Test | Kind | Now asserts |
 |-|-|-|
 | `TestClockStepAcrossRestartsFiresInsideTheTrueSlot`, `TestClockFromBeforeAStepIsNotSlewedWithTheWallClock`, `TestFiringResumesWhenAWrongStepIsUndone` (was `TestClockStepsCostNoPromise`) | Given up | Safety, the alert, and firing after the correction |
-| `TestIntervalContainsTrueTimeAcrossLargeSteps`, `TestProbeRejectsALargeStepUntilTheWallClockIsCorrected`, `TestSlewOfARejectedWallClockLeavesTheKeptClockRight`, `TestBackwardStepStaysRefutedUntilTheNextBlock`, `TestHoldoverOutlivesAMinoritysFutureBlock`, `TestHungUpstreamDoesNotDelayTheReturnOfTheWallClock`, `TestSourcesEndNoHoldover`, `TestStartInAHoldoverIsUnconfirmedUntilTheVoteEnds`, `TestNextProcessContinuesTheRecordedClock`, `TestMinorityThatSharesAFastClockDoesNotEndItsSpan` | Given up | No firing on the holdover clock alone |
+| `TestIntervalContainsTrueTimeAcrossLargeSteps`, `TestProbeRejectsALargeStepUntilTheWallClockIsCorrected`, `TestSlewOfARejectedWallClockLeavesTheHoldoverClockRight`, `TestBackwardStepStaysRefutedUntilTheNextBlock`, `TestHoldoverSurvivesAMinoritysFutureBlock`, `TestHungUpstreamDoesNotDelayTheReturnOfTheWallClock`, `TestSourcesEndNoHoldover`, `TestStartInAHoldoverIsUnconfirmedUntilTheVoteEnds`, `TestNextProcessContinuesTheRecordedClock`, `TestMinorityThatSharesAFastClockDoesNotEndItsUnion` | Given up | No firing on the holdover clock alone |
 | `TestWallClockThatWasSlewedToTrueTimeIsUsedAgainAfterAWrongStep`, `TestUndoneStepRestoresTheWallClocksLastSetting` (were `TestKeptClock…TheWallClocksLastSetting`) | Given up | Nothing fires during the step, and the clock is right after it |
-| `TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock` with a future block | Given up | The majority answers within 1 s. `TestLateMajorityStopsAFastClockThatAFutureBlockHasSupported` has the former delay of 1.4 s: the clock is used until then. That input is also a reboot beside a hung majority. |
+| `TestMinorityThatSharesTheErrorOfARebootDoesNotPermitTheClock` with a future block | Given up | The majority answers within 1 s. `TestLateMajorityStopsAFastClockThatAFutureBlockHasConfirmed` has the former delay of 1.4 s: the clock is used until then. That input is also a reboot beside a hung majority. |
 | `TestSmallStepWithADateThatFitsBothClocksIsAcceptedBesideAnOldHead` (was `TestOldHead…SelectsNeither`) | Mechanism | The acceptance, one block earlier |
 | `TestOneDateHeaderOfTwoUpstreamsDoesNotRejectACorrection` | Mechanism | The interval contains true time throughout, and two timely blocks end the tie |
-| `TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndOutlivesIt` | Mechanism | The same, after two heads of the right upstream instead of one |
+| `TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndSurvivesIt` | Mechanism | The same, after two heads of the right upstream instead of one |
 | `TestDatesThatPrecedeTheLastCommitDoNotRejectTheClock`, `TestRestartLateInAnOutageKeepsTheProvisionalClock`, `TestCorrectionThatOnlyDateHeadersRejectStaysInTheInterval` | Mechanism | A right clock is used where it was silenced |
 | `TestStoreBoundsTheClockOfARebootDuringAnOutage`, `TestDisagreeingDateIsCheckedOncePerSlotUntilItAgrees`, `TestStepOfHoursIsNeverUsedDuringAnOutageOrWhenTheUpstreamSharesIt`, `TestRejectedCorrectionIsAcceptedOnceTheUpstreamsClockIsCorrectedToo` | Mechanism | The new bound and probe schedule |
-| `TestCorrectionOfAClockThatWasHoursFastAtARebootStartsFiring`, `TestStepWithinTheBoundIsFollowedAfterARejectedStepWasSlewedAway`, `TestCorrectionEndsTheSpanBesideAnUpstreamWithSlowResponses`, `TestInheritedSpanYieldsToTheOnlyUpstreamThatAnswers`, `TestSlowDatesOfUpstreamsThatAreDownYieldToOneThatAnswers` | Mechanism | The same result, after one probe or 3 s |
-| `TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock`, `TestLatestFollowsAnotherClockAtOnceAtShortSlots`, `TestSpanOfAFastClockOutlastsTheLossOfItsDateHeaders` | Mechanism | The interval instead of a state |
-| The tests of a restart or a reload during the vote on a lead, in `clock` and `actor`; `TestOneLeadingDateOfTwoWaitsForTheOther`, `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead`, `TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther` | Mechanism | The fences wait, and then get the stored lead instead of the greatest one |
+| `TestCorrectionOfAClockThatWasHoursFastAtARebootStartsFiring`, `TestStepWithinTheBoundIsFollowedAfterARejectedStepWasSlewedAway`, `TestCorrectionEndsTheUnionBesideAnUpstreamWithSlowResponses`, `TestInheritedUnionYieldsToTheOnlyUpstreamThatAnswers`, `TestSlowDatesOfUpstreamsThatAreDownYieldToOneThatAnswers` | Mechanism | The same result, after one probe or 3 s |
+| `TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheHoldoverClock`, `TestLatestFollowsAnotherClockAtOnceAtShortSlots`, `TestUnionOfAFastClockSurvivesTheLossOfItsDateHeaders` | Mechanism | The interval instead of a state |
+| The tests of a restart or a reload during the vote on a lead, in `clock` and `actor`; `TestOneLeadingDateOfTwoWaitsForTheOther`, `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead`, `TestVoteOnALeadBlocksAnAddedValidatorAndDelaysNoOther` | Mechanism | The fences wait, and then get the stored lead instead of the greatest one |
 | `TestRestartDuringTheVoteOfAnAdditionAppliesTheLeadToEachFence` (was `…RevivesNoOtherFence`) | Mechanism | The last item under "What stays open" |
 | `newAcceptedFixture`, `TestOneEarlyBlockOfAFastUpstreamDoesNotStopAnAcceptedClock` | Mechanism | The same, with a boot 6 s before the first answer |
-| `TestFirstLeadingDatePostponesOrHoldsTheFences`, `TestOneLeadingDateOfTwoWaitsForTheOther`, `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead` | Mechanism | The clock is in use throughout, and accepted after 6 s |
+| `TestFirstLeadingDatePostponesOrDelaysTheFences`, `TestOneLeadingDateOfTwoWaitsForTheOther`, `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead` | Mechanism | The clock is in use throughout, and accepted after 6 s |
 | `TestRestartLateInAnOutageKeepsTheProvisionalClock` | Mechanism | After the step the state is `provisional` instead of `spanning`, and still unconfirmed |
 | `TestUpstreamThatIsSecondsSlowDoesNotDelayARightClockAfterAReboot` | Mechanism | The expected failure is a delay of 3 s instead of 4 s |
 | `TestFastDatesOfFrozenUpstreamsAloneDoNotStopARightClockAfterAReboot`, the plan `first_date_hides_a_fast_standby` | Fixed | They were expected failures |

@@ -40,10 +40,10 @@ func TestValidatorThatIsRemovedAndAddedBeforeRunIsFenced(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
 		f.stopScheduler()
-		const keptCount = 320
+		const retainedCount = 320
 		s, err := scheduler.New(f.config)
 		require.NoError(t, err)
-		for _, validators := range [][]duty.Validator{f.config.Validators[:keptCount], f.config.Validators} {
+		for _, validators := range [][]duty.Validator{f.config.Validators[:retainedCount], f.config.Validators} {
 			_, err = s.SetValidators(validators)
 			require.NoError(t, err)
 		}
@@ -60,8 +60,8 @@ func TestValidatorThatIsRemovedAndAddedBeforeRunIsFenced(t *testing.T) {
 				fired = append(fired, event.Validators...)
 			}
 		}
-		if require.NoError(t, <-result); len(fired) == 0 || slices.Max(fired) >= keptCount {
-			t.Errorf("validators %v attested, expected some, all below %d", fired, keptCount)
+		if require.NoError(t, <-result); len(fired) == 0 || slices.Max(fired) >= retainedCount {
+			t.Errorf("validators %v attested, expected some, all below %d", fired, retainedCount)
 		}
 	})
 }

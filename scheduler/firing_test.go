@@ -101,7 +101,7 @@ func TestMovedAttestationDoesNotFireAgain(t *testing.T) {
 	}
 }
 
-func TestReorgDuringSyncVoidsTheRecord(t *testing.T) {
+func TestReorgDuringSyncAbortsTheRecord(t *testing.T) {
 	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 		f.setFaults(`{"sync_latency_ms": 50}`)
 		f.startScheduler()

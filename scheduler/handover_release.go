@@ -80,9 +80,9 @@ func (s *Scheduler) waitForRelease(
 	defer s.loadMutex.Unlock()
 	for start := time.Now(); ; {
 		release, isRepeated, err := s.ensureRelease(ctx, request, spec)
-		awaitsList := errors.Is(err, errStillListed) && time.Since(start) < wait
-		awaitsLookup := errors.Is(err, errLookupPending) && time.Since(start) < wait+idleTimeoutSlots*spec.SlotDuration
-		if !awaitsList && !awaitsLookup {
+		waitsForList := errors.Is(err, errStillListed) && time.Since(start) < wait
+		waitsForLookup := errors.Is(err, errLookupPending) && time.Since(start) < wait+idleTimeoutSlots*spec.SlotDuration
+		if !waitsForList && !waitsForLookup {
 			return release, isRepeated, err
 		}
 		select {

@@ -153,14 +153,14 @@ func (s *Scheduler) replaceKeepingAccepted(
 		return s.replaceValidators(reload)
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(s.handovers.accepted), selection.NewNames(validators).Contains)
-	kept := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true)
-	if len(kept) > 0 { // Without a digest, a start reads the list instead of the stored one.
-		reload = actor.Reload{Validators: slices.Concat(validators, kept)}
+	retained := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true)
+	if len(retained) > 0 { // Without a digest, a start reads the list instead of the stored one.
+		reload = actor.Reload{Validators: slices.Concat(validators, retained)}
 	}
 	changes, err := s.replaceValidators(reload)
 	if err == nil {
 		s.handovers.accepted = unlisted
-		s.handovers.unlistedCount.Store(int64(len(kept)))
+		s.handovers.unlistedCount.Store(int64(len(retained)))
 	}
 	return changes, err
 }
@@ -189,7 +189,7 @@ func (s *Scheduler) updateUnlistedCount(source selection.Names, accepted []duty.
 
 // listEntries returns the list in use, with the names that it was given by, where names.Contains equals isContained.
 func (s *Scheduler) listEntries(names selection.Names, isContained bool) (entries []duty.Validator) {
-	for validator := range s.actor.GetSnapshot().Registry.ForgetLookups().ListValidators(0, nil) {
+	for validator := range s.actor.GetSnapshot().Registry.ClearLookups().ListValidators(0, nil) {
 		if names.Contains(validator) == isContained {
 			entries = append(entries, selection.GetName(validator))
 		}

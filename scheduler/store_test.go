@@ -85,7 +85,7 @@ func TestFiringResumesAfterADiskFault(t *testing.T) {
 	}
 }
 
-func TestSyncThatOutlastsTheWindowIsVoid(t *testing.T) {
+func TestSyncThatExceedsTheWindowIsAborted(t *testing.T) {
 	runWithFixture(t, 1, nil, func(_ *testing.T, f *fixture) {
 		f.lossBudget = 2 * (attestersPerSlot + 16) // The sync outlasts the window of both aggregations.
 		f.startScheduler()

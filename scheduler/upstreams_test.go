@@ -14,7 +14,7 @@ import (
 func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 	const latestBlockDelay = slotDuration*3/10 + time.Millisecond
 	// These faults begin with another root, which can be a reorg that the other upstreams have yet to see.
-	disputingKinds := []beacontest.FaultKind{
+	conflictingKinds := []beacontest.FaultKind{
 		beacontest.FaultOptimisticFork, beacontest.FaultRestarted, beacontest.FaultFutureHead,
 		beacontest.FaultWrongDependentRoot,
 	}
@@ -31,7 +31,7 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 						f.assertQueryReason(boundarySlot, duty.ReasonUnverified)
 						f.sleepUntil(faultSlot+1, latestBlockDelay)
 					}
-					if slices.Contains(disputingKinds, kind) {
+					if slices.Contains(conflictingKinds, kind) {
 						f.sleepUntil(faultSlot+1, latestBlockDelay)
 					}
 					repeatFor(20*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
@@ -117,7 +117,7 @@ func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 	}
 }
 
-func TestLeaseDoesNotLapseWhileBlocksAreRare(t *testing.T) {
+func TestLeaseDoesNotExpireWhileBlocksAreRare(t *testing.T) {
 	configure := func(c *beacontest.Config) {
 		c.Chain.EmptySlotProbability, c.Chain.LateBlockProbability = 0.8, 0.5
 		c.LatencyP50, c.LatencyP99 = 150*time.Millisecond, 3*time.Second

@@ -56,7 +56,7 @@ func (r *recordedRun) findTrigger(
 // printFirings treats the attestations of each slot as a phase, from an operator's due time to its signer's receipt.
 func (r *recordedRun) printFirings(output io.Writer) {
 	nodeReceipts, signerReceipts := indexReceipts(r.nodeEvents), indexReceipts(r.signerEvents)
-	var halves, nineties, lasts, all, wakeTimes, nodeTimes, gatewayTimes []time.Duration
+	var medianReceipts, p90Receipts, lastReceipts, all, wakeTimes, nodeTimes, gatewayTimes []time.Duration
 	lastCounts := make([]int, len(r.servers.Operators))
 	for _, slot := range r.listSlots() {
 		var completions []completion
@@ -71,19 +71,21 @@ func (r *recordedRun) printFirings(output io.Writer) {
 			}
 		}
 		if durations := sortCompletions(completions); len(durations) > 0 {
-			halves, nineties = append(halves, getQuantile(durations, 0.5)), append(nineties, getQuantile(durations, 0.9))
-			lasts, all = append(lasts, getQuantile(durations, 1)), append(all, durations...)
+			medianReceipts, p90Receipts = append(medianReceipts, getQuantile(durations, 0.5)), append(p90Receipts,
+				getQuantile(durations, 0.9))
+			lastReceipts, all = append(lastReceipts, getQuantile(durations, 1)), append(all, durations...)
 			lastCounts[completions[len(completions)-1].operator]++
 		}
 	}
-	fmt.Fprintf(output, "\nAttestations, from the due time to the signer (%d slots)\n", len(lasts))
+	fmt.Fprintf(output, "\nAttestations, from the due time to the signer (%d slots)\n", len(lastReceipts))
 	for _, row := range []struct {
 		name     string
 		fraction float64
 	}{{"median slot", 0.5}, {"worst slot ", 1}} {
 		fmt.Fprintf(output, "  %s: half %s, 90%% %s, last %s ms\n",
-			row.name, formatMilliseconds(getQuantile(halves, row.fraction)),
-			formatMilliseconds(getQuantile(nineties, row.fraction)), formatMilliseconds(getQuantile(lasts, row.fraction)))
+			row.name, formatMilliseconds(getQuantile(medianReceipts, row.fraction)),
+			formatMilliseconds(getQuantile(p90Receipts, row.fraction)),
+			formatMilliseconds(getQuantile(lastReceipts, row.fraction)))
 	}
 	fmt.Fprintf(output, "  all: %s\n  due to fired_at: %s\n  fired_at to the node's subscriber: %s\n",
 		formatRequests(all), formatRequests(wakeTimes), formatRequests(nodeTimes))

@@ -14,8 +14,8 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// newFaultlessRun returns a run of one slot, in which each of four signers receives each duty in its own event.
-func newFaultlessRun(t *testing.T) *recordedRun {
+// newRunWithoutFaults returns a run of one slot, in which each of four signers receives each duty in its own event.
+func newRunWithoutFaults(t *testing.T) *recordedRun {
 	t.Helper()
 	scenario, err := plan.Parse([]byte("slot_count: 1"))
 	require.NoError(t, err)
@@ -71,7 +71,7 @@ func TestOutcomesCountEachFault(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			run := newFaultlessRun(t)
+			run := newRunWithoutFaults(t)
 			test.alterEvents(run.signerEvents)
 			result, slot := computeOutcomes(run), duty.Slot(run.nodes.Scenario.FirstSlot)
 			actual := counts{

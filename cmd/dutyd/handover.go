@@ -22,15 +22,15 @@ import (
 // releaseTimeout covers an old node's waits for the end of a slot's duties and for its disk.
 const releaseTimeout = 2 * time.Minute
 
-// handoverSide holds the flags of one node.
-type handoverSide struct{ flag, url, tokenFile string }
+// handoverNode holds the flags of one node.
+type handoverNode struct{ flag, url, tokenFile string }
 
-func (s *handoverSide) addFlags(flags *pflag.FlagSet, node string) {
+func (s *handoverNode) addFlags(flags *pflag.FlagSet, node string) {
 	flags.StringVar(&s.url, s.flag, "", "`URL` of the "+node+" node")
 	flags.StringVar(&s.tokenFile, s.flag+"-token-file", "", "`FILE` that holds the admin token of the "+node+" node")
 }
 
-func (s *handoverSide) newClient(caFile string, timeout time.Duration) (*client.Client, error) {
+func (s *handoverNode) newClient(caFile string, timeout time.Duration) (*client.Client, error) {
 	httpClient, err := newHTTPClient(caFile)
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func newHandoverCommand() *cobra.Command {
 	var move handover.Move
 	var session clientSession
 	var selectionFile, caFile string
-	from, to := handoverSide{flag: "from"}, handoverSide{flag: "to"}
+	from, to := handoverNode{flag: "from"}, handoverNode{flag: "to"}
 	command := &cobra.Command{
 		Use: "handover", Args: rejectArguments,
 		Short: "Move validators between two running nodes, without a lost or repeated duty",

@@ -98,12 +98,12 @@ func TestReloadReplacesTheToken(t *testing.T) {
 		assertCode(http.MethodGet, "/v1/status", next, http.StatusOK)
 		current = next
 	}
-	for _, damageFile := range []func(){
+	for _, corruptFile := range []func(){
 		func() { n.writeFile("token", "") },
 		func() { n.writeFile("token", "two words") },
 		func() { require.NoError(t, os.Remove(filepath.Join(n.directory, "token"))) },
 	} {
-		damageFile()
+		corruptFile()
 		assertCode(http.MethodPost, "/v1/reload", "", http.StatusUnauthorized)
 		assertCode(http.MethodPost, "/v1/reload", current, http.StatusUnprocessableEntity)
 		metrics, err := io.ReadAll(sendRequest(http.MethodGet, "/metrics", current).Body)

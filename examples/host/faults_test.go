@@ -63,7 +63,7 @@ func TestPausedHostStartsNoAttestationAfterItsDeadline(t *testing.T) {
 	})
 }
 
-func TestPatternsOutlastUnavailableQueries(t *testing.T) {
+func TestPatternsSurviveUnavailableQueries(t *testing.T) {
 	runWithFixture(t, nil, func(f *fixture) {
 		source := &faultySource{Source: f.source}
 		source.isUnavailable.Store(true)
@@ -99,7 +99,7 @@ func (s *hangingSource) ReadDuties(
 	return s.Source.ReadDuties(ctx, dutyType, slot, clusterID)
 }
 
-func TestFollowCommitteesOutlastsAQueryThatHangs(t *testing.T) {
+func TestFollowCommitteesSurvivesAQueryThatHangs(t *testing.T) {
 	runWithFixture(t, nil, func(f *fixture) {
 		takeCalls := recordCalls(f, func(ctx context.Context, subscribe func([]duty.Definition)) error {
 			return host.FollowCommittees(ctx, &hangingSource{Source: f.source}, subscribe)
@@ -111,7 +111,7 @@ func TestFollowCommitteesOutlastsAQueryThatHangs(t *testing.T) {
 	})
 }
 
-func TestWaitOutlastsAQueryThatHangs(t *testing.T) {
+func TestWaitSurvivesAQueryThatHangs(t *testing.T) {
 	runWithFixture(t, nil, func(f *fixture) {
 		store := host.NewDutyStore(&hangingSource{Source: f.source})
 		recordCalls(f, store.Run)
@@ -165,7 +165,7 @@ func TestWaitEndsWithRun(t *testing.T) {
 	})
 }
 
-func TestStartLogAdmitsEachEventOnceBeforeItsDeadline(t *testing.T) {
+func TestStartLogAcceptsEachEventOnceBeforeItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
 		for _, step := range []struct {

@@ -125,7 +125,7 @@ type signer struct {
 	isRequested, hasRebuild, hasLeftSlot bool
 	rebuild                              slotEvents
 	// knownIDs is what it skips, and informed what it has received in any event.
-	knownIDs, performed, informed bitSet
+	knownIDs, performed, notified bitSet
 }
 
 type state struct {

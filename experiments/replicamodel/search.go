@@ -16,7 +16,7 @@ type result struct {
 
 // findViolation also counts the votes that a slow replica casts after the signer has left the slot.
 func (s *state) findViolation() violation {
-	if s.signer.hasLeftSlot && listAgreed(new(s.getCastVotes())).getSet()&^s.signer.informed != 0 {
+	if s.signer.hasLeftSlot && listAgreed(new(s.getCastVotes())).getSet()&^s.signer.notified != 0 {
 		return silentLoss
 	}
 	return s.violation

@@ -191,12 +191,12 @@ func (m *model) deliverEvent(s state, events slotEvents) (state, step) {
 		return s, step{format: "the signer waits in slot %[1]d"}
 	}
 	if id == 0 {
-		s.signer = signer{hasLeftSlot: true, informed: reader.informed | events.reported}
+		s.signer = signer{hasLeftSlot: true, notified: reader.notified | events.reported}
 		s.gateway = gateway{}
 		return s, step{format: "the signer receives the misses, and leaves slot %[1]d"}
 	}
 	reader.cursor = id
-	reader.informed |= 1 << id
+	reader.notified |= 1 << id
 	if isLive && !reader.knownIDs.hasDuty(id) {
 		if reader.performed.hasDuty(id) || (id != dutyB && reader.performed&^(1<<dutyB) != 0) {
 			s.violation = performedTwice

@@ -37,7 +37,7 @@ func (m *standbyModel) visitForkSteps(s standbyState, visit standbyVisitor) {
 	store := &next.hosts[s.lastHost].store
 	if m.getRevocationRule() == revokesDurably && store.wasDownAtEpochStart {
 		// The upstreams now serve two roots, so at least one is not the permitted one.
-		store.barsEpoch = true
+		store.blocksEpoch = true
 	}
 	visit(next, "%[1]s sees slot %[2]d", s.lastHost, s.forkRoot)
 	if !m.isForkAnotherChain || store.rootInUse == noSlot {

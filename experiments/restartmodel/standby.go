@@ -26,16 +26,16 @@ type hostStore struct {
 	// blockedRoots has a bit per root under which the fence of a downtime across the epoch's start permits no attestation.
 	blockedRoots      uint8
 	firstUnfencedSlot int8
-	// barsEpoch is true after an attestation or a fence of the epoch.
-	barsEpoch           bool
+	// blocksEpoch is true after an attestation or a fence of the epoch.
+	blocksEpoch         bool
 	wasDownAtEpochStart bool
 	needsSingleRoot     bool
 	isNeverUsed         bool
 }
 
 var (
-	emptyHostStore  = hostStore{rootInUse: noSlot, lockedSlot: noSlot}
-	barredHostStore = hostStore{rootInUse: noSlot, lockedSlot: noSlot, barsEpoch: true}
+	emptyHostStore   = hostStore{rootInUse: noSlot, lockedSlot: noSlot}
+	blockedHostStore = hostStore{rootInUse: noSlot, lockedSlot: noSlot, blocksEpoch: true}
 )
 
 type host struct {
@@ -60,7 +60,7 @@ type standbyState struct {
 	// lastHost is the running host. takeoverRemainder is the part of its takeover delay that has not elapsed.
 	lastHost, takeoverRemainder int8
 	isRunning, hasBackup        bool
-	awaitsVerifiedRoot          bool
+	waitsForVerifiedRoot        bool
 	// forkRoot is served beside canonicalRoot while fork is forkServed or forkSeen.
 	fork     forkState
 	forkRoot int8
@@ -77,12 +77,12 @@ type downtimeRules struct {
 	fencesByDueInstant bool
 	// trustsStoredSet bars no epoch whose attester set is stored.
 	trustsStoredSet bool
-	// barsEpochWithoutSet bars an epoch without a stored set after any downtime, also one inside that epoch.
-	barsEpochWithoutSet bool
+	// blocksEpochWithoutSet bars an epoch without a stored set after any downtime, also one inside that epoch.
+	blocksEpochWithoutSet bool
 	// skipsFirstStartFence sets no fence at the first start after init. trustsRecentInit omits only its epoch part.
 	skipsFirstStartFence, trustsRecentInit bool
-	// barsEpochOnRootChange bars the epoch if the node was down at its start, and knows two roots.
-	barsEpochOnRootChange bool
+	// blocksEpochOnRootChange bars the epoch if the node was down at its start, and knows two roots.
+	blocksEpochOnRootChange bool
 	// requiresVerifiedRoot lets such a node attest only once an upstream has confirmed its root to this process.
 	requiresVerifiedRoot bool
 	omitsTakeoverDelay   bool
@@ -235,8 +235,8 @@ func (m *standbyModel) normalizeState(s *standbyState) {
 	for index := range s.hosts {
 		h := &s.hosts[index]
 		switch isRunning := s.isRunning && int(s.lastHost) == index; {
-		case h.store.barsEpoch || h.store.firstUnfencedSlot == m.slotCount:
-			if *h = (host{store: barredHostStore}); isRunning {
+		case h.store.blocksEpoch || h.store.firstUnfencedSlot == m.slotCount:
+			if *h = (host{store: blockedHostStore}); isRunning {
 				s.takeoverRemainder = 0
 			}
 		case !h.hasMarker:
@@ -252,8 +252,8 @@ func (m *standbyModel) normalizeState(s *standbyState) {
 	}
 }
 
-// countBarredSlots returns the number of slots whose instant at offset precedes dueBefore.
-func (m *standbyModel) countBarredSlots(dueBefore, offset int8) (slotCount int8) {
+// countBlockedSlots returns the number of slots whose instant at offset precedes dueBefore.
+func (m *standbyModel) countBlockedSlots(dueBefore, offset int8) (slotCount int8) {
 	for slotCount < m.slotCount && slotCount*ticksPerSlot+offset < dueBefore {
 		slotCount++
 	}
@@ -268,14 +268,14 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 	s.takeoverRemainder = takeoverTicks
 	switch {
 	case !h.hasMarker:
-		store.firstUnfencedSlot = max(store.firstUnfencedSlot, m.countBarredSlots(dueBefore, 0))
-		store.barsEpoch = store.barsEpoch || latest >= 0 && !isExempt
+		store.firstUnfencedSlot = max(store.firstUnfencedSlot, m.countBlockedSlots(dueBefore, 0))
+		store.blocksEpoch = store.blocksEpoch || latest >= 0 && !isExempt
 	case s.tick-h.stoppedAt < takeoverTicks && !h.isInterrupted, isFirstStart && m.skipsFirstStartFence:
 		s.takeoverRemainder = 0
 	default:
-		endSlot := m.countBarredSlots(dueBefore, 0)
+		endSlot := m.countBlockedSlots(dueBefore, 0)
 		if m.fencesByDueInstant {
-			endSlot = m.countBarredSlots(dueBefore, m.getOffset(hostIndex))
+			endSlot = m.countBlockedSlots(dueBefore, m.getOffset(hostIndex))
 		}
 		store.firstUnfencedSlot = max(store.firstUnfencedSlot, endSlot)
 		if latest < 0 || isExempt {
@@ -284,9 +284,9 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 		downSince := estimate - maxDrift - (s.tick - h.stoppedAt)
 		isTrusted := m.trustsStoredSet && store.rootInUse != noSlot ||
 			m.trustsRecentInit && isFirstStart && h.stoppedAt != longAgoTick
-		store.barsEpoch = store.barsEpoch || (downSince < 0 || m.barsEpochWithoutSet) && !isTrusted
+		store.blocksEpoch = store.blocksEpoch || (downSince < 0 || m.blocksEpochWithoutSet) && !isTrusted
 		store.wasDownAtEpochStart = store.wasDownAtEpochStart || m.requiresVerifiedRoot && downSince < 0
-		store.needsSingleRoot = store.needsSingleRoot || m.barsEpochOnRootChange && downSince < 0
+		store.needsSingleRoot = store.needsSingleRoot || m.blocksEpochOnRootChange && downSince < 0
 		if m.permitsOnlyStoredRoot && downSince < 0 && store.rootInUse != noSlot {
 			store.blockedRoots |= ^uint8(1 << store.rootInUse)
 		}
@@ -303,7 +303,7 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 	if hostIndex != m.getGuardedHost() && s.fork == forkSeen {
 		s.fork = forkServed
 	}
-	s.awaitsVerifiedRoot = m.requiresVerifiedRoot && m.firesStoredSet[hostIndex] && store.wasDownAtEpochStart
+	s.waitsForVerifiedRoot = m.requiresVerifiedRoot && m.firesStoredSet[hostIndex] && store.wasDownAtEpochStart
 	if other := &s.hosts[1-hostIndex]; !m.keepsMarker[1-hostIndex] && !other.store.isNeverUsed {
 		*other = host{store: other.store}
 	}
@@ -314,13 +314,13 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 func (store *hostStore) applyRootChange() {
 	if store.rootInUse != noSlot {
 		replacedRoots := store.knownRoots &^ (1 << store.rootInUse)
-		store.barsEpoch = store.barsEpoch || replacedRoots&store.downtimeSlots != 0 ||
+		store.blocksEpoch = store.blocksEpoch || replacedRoots&store.downtimeSlots != 0 ||
 			replacedRoots != 0 && store.needsSingleRoot
 	}
 }
 
 func fetchSet(s standbyState, root int8) standbyState {
-	s.awaitsVerifiedRoot = false
+	s.waitsForVerifiedRoot = false
 	store := &s.hosts[s.lastHost].store
 	store.rootInUse = root
 	store.knownRoots |= 1 << root
@@ -333,7 +333,7 @@ func stopHost(s standbyState) standbyState {
 	if h.stoppedAt, h.isInterrupted = s.tick, s.takeoverRemainder > 0; h.isInterrupted {
 		h.stoppedAt -= takeoverTicks - s.takeoverRemainder
 	}
-	s.isRunning, s.takeoverRemainder, s.awaitsVerifiedRoot = false, 0, false
+	s.isRunning, s.takeoverRemainder, s.waitsForVerifiedRoot = false, 0, false
 	s.hasSeenFork = false
 	return s
 }
@@ -341,18 +341,18 @@ func stopHost(s standbyState) standbyState {
 func (m *standbyModel) visitRunningSteps(s standbyState, visit standbyVisitor) {
 	visit(stopHost(s), "%[1]s stops", s.lastHost, 0)
 	store := s.hosts[s.lastHost].store
-	if store.barsEpoch {
+	if store.blocksEpoch {
 		return
 	}
 	slot := store.rootInUse
-	if slot != s.canonicalRoot || s.awaitsVerifiedRoot {
+	if slot != s.canonicalRoot || s.waitsForVerifiedRoot {
 		visit(fetchSet(s, s.canonicalRoot), "%[1]s fetches slot %[2]d", s.lastHost, s.canonicalRoot)
 	}
 	isServed := slot == s.canonicalRoot || s.isForkServed() && slot == s.forkRoot
 	if slot == noSlot || !isServed && !m.firesStoredSet[s.lastHost] {
 		return
 	}
-	if s.takeoverRemainder > 0 || s.awaitsVerifiedRoot || m.isBlockedByFork(&s) {
+	if s.takeoverRemainder > 0 || s.waitsForVerifiedRoot || m.isBlockedByFork(&s) {
 		return
 	}
 	if s.tick >= 0 && store.lockedSlot == noSlot {
@@ -378,7 +378,7 @@ func (m *standbyModel) visitRunningSteps(s standbyState, visit standbyVisitor) {
 		if isInWindow && isPermitted && slot >= store.firstUnfencedSlot {
 			next := s
 			next.fireCount++
-			next.hosts[s.lastHost].store = barredHostStore
+			next.hosts[s.lastHost].store = blockedHostStore
 			visit(next, "%[1]s FIRES in slot %[2]d", s.lastHost, slot)
 		}
 	}

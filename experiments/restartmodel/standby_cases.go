@@ -16,13 +16,13 @@ func listStandbyCases() (cases []standbyCase) {
 		{"release 0.3.0", downtimeRules{}},
 		{
 			"proposed", downtimeRules{
-				locksOnlyAtStop: true, fencesByDueInstant: true, trustsStoredSet: true, barsEpochWithoutSet: true,
+				locksOnlyAtStop: true, fencesByDueInstant: true, trustsStoredSet: true, blocksEpochWithoutSet: true,
 				skipsFirstStartFence: true,
 			},
 		},
 		{
 			"amended", downtimeRules{
-				fencesByDueInstant: true, trustsStoredSet: true, trustsRecentInit: true, barsEpochOnRootChange: true,
+				fencesByDueInstant: true, trustsStoredSet: true, trustsRecentInit: true, blocksEpochOnRootChange: true,
 				requiresVerifiedRoot: true,
 			},
 		},

@@ -86,11 +86,11 @@ type Actor struct {
 	logChain        identity.Chain
 	logSlotSchedule duty.SlotSchedule
 	// hasStoredList is false until the first list of an initialized store is committed.
-	hasStoredList        atomic.Bool
-	reloads              []Reload
-	reloadAwaitingCommit *reloadAwaitingCommit
-	deferredInstall      continuation
-	releases             releaseState
+	hasStoredList     atomic.Bool
+	reloads           []Reload
+	uncommittedReload *uncommittedReload
+	deferredInstall   continuation
+	releases          releaseState
 	// committedGeneration is that of the list that the store has.
 	committedGeneration uint64
 	stateWriter         stateWriter
@@ -149,7 +149,7 @@ func (a *Actor) Step(input core.Input) error {
 // locked for as long as a write can still complete. The results of all remaining tasks are discarded.
 func (a *Actor) Stop() {
 	a.log.Close()
-	a.reloadAwaitingCommit, a.deferredInstall, a.releases = nil, nil, releaseState{}
+	a.uncommittedReload, a.deferredInstall, a.releases = nil, nil, releaseState{}
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {

@@ -81,7 +81,7 @@ func TestLockIsNotWrittenInThePreviousEpoch(t *testing.T) { runEarlyLockTrace(t,
 
 func TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch(t *testing.T) { runEarlyLockTrace(t, -1, +1) }
 
-func TestLockDoesNotLiftAStoredFence(t *testing.T) {
+func TestLockDoesNotOverrideAStoredFence(t *testing.T) {
 	runTrace(t, func(h *host) {
 		h.startAt(1)
 		h.offerAttestation(0)
@@ -172,12 +172,12 @@ func runLostLockEntryTrace(t *testing.T, isConfirmed bool) {
 	})
 }
 
-func TestUnconfirmedLockDoesNotLiftTheFence(t *testing.T) { runLostLockEntryTrace(t, false) }
+func TestUnconfirmedLockDoesNotOverrideTheFence(t *testing.T) { runLostLockEntryTrace(t, false) }
 
 func TestUnconfirmedLockBinds(t *testing.T) { runLostLockEntryTrace(t, true) }
 
 // The duty fires at the true start of its slot, and the next process has the slowest clock.
-func TestLockDoesNotLiftTheFenceOfDutiesThatWereDue(t *testing.T) {
+func TestLockDoesNotOverrideTheFenceOfDutiesThatWereDue(t *testing.T) {
 	runTrace(t, func(h *host) {
 		h.spec.Offsets[duty.Attester] = 0
 		h.startAt(0)
@@ -207,7 +207,7 @@ func TestFenceCoversASlotThatWasOpenedEarly(t *testing.T) {
 	})
 }
 
-func TestFenceIsDatedAgainByACorrectedClock(t *testing.T) {
+func TestFenceIsTimestampedAgainByACorrectedClock(t *testing.T) {
 	for _, isCorrectedAcrossARestart := range []bool{false, true} {
 		runTrace(t, func(h *host) {
 			h.startAt(1)
@@ -230,7 +230,7 @@ func TestFenceIsDatedAgainByACorrectedClock(t *testing.T) {
 func TestRemovalIsRecordedBeforeTheReloadReturns(t *testing.T) {
 	runTrace(t, func(h *host) {
 		h.startProcess(-1)
-		h.isHeld[StateQueue] = true
+		h.isBlocked[StateQueue] = true
 		h.reloadValidators(otherValidator)
 		h.advanceTo(convertTicks(1))
 		h.killProcess()
@@ -257,7 +257,7 @@ func TestAdditionIsStoredWithItsFence(t *testing.T) {
 func TestLockWaitsUntilARemovalIsStored(t *testing.T) {
 	runTrace(t, func(h *host) {
 		h.startProcess(-1)
-		h.script.keepsSets, h.isHeld[StateQueue] = true, true
+		h.script.retainsSets, h.isBlocked[StateQueue] = true, true
 		h.reloadValidators(otherValidator)
 		h.advanceTo(convertTicks(1))
 		h.offerLock(1, 0)

@@ -36,7 +36,7 @@ func TestDowntimeIsReportedAfterAShortLivedProcess(t *testing.T) {
 		},
 		"stop before the records are written": func(h *host) {
 			h.advanceTo(4*slotDuration + tick)
-			h.isHeld[StateQueue], h.isHeld[GapQueue] = true, true
+			h.isBlocked[StateQueue], h.isBlocked[GapQueue] = true, true
 			h.runUntil(4*slotDuration + 3*tick)
 		},
 		"stop after the sets of a later epoch are saved": func(h *host) {
@@ -69,9 +69,9 @@ func TestDowntimeIsReportedAfterAShortLivedProcess(t *testing.T) {
 func TestPrunedFiringIsNotReportedAsMissed(t *testing.T) {
 	h := newStoppedHost(t)
 	h.advanceTo(2 * time.Hour)
-	h.isHeld[StateQueue], h.isHeld[GapQueue] = true, true
+	h.isBlocked[StateQueue], h.isBlocked[GapQueue] = true, true
 	h.runUntil(h.now + 2*slotDuration)
-	h.isHeld = [QueueCount]bool{}
+	h.isBlocked = [QueueCount]bool{}
 	h.runTasks()
 	if len(h.downtime) == 0 || h.downtime[0].Header.Slot != h.getSlot(1) {
 		t.Fatalf("the downtime's records are %q, expected them to start in slot 1", h.describeRecords(h.downtime))
@@ -186,9 +186,9 @@ func TestDowntimeAddsOnlyAssignedDutiesToASlotThatWasServed(t *testing.T) {
 func TestHungReadOfTheDowntimeDelaysNoLock(t *testing.T) {
 	h := newStoppedHost(t)
 	h.advanceTo(2 * slotDuration)
-	h.isHeld[GapQueue] = true
+	h.isBlocked[GapQueue] = true
 	h.startProcess(0)
-	h.isHeld[GapQueue] = false
+	h.isBlocked[GapQueue] = false
 	h.now += tick
 	h.stepActor(core.Wakeup{})
 	readsLog := false
@@ -204,7 +204,7 @@ func TestHungReadOfTheDowntimeDelaysNoLock(t *testing.T) {
 		if input := task.Run(); input != nil && !readsLog {
 			h.stepActor(input)
 		}
-		h.isHeld[task.Queue] = readsLog
+		h.isBlocked[task.Queue] = readsLog
 	}
 	h.runUntil(4 * slotDuration)
 	if h.offerLock(6, 0); !h.actor.machine.GetFiringStatus().IsLockConfirmed {
@@ -267,7 +267,7 @@ func TestSecondStartReportsTheDowntimeWithTheListOfTheStop(t *testing.T) {
 				h.reloadValidators(otherValidator)
 			}
 			h.advanceTo(4 * slotDuration)
-			h.isHeld[GapQueue] = !isStored
+			h.isBlocked[GapQueue] = !isStored
 			h.runUntil(5 * slotDuration)
 			h.killProcess()
 			h.runUntil(7 * slotDuration)

@@ -58,7 +58,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
 	a.advanceRelease()
-	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
+	a.finishUncommittedReload(effects.Reading.Elapsed)
 	switch {
 	case effects.Fatal != nil:
 		return effects.Fatal

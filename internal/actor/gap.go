@@ -32,8 +32,8 @@ type gapState struct {
 	reportAt clock.Instant
 	// taskCount counts the tasks that build assignments.
 	taskCount int
-	// holdsSubscribers is true while resuming subscribers wait for the assignments.
-	holdsSubscribers bool
+	// blocksSubscribers is true while resuming subscribers wait for the assignments.
+	blocksSubscribers bool
 }
 
 func (a *Actor) loadCoverage(start *stored.Start) {
@@ -59,7 +59,7 @@ func (a *Actor) beginCoverage(now clock.Instant) {
 		g.resolver = nil
 	} else if g.resolver != nil {
 		g.resolver.SetGap(spec, g.Gap)
-		g.holdsSubscribers = true
+		g.blocksSubscribers = true
 		a.log.HoldSlots(g.FirstSlot, g.EndSlot)
 	}
 	c.unreportedSince = spec.SlotStart(status.Slot)
@@ -141,12 +141,12 @@ func (a *Actor) addAssignments(sources []miss.Source) {
 // releaseSubscribers ends their wait once the assignments are readable, and before any duty can fire.
 func (a *Actor) releaseSubscribers() {
 	g := &a.gap
-	if !g.holdsSubscribers {
+	if !g.blocksSubscribers {
 		return
 	}
 	isPending := g.reportAt != 0 || g.taskCount > 0
 	if status := a.machine.GetFiringStatus(); !isPending || !status.IsSlotFenced && !status.IsTakingOver {
-		g.holdsSubscribers = false
+		g.blocksSubscribers = false
 		a.log.ReleaseSlots()
 	}
 }

@@ -99,7 +99,7 @@ func TestStandbyAcrossAnEpochStartIsNotRepeated(t *testing.T) {
 	for name, prepareReturn := range map[string]func(primary *host){
 		"the marker is deleted, and the stored root is in use": (*host).deleteMarker,
 		"a third root is in use":                               func(primary *host) { primary.script.attesterSlot = 6 },
-		"no upstream confirms the stored root":                 func(primary *host) { primary.script.pendingSince = 1 },
+		"no upstream confirms the stored root":                 func(primary *host) { primary.script.waitingSince = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			primary := newHost(t)
@@ -176,11 +176,11 @@ func TestRandomHandoversNeverRepeatADuty(t *testing.T) {
 	t.Run("one root, kept markers", func(t *testing.T) { runRandomHandovers(t, true) })
 }
 
-func runRandomHandovers(t *testing.T, keepsMarkers bool) {
+func runRandomHandovers(t *testing.T, retainsMarkers bool) {
 	var attestingTraceCount int
 	for seed := range uint64(*traceCount) {
 		selectSlot := func(slotIndex int) int {
-			if keepsMarkers {
+			if retainsMarkers {
 				return int(seed % 3)
 			}
 			return slotIndex
@@ -192,7 +192,7 @@ func runRandomHandovers(t *testing.T, keepsMarkers bool) {
 			switch clockErrorTicks := random.IntN(3) - 1; random.IntN(16) {
 			case 0, 1:
 				idle.spec.Offsets[duty.Attester] = convertTicks(random.IntN(3))
-				if !keepsMarkers {
+				if !retainsMarkers {
 					idle.deleteMarker()
 				}
 				active.handOver(idle, clockErrorTicks)

@@ -16,12 +16,12 @@ func TestSlotsArePublishedIfTheDiskStallsRightAfterAStart(t *testing.T) {
 			h.runUntil(2*slotDuration + tick)
 			stop(h)
 			h.script.attesterSlot, h.published = 4, nil
-			h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true, GapQueue: true}
+			h.isBlocked = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true, GapQueue: true}
 			h.runUntil(3*slotDuration + 2*tick)
 			if h.lastID.Slot != h.getSlot(3) {
 				t.Errorf("the last event is %s, expected one of slot %d", h.lastID, h.getSlot(3))
 			}
-			h.isHeld = [QueueCount]bool{}
+			h.isBlocked = [QueueCount]bool{}
 			h.runUntil(slotsPerEpoch * slotDuration)
 			h.assertAttestationCount(otherValidator, 1)
 		})

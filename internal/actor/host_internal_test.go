@@ -57,10 +57,10 @@ type host struct {
 	clockID                   clock.ID
 
 	// actor is nil while no process runs.
-	actor  *Actor
-	queues [QueueCount][]Task
-	isHeld [QueueCount]bool
-	wakeAt time.Duration
+	actor     *Actor
+	queues    [QueueCount][]Task
+	isBlocked [QueueCount]bool
+	wakeAt    time.Duration
 	// interceptCommit can be nil. It returns true if it has consumed the task.
 	interceptCommit func(Task) bool
 	// killsAtFiring kills the process in the step that publishes an attestation, before any task runs.
@@ -211,7 +211,7 @@ func (h *host) runTasks() {
 
 func (h *host) takeTask() (task Task, ok bool) {
 	for queue, tasks := range h.queues {
-		if len(tasks) > 0 && !h.isHeld[queue] {
+		if len(tasks) > 0 && !h.isBlocked[queue] {
 			h.queues[queue] = tasks[1:]
 			return tasks[0], true
 		}
@@ -246,7 +246,7 @@ func (h *host) setClockError(ticks int) {
 
 func (h *host) killProcess() {
 	h.fileSystem.KillProcess()
-	h.actor, h.queues, h.isHeld = nil, [QueueCount][]Task{}, [QueueCount]bool{}
+	h.actor, h.queues, h.isBlocked = nil, [QueueCount][]Task{}, [QueueCount]bool{}
 }
 
 // stopProcess cancels the process, which runs its remaining tasks unless their queue is held.

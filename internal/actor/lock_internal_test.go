@@ -13,14 +13,14 @@ func TestLockThatWaitsForAnAdditionNamesAStoredSet(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 5
 	h.runUntil(0)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(2 * tick)
 	h.offerLock(5, 0)
 	h.reloadValidators(testValidator, otherValidator, 3)
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runUntil(2 * slotDuration)
 	h.restartProcess()
-	h.script.keepsSets = true
+	h.script.retainsSets = true
 	h.runUntil(6 * slotDuration)
 	h.assertEvents(duty.Attester, "5 fired [1 2]", "5 missed history_unknown [3]")
 }

@@ -24,16 +24,16 @@ type script struct {
 	attesterSlot int
 	// proposer proposes in every slot of the epoch. Validator 0 is never listed.
 	proposer duty.ValidatorIndex
-	// keepsSets leaves the sets as they are when the list changes.
-	keepsSets bool
+	// retainsSets leaves the sets as they are when the list changes.
+	retainsSets bool
 	// orphan is nil, or an attester set that the machine lists as known.
 	orphan       *stored.Set
 	isJustified  bool
 	isIncomplete bool
-	pendingSince clock.Instant
+	waitingSince clock.Instant
 	// hasNoRoot leaves the sets known, but not in use.
 	hasNoRoot           bool
-	isProposerContested bool
+	hasProposerConflict bool
 	hasForkedUpstream   bool
 	// holdoverLag is how far a holdover clock is behind the wall clock. If it is positive, the interval spans both.
 	holdoverLag        time.Duration
@@ -92,13 +92,13 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		return effects
 	}
 	if m.builtRegistry != nil && m.builtFrom.indexOffset != m.script.indexOffset {
-		renewed := m.lookUpValidators(m.registry.ForgetLookups())
+		renewed := m.lookUpValidators(m.registry.ClearLookups())
 		m.firer.FenceReassignedKeys(renewed.ListReassignedKeys(m.registry))
 		m.registry = renewed
 	}
 	if m.builtRegistry != m.registry || m.builtFrom.attesterSlot != m.script.attesterSlot ||
 		m.builtFrom.proposer != m.script.proposer {
-		if !m.script.keepsSets || m.sets == nil {
+		if !m.script.retainsSets || m.sets == nil {
 			m.buildSets()
 		}
 		m.builtFrom, m.builtRegistry = m.script, m.registry
@@ -197,7 +197,7 @@ func (m *scriptedMachine) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Se
 }
 
 func (m *scriptedMachine) GetVerifiedSet(endpoint dutyset.Endpoint, epoch duty.Epoch) *dutyset.Set {
-	isVerified := m.script.pendingSince == 0 && !m.script.hasNoRoot
+	isVerified := m.script.waitingSince == 0 && !m.script.hasNoRoot
 	for _, set := range m.sets {
 		if set.Endpoint == endpoint && set.Epoch == epoch && isVerified {
 			return set.Duties
@@ -207,14 +207,14 @@ func (m *scriptedMachine) GetVerifiedSet(endpoint dutyset.Endpoint, epoch duty.E
 }
 
 func (m *scriptedMachine) GetWaitingSince(dutyType duty.Type, _ duty.Slot) clock.Instant {
-	if dutyType == duty.Proposer && m.script.isProposerContested {
+	if dutyType == duty.Proposer && m.script.hasProposerConflict {
 		return clock.Never
 	}
-	return m.script.pendingSince
+	return m.script.waitingSince
 }
 
 func (m *scriptedMachine) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
-	duties := firing.Duties{IsComplete: !m.script.isIncomplete, IsVerified: m.script.pendingSince == 0}
+	duties := firing.Duties{IsComplete: !m.script.isIncomplete, IsVerified: m.script.waitingSince == 0}
 	for _, set := range m.sets {
 		if set.Endpoint == dutytable.GetEndpoint(dutyType) && set.Epoch == m.spec.EpochOf(slot) && !m.script.hasNoRoot {
 			duties.Set = set.Duties

@@ -15,9 +15,9 @@ func TestMaintenanceFollowsTheEndOfTheLastFiringAtOnce(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 3
 	h.runUntil(dueTime - time.Millisecond)
-	h.maintenanceTimes, h.isHeld[CommitQueue] = nil, true
+	h.maintenanceTimes, h.isBlocked[CommitQueue] = nil, true
 	h.runUntil(dueTime + syncDuration)
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runUntil(4 * slotDuration)
 	if expected := []time.Duration{dueTime + syncDuration}; !slices.Equal(h.maintenanceTimes, expected) {
 		t.Fatalf("the store was maintained at %v, expected at %v", h.maintenanceTimes, expected)
@@ -28,7 +28,7 @@ func TestStopStoresTheLastOutcomeWhileMaintenanceIsBlocked(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 3
 	h.runUntil(2 * slotDuration)
-	h.isHeld[BackgroundQueue] = true
+	h.isBlocked[BackgroundQueue] = true
 	h.runUntil(3*slotDuration + 2*tick)
 	h.stopProcess()
 	opened, err := store.Open(t.Context(), h.options)
@@ -39,7 +39,7 @@ func TestStopStoresTheLastOutcomeWhileMaintenanceIsBlocked(t *testing.T) {
 
 func TestNodeWithoutDueDutiesIsNotReadyOnADeadDisk(t *testing.T) {
 	for name, breakDisk := range map[string]func(*host){
-		"full": (*host).fillDataDisk, "stalled": func(h *host) { h.isHeld[CommitQueue] = true },
+		"full": (*host).fillDataDisk, "stalled": func(h *host) { h.isBlocked[CommitQueue] = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)
@@ -50,7 +50,7 @@ func TestNodeWithoutDueDutiesIsNotReadyOnADeadDisk(t *testing.T) {
 			h.runUntil(4 * slotDuration)
 			h.assertNotReadyReason("store_error")
 			h.fileSystem.SetHook(nil)
-			h.isHeld[CommitQueue] = false
+			h.isBlocked[CommitQueue] = false
 			h.runUntil(5 * slotDuration)
 			h.assertNotReadyReason("")
 			h.runUntil(8 * slotDuration)

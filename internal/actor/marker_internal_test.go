@@ -30,7 +30,7 @@ func TestMarkerIsAtMostAQuarterOfTheTakeoverDelayOld(t *testing.T) {
 			h := newHost(t, configure)
 			h.runUntil(tick)
 			for h.now < 12*slotDuration {
-				h.isHeld[CommitQueue] = h.now > 3*slotDuration && h.now < 6*slotDuration+tick/2
+				h.isBlocked[CommitQueue] = h.now > 3*slotDuration && h.now < 6*slotDuration+tick/2
 				h.advanceTo(h.now + tick/5)
 				if age := h.readMarkerAge(); age > takeoverDelay/4 {
 					t.Fatalf("the marker is %s old at %s, expected at most %s", age, h.now, takeoverDelay/4)

@@ -36,7 +36,7 @@ func (a *Actor) observeEarlierProposals() {
 			r, isFound := findMissedProposal(record.SelectType(records, duty.Proposer))
 			isUnresolved := r.Rows == nil && r.Header.Reason != duty.ReasonNoRecord
 			if isUnresolved && isFound {
-				isFound = nameProposer(&r, &state)
+				isFound = setProposer(&r, &state)
 			}
 			if isFound && (isUnresolved || slot >= recentSlot) {
 				r.IsRepublished = true
@@ -60,9 +60,9 @@ func findMissedProposal(proposals []record.Record) (missed record.Record, isFoun
 	return missed, false
 }
 
-// nameProposer gives a miss without rows the proposer that the earlier process has learned since, if any. It returns
+// setProposer gives a miss without rows the proposer that the earlier process has learned since, if any. It returns
 // false if that process has learned that the proposer is not managed.
-func nameProposer(missed *record.Record, state *stored.State) (mayBeManaged bool) {
+func setProposer(missed *record.Record, state *stored.State) (mayBeManaged bool) {
 	registry := state.List.Registry
 	for _, set := range state.Sets {
 		if set.Endpoint == dutyset.ProposerEndpoint && set.Epoch == missed.Header.Epoch && !set.IsOrphaned {

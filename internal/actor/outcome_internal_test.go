@@ -147,7 +147,7 @@ func TestMoveDuringTheSyncFollowsTheFiringAndLeavesItsContentAfterAKill(t *testi
 	h := newHost(t)
 	h.script.attesterSlot, h.killsAtFiring = 1, true
 	h.runUntil(slotDuration + tick)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(slotDuration + 2*tick)
 	registry, isDone := h.actor.GetSnapshot().Registry, false
 	moved := []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}
@@ -156,7 +156,7 @@ func TestMoveDuringTheSyncFollowsTheFiringAndLeavesItsContentAfterAKill(t *testi
 	if isDone || h.actor.GetSnapshot().Registry != registry {
 		t.Error("the new list is in use, expected it to wait for the record in flight")
 	}
-	h.isHeld[CommitQueue], h.published, h.validators = false, nil, moved
+	h.isBlocked[CommitQueue], h.published, h.validators = false, nil, moved
 	h.runTasks()
 	h.runUntil(2 * slotDuration)
 	h.assertEvents(duty.Attester, "1 fired [1 2]", "1 fired [1 2]")
@@ -224,9 +224,9 @@ func TestRecoveredFiringIsDeliveredOnlyWhileItCouldFire(t *testing.T) {
 func TestAbortIsDurableAsSoonAsTheLateSyncHasReturned(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(7 * tick / 2)
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runTasks()
 	h.rebootHost()
 	h.startProcess(0)
@@ -236,7 +236,7 @@ func TestAbortIsDurableAsSoonAsTheLateSyncHasReturned(t *testing.T) {
 func TestIdleCommitShowsADiskFaultWhileTheMaintenanceHangs(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(slotDuration)
-	h.isHeld[BackgroundQueue] = true
+	h.isBlocked[BackgroundQueue] = true
 	h.runUntil(3 * slotDuration)
 	h.fillDataDisk()
 	h.runUntil(5 * slotDuration)
@@ -286,11 +286,11 @@ func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterADowntimeAtTheEpochsE
 		h.runUntil(5 * slotDuration)
 		h.killProcess()
 		h.advanceTo(slotsPerEpoch * slotDuration)
-		h.isHeld[GapQueue] = true
+		h.isBlocked[GapQueue] = true
 		h.runUntil((slotsPerEpoch + 1) * slotDuration)
 		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch,
 			"4 missed no_record", "5 missed no_record", "6 missed no_record", "7 missed no_record")
-		h.isHeld[GapQueue] = false
+		h.isBlocked[GapQueue] = false
 		h.runUntil(h.now + tick)
 		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch, expected)
 		for range 2 {
@@ -388,7 +388,7 @@ func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
 	earlierFiles := h.takeBackup()
 	h.advanceTo(3 * slotsPerEpoch * slotDuration)
 	h.epoch, h.now, h.bootedAt = h.epoch+3, 0, h.bootedAt-h.now
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(2 * slotDuration)
 	h.killProcess()
 	h.deleteSets(earlierFiles)
@@ -400,17 +400,17 @@ func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
 	}
 }
 
-func TestNodeIsNotReadyInTheSlotAfterASlowSyncVoidsARecord(t *testing.T) {
+func TestNodeIsNotReadyInTheSlotAfterASlowSyncAbortsARecord(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(slotDuration + 29*tick/10)
 	proposalCommit := h.queues[CommitQueue][0]
 	h.queues[CommitQueue] = nil
 	h.stepActor(proposalCommit.Run())
 	h.runUntil(slotDuration + 7*tick/2)
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runUntil(2*slotDuration + 2*tick)
 	h.assertEvents(duty.Attester, "1 missed deadline voided [1 2]")
 	h.assertNotReadyReason("store_error")
@@ -459,7 +459,7 @@ func runMoveDuringSlowSyncs(t *testing.T, observeReturn func(*host)) *host {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(slotDuration + tick)
 	h.stepActor(Reload{
 		Validators: []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}},
@@ -491,7 +491,7 @@ func TestRestoreEndsTheRangeOfCompleteRecords(t *testing.T) {
 func TestStopAfterAPauseAcrossAnEpochStartReportsItsSlots(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.runUntil(6 * slotDuration)
-	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = true, true
+	h.isBlocked[CommitQueue], h.isBlocked[BackgroundQueue] = true, true
 	h.epoch, h.now, h.bootedAt, h.script.attesterSlot = h.epoch+1, slotDuration, h.bootedAt-slotsPerEpoch*slotDuration, 5
 	h.wakeProcess()
 	h.killProcess()
@@ -506,10 +506,10 @@ func TestNodeIsNotReadyAfterASlowSyncBlocksARecordWithinTheLead(t *testing.T) {
 	h := newHost(t, enableProposals, func(h *host) { h.commitLead = 200 * time.Millisecond })
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration + 3*tick/2)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.reloadValidators(testValidator, otherValidator)
 	h.runUntil(slotDuration + 7*tick/2)
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runUntil(2*slotDuration + 2*tick)
 	h.assertEvents(duty.Attester, "1 missed store_error [1 2]")
 	h.assertNotReadyReason("store_error")
@@ -534,10 +534,10 @@ func TestFiringIsStoredAsFiredAfterAStopDuringAHungWrite(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration + tick)
-	h.isHeld[BackgroundQueue], h.isHeld[EncodeQueue] = true, true
+	h.isBlocked[BackgroundQueue], h.isBlocked[EncodeQueue] = true, true
 	h.runUntil(slotDuration + 5*tick/2)
 	h.assertEvents(duty.Attester, "1 fired [1 2]")
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.stopProcess()
 	h.advanceTo(2 * slotDuration)
 	h.runUntil(3 * slotDuration)
@@ -564,7 +564,7 @@ func TestSlotWithoutDutiesIsCompleteAfterALongDowntime(t *testing.T) {
 	h.assertSlotReason(h.getSlot(2), duty.ReasonDeadline)
 }
 
-func TestCompleteRangesOutlastRebootsAndAnUnfinishedReport(t *testing.T) {
+func TestCompleteRangesSurviveRebootsAndAnUnfinishedReport(t *testing.T) {
 	h := newHost(t, func(h *host) { h.spec.SlotsPerEpoch = 32 })
 	h.script.attesterSlot = 31
 	for _, slotIndex := range []time.Duration{4, 12} {
@@ -575,7 +575,7 @@ func TestCompleteRangesOutlastRebootsAndAnUnfinishedReport(t *testing.T) {
 	h.runUntil(19 * slotDuration)
 	h.stopProcess()
 	h.advanceTo(40 * slotDuration)
-	h.isHeld[GapQueue] = true
+	h.isBlocked[GapQueue] = true
 	h.runUntil(42 * slotDuration)
 	h.killProcess()
 	h.runUntil(46 * slotDuration)
@@ -591,10 +591,10 @@ func TestSlotWhoseMissesAStalledDiskHasDroppedIsIncomplete(t *testing.T) {
 	h := newHost(t, enableProposals, func(h *host) { h.spec.SlotsPerEpoch = 4300 })
 	h.script.attesterSlot = 0
 	h.runUntil(2 * slotDuration)
-	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = true, true
+	h.isBlocked[CommitQueue], h.isBlocked[BackgroundQueue] = true, true
 	h.now = 4200 * slotDuration
 	h.wakeProcess()
-	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = false, false
+	h.isBlocked[CommitQueue], h.isBlocked[BackgroundQueue] = false, false
 	h.runUntil(4210 * slotDuration)
 	for slotIndex, expected := range map[int]duty.Reason{
 		0: duty.ReasonDeadline, 4150: duty.ReasonNoRecord, 4202: duty.ReasonDeadline,

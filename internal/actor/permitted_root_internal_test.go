@@ -37,19 +37,19 @@ func TestDowntimeAcrossAnEpochStartPermitsOnlyTheConfirmedStoredRoot(t *testing.
 		}, "5 fired [1 2]"},
 		"outage after the confirmation": {func(h *host) {
 			h.runUntil(3 * slotDuration)
-			h.script.pendingSince = 1
+			h.script.waitingSince = 1
 		}, "5 fired [1 2]"},
 		"confirmation after the due time": {func(h *host) {
-			h.script.pendingSince = 1
+			h.script.waitingSince = 1
 			h.runUntil(5*slotDuration + 2*tick + tick/2)
-			h.script.pendingSince = 0
+			h.script.waitingSince = 0
 			h.wakeProcess()
 		}, "5 fired [1 2]"},
-		"no confirmation": {func(h *host) { h.script.pendingSince = 1 }, "5 missed history_unknown [1 2]"},
+		"no confirmation": {func(h *host) { h.script.waitingSince = 1 }, "5 missed history_unknown [1 2]"},
 		"confirmation to an earlier process": {func(h *host) {
 			h.runUntil(3 * slotDuration)
 			h.killProcess()
-			h.script.pendingSince = 1
+			h.script.waitingSince = 1
 		}, "5 missed history_unknown [1 2]"},
 		"an upstream has shown another root to an earlier process": {func(h *host) {
 			h.script.hasForkedUpstream = true
@@ -97,12 +97,12 @@ func TestDowntimeAcrossAnEpochStartPermitsOnlyTheConfirmedStoredRoot(t *testing.
 
 func TestNodeIsNotReadyUntilTheStoredRootIsConfirmed(t *testing.T) {
 	h := newHostAfterDowntime(t)
-	h.script.pendingSince = 1
+	h.script.waitingSince = 1
 	h.runUntil(4 * slotDuration)
 	h.assertNotReadyReason(
 		"history_unknown: a standby may have run while this node was stopped, so attestations wait until",
 	)
-	h.script.pendingSince = 0
+	h.script.waitingSince = 0
 	h.wakeProcess()
 	h.assertNotReadyReason("")
 }

@@ -82,10 +82,10 @@ func TestRecordThatACrashCostsFollowsTheSubscribersCursor(t *testing.T) {
 func TestBackwardStepDuringTheSyncFiresNothingEarly(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(2 * tick)
 	h.setClockError(-1)
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runUntil(slotDuration + tick)
 	if event := h.findAttestation(); event.Status != duty.Fired || event.FiredAt.Before(event.DueAt) {
 		t.Errorf("the event is %s at %s, expected fired from %s on", event.Status, event.FiredAt, event.DueAt)
@@ -95,9 +95,9 @@ func TestBackwardStepDuringTheSyncFiresNothingEarly(t *testing.T) {
 func TestRecordWaitsWhileNoRootIsInUse(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(2 * tick)
-	h.isHeld[CommitQueue], h.script.hasNoRoot = false, true
+	h.isBlocked[CommitQueue], h.script.hasNoRoot = false, true
 	h.runUntil(2*tick + tick/2)
 	h.script.hasNoRoot = false
 	h.wakeProcess()
@@ -108,10 +108,10 @@ func TestRecordThatWaitsForAVoteDelaysNoLaterOneAndKeepsItsID(t *testing.T) {
 	h := newHost(t, enableProposals, enableCommitLead)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration)
-	h.script.isProposerContested, h.published, h.isHeld[BackgroundQueue] = true, nil, true
+	h.script.hasProposerConflict, h.published, h.isBlocked[BackgroundQueue] = true, nil, true
 	h.runUntil(slotDuration + 2*tick)
 	h.assertFiredAt(duty.Attester, slotDuration+2*tick)
-	h.script.isProposerContested, h.isHeld[CommitQueue] = false, true
+	h.script.hasProposerConflict, h.isBlocked[CommitQueue] = false, true
 	h.wakeProcess()
 	h.assertEvents(duty.Proposer, "1 fired [1]")
 	firedID := h.lastID

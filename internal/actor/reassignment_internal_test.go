@@ -23,7 +23,7 @@ func TestKeyAttestsOnceIfItIsReassignedBeforeARestart(t *testing.T) {
 func TestKeyAttestsOnceIfItsLookupWasNotSaved(t *testing.T) {
 	h := newHost(t, listPublicKey, func(h *host) { h.now = -2 * slotDuration })
 	h.runUntil(h.now + tick)
-	h.isHeld[StateQueue], h.script.indexOffset = true, 10
+	h.isBlocked[StateQueue], h.script.indexOffset = true, 10
 	h.runUntil(slotDuration)
 	h.script.indexOffset, h.script.attesterSlot = 0, 3
 	h.restartProcess()

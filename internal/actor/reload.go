@@ -17,8 +17,8 @@ import (
 // has them.
 const removalTimeout = time.Second
 
-// reloadAwaitingCommit is a reload whose list is in use, and whose removals are not stored.
-type reloadAwaitingCommit struct {
+// uncommittedReload is a reload whose list is in use, and whose removals are not stored.
+type uncommittedReload struct {
 	changes    duty.ValidatorChanges
 	generation uint64
 	// deadline ends the wait for the removals.
@@ -115,11 +115,11 @@ func (a *Actor) buildListChange() {
 				a.buildListChange()
 				return nil
 			}
-			now, wait := a.ReadClock().Elapsed, &reloadAwaitingCommit{changes: change.changes, generation: generation}
+			now, wait := a.ReadClock().Elapsed, &uncommittedReload{changes: change.changes, generation: generation}
 			if removed != nil {
 				wait.deadline = now.Add(removalTimeout)
 			}
-			a.reloadAwaitingCommit = wait
+			a.uncommittedReload = wait
 			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest},
 				firing.ListChange{Added: change.added, Handover: reload.Handover})
 		})
@@ -155,11 +155,11 @@ func (a *Actor) runDeferredInstall() error {
 	return install()
 }
 
-// finishReloadAwaitingCommit ends the wait once the removals are stored, or at the first step after removalTimeout.
-func (a *Actor) finishReloadAwaitingCommit(now clock.Instant) {
-	r := a.reloadAwaitingCommit
+// finishUncommittedReload ends the wait once the removals are stored, or at the first step after removalTimeout.
+func (a *Actor) finishUncommittedReload(now clock.Instant) {
+	r := a.uncommittedReload
 	if r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) {
-		a.reloadAwaitingCommit = nil
+		a.uncommittedReload = nil
 		a.finishReload(r.changes, nil)
 	}
 }

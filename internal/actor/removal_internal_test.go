@@ -13,7 +13,7 @@ import (
 func (h *host) stopBeforeRemovalIsStored() {
 	h.script.attesterSlot = 3
 	h.runUntil(slotDuration)
-	h.isHeld[StateQueue] = true
+	h.isBlocked[StateQueue] = true
 	h.reloadValidators(testValidator)
 	h.killProcess()
 }
@@ -35,7 +35,7 @@ func TestRemovalsOfSeveralProcessesAreAllFenced(t *testing.T) {
 	h := newHost(t)
 	h.stopBeforeRemovalIsStored()
 	h.reloadValidators(otherValidator)
-	h.isHeld[StateQueue], h.isHeld[CommitQueue] = true, true
+	h.isBlocked[StateQueue], h.isBlocked[CommitQueue] = true, true
 	h.startProcess(0)
 	h.killProcess()
 	h.reloadValidators(testValidator, otherValidator)
@@ -71,14 +71,14 @@ func TestRemovalWithoutIntactNamesFencesAllValidators(t *testing.T) {
 }
 
 // The next refresh creates the marker again, which alone would let the start trust the stored list.
-func TestRemovalOutlastsADeletionOfTheRuntimeDirectory(t *testing.T) {
+func TestRemovalSurvivesADeletionOfTheRuntimeDirectory(t *testing.T) {
 	for isFull, expected := range map[bool][]string{
 		false: {"3 fired [1]", "3 missed history_unknown [2]"}, true: {"3 missed history_unknown [1 2]"},
 	} {
 		h := newHost(t)
 		h.script.attesterSlot = 3
 		h.runUntil(slotDuration)
-		h.isHeld[StateQueue] = true
+		h.isBlocked[StateQueue] = true
 		h.reloadValidators(testValidator)
 		h.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
 		if isFull {

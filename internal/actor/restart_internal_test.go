@@ -56,7 +56,7 @@ func TestRebootCostsNoAttestationOnceTheEpochIsLocked(t *testing.T) {
 	h.assertEvents(duty.Attester, "4 fired [1 2]")
 }
 
-func TestLiftedFenceIsNotReportedAtTheEndOfItsEpoch(t *testing.T) {
+func TestOverriddenFenceIsNotReportedAtTheEndOfItsEpoch(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(slotDuration)
 	h.offerLock(4, 0)
@@ -66,18 +66,18 @@ func TestLiftedFenceIsNotReportedAtTheEndOfItsEpoch(t *testing.T) {
 }
 
 func TestRebootWithoutALockCostsTheEpoch(t *testing.T) {
-	for name, spoil := range map[string]func(*host){
+	for name, injectFault := range map[string]func(*host){
 		"not justified":  func(h *host) { h.script.isJustified = false },
 		"incomplete set": func(h *host) { h.script.isIncomplete = true },
-		"unverified set": func(h *host) { h.script.pendingSince = 1 },
-		"unsaved set":    func(h *host) { h.isHeld[StateQueue], h.script.attesterSlot = true, 4 },
+		"unverified set": func(h *host) { h.script.waitingSince = 1 },
+		"unsaved set":    func(h *host) { h.isBlocked[StateQueue], h.script.attesterSlot = true, 4 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)
 			h.script.attesterSlot = 3
 			h.runUntil(-tick)
 			h.script.isJustified = true
-			spoil(h)
+			injectFault(h)
 			h.runUntil(slotDuration)
 			h.rebootHost()
 			h.script, h.published = script{attesterSlot: 4}, nil
@@ -189,13 +189,13 @@ func TestRemovalCostsNoRestartOnceItIsStored(t *testing.T) {
 func TestValidatorRemovedDuringTheSyncDoesNotFireAfterTheReloadReturns(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(2 * tick)
 	var eventsAtReturn []string
 	observeReturn := func(duty.ValidatorChanges, error) { eventsAtReturn = h.listEvents(duty.Attester) }
 	h.stepActor(Reload{Validators: []duty.Validator{{Index: otherValidator}}, Done: observeReturn})
 	h.runTasks()
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runUntil(slotDuration)
 	h.assertEvents(duty.Attester, eventsAtReturn...)
 	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
@@ -205,12 +205,12 @@ func TestValidatorRemovedDuringTheSyncDoesNotFireAfterTheReloadReturns(t *testin
 func TestValidatorRemovedBeforeTheDeliveryDoesNotFire(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
-	h.isHeld[CommitQueue] = true
+	h.isBlocked[CommitQueue] = true
 	h.runUntil(2 * tick)
 	h.script.isClockUnconfirmed = true
 	h.wakeProcess()
 	h.reloadValidators(otherValidator)
-	h.isHeld[CommitQueue], h.script.isClockUnconfirmed = false, false
+	h.isBlocked[CommitQueue], h.script.isClockUnconfirmed = false, false
 	h.runUntil(slotDuration)
 	expected := []string{"0 fired [2]", "0 missed unknown_validator voided [1]"}
 	h.assertEvents(duty.Attester, expected...)
@@ -222,7 +222,7 @@ func TestPowerLossKeepsEachFiring(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 7
 	h.startProcess(0)
-	h.isHeld[BackgroundQueue] = true
+	h.isBlocked[BackgroundQueue] = true
 	h.runUntil(3*slotDuration + tick)
 	h.rebootHost()
 	h.startProcess(0)
@@ -254,7 +254,7 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 		h.runUntil(3 * tick)
 		stop(h)
 		h.advanceTo(3 * slotDuration)
-		h.isHeld[StateQueue] = true
+		h.isBlocked[StateQueue] = true
 		h.runUntil(3*slotDuration + 3*tick)
 		expected := []string{"0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]"}
 		attestations := []string{"2 missed downtime [1 2]"}
@@ -273,7 +273,7 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 			return records, err
 		}
 		h.assertStored(readArchive, duty.Proposer, 3, expected...)
-		h.isHeld[StateQueue] = false
+		h.isBlocked[StateQueue] = false
 		h.runTasks()
 		h.killProcess()
 		h.runUntil(5 * slotDuration)
@@ -308,7 +308,7 @@ func TestStalledDiskCostsABoundedBacklog(t *testing.T) {
 		}
 	})
 	h.runUntil(tick)
-	h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true}
+	h.isBlocked = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true}
 	for slotIndex := range slotsPerEpoch { // Each slot misses an attestation of every validator.
 		h.script.attesterSlot = slotIndex
 		h.runUntil(time.Duration(slotIndex+1) * slotDuration)
@@ -320,7 +320,7 @@ func TestStalledDiskCostsABoundedBacklog(t *testing.T) {
 		}
 		return false
 	}
-	h.isHeld = [QueueCount]bool{}
+	h.isBlocked = [QueueCount]bool{}
 	h.runUntil(h.now + 2*slotDuration)
 	if h.assertNotReadyReason(""); rowCount == 0 || rowCount > maxRowCount {
 		t.Errorf("the backlog has %d rows, expected 1 to %d", rowCount, maxRowCount)
@@ -332,14 +332,14 @@ func TestLongStallQueuesABoundedNumberOfOutcomes(t *testing.T) {
 	h := newHost(t)
 	h.script.isIncomplete = true
 	h.runUntil(tick)
-	h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true}
+	h.isBlocked = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true}
 	h.runUntil(slotCount * slotDuration) // Each slot has unresolved duties.
 	var outcomeCount int
 	h.interceptCommit = func(task Task) bool {
 		outcomeCount = max(outcomeCount, len(task.Operation.Commit.Outcomes))
 		return false
 	}
-	h.isHeld = [QueueCount]bool{}
+	h.isBlocked = [QueueCount]bool{}
 	h.runUntil(h.now + 2*slotDuration)
 	if h.assertNotReadyReason(""); outcomeCount == 0 || outcomeCount > maxOutcomeCount {
 		t.Errorf("a commit has %d outcomes, expected 1 to %d", outcomeCount, maxOutcomeCount)
@@ -419,7 +419,7 @@ func TestStoredFenceOfAShorterSlotDurationEndsWithItsEpoch(t *testing.T) {
 func TestRecordOfAnotherSlotDurationIsNotResumed(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
-	h.isHeld[BackgroundQueue] = true // The record has no stored outcome.
+	h.isBlocked[BackgroundQueue] = true // The record has no stored outcome.
 	h.runUntil(2*tick + time.Millisecond)
 	h.killProcess()
 	h.spec.SlotDuration, h.published = 2*slotDuration, nil

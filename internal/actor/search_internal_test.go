@@ -46,7 +46,7 @@ func (s *search) applyRandomStep() {
 			s.clockError = slowClockError
 		}
 	case choice == 4:
-		s.isHeld[s.random.IntN(int(ListQueue))] = s.random.IntN(2) == 0
+		s.isBlocked[s.random.IntN(int(ListQueue))] = s.random.IntN(2) == 0
 	case choice == 5, choice == 6:
 		s.offerLock(s.random.IntN(3), s.random.IntN(3)-1)
 		s.backups = append(s.backups, s.takeBackup())
@@ -74,7 +74,7 @@ func (s *search) moveValidator() {
 	case s.actor != nil && len(s.actor.reloads) > 0:
 		return
 	case s.peerState == peerIdle:
-		if s.script.keepsSets = true; s.actor == nil { // The manual's step for a node that is down.
+		if s.script.retainsSets = true; s.actor == nil { // The manual's step for a node that is down.
 			s.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
 		}
 		s.reloadValidators(otherValidator)
@@ -85,7 +85,7 @@ func (s *search) moveValidator() {
 	case s.peerState == peerCanAttest && s.now >= 0:
 		s.attestOnPeer()
 	}
-	s.peerState, s.script.keepsSets = peerIdle, false
+	s.peerState, s.script.retainsSets = peerIdle, false
 	s.reloadValidators(testValidator, otherValidator)
 }
 

@@ -101,7 +101,7 @@ func TestSetThatPrecedesTheVoteOnItsRootSetsNoFence(t *testing.T) {
 	}
 }
 
-func TestEpochThatAStandbyFenceBarsIsNotLocked(t *testing.T) {
+func TestEpochThatAStandbyFenceBlocksIsNotLocked(t *testing.T) {
 	for stoppedAt, isLocked := range map[time.Duration]bool{-slotDuration: false, slotDuration: true} {
 		h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 		h.script.attesterSlot = 7

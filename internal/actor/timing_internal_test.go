@@ -32,7 +32,7 @@ func TestDueDutyWaitsForAPendingRoot(t *testing.T) {
 		} {
 			h := newHost(t, configure)
 			h.runUntil(pendingAt)
-			h.script.pendingSince = h.readClock().Elapsed
+			h.script.waitingSince = h.readClock().Elapsed
 			h.runUntil(slotDuration)
 			h.assertFiredAt(duty.Attester, expected)
 		}
@@ -49,7 +49,7 @@ func TestCommitLeadTakesTheSyncOffTheFiringPath(t *testing.T) {
 	h := newHost(t, enableProposals, enableCommitLead)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration - tick)
-	h.isHeld[CommitQueue], h.published = true, nil
+	h.isBlocked[CommitQueue], h.published = true, nil
 	h.runUntil(slotDuration + 3*tick)
 	h.assertFiredAt(duty.Proposer, slotDuration+tick)
 	h.assertFiredAt(duty.Attester, slotDuration+2*tick)
@@ -57,14 +57,14 @@ func TestCommitLeadTakesTheSyncOffTheFiringPath(t *testing.T) {
 		h.published[0].Header.Slot != h.getSlot(1) {
 		t.Errorf("the events are %v, expected that of slot %d and then its two firings", h.published, h.getSlot(1))
 	}
-	h.isHeld[CommitQueue] = false
+	h.isBlocked[CommitQueue] = false
 	h.runUntil(2 * slotDuration)
 	h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
 }
 
 func TestRecordThatIsOvertakenWithinTheLeadNeverFires(t *testing.T) {
 	for name, test := range map[string]struct {
-		overtake func(*host)
+		preempt  func(*host)
 		expected []string
 	}{
 		"reorg": {
@@ -86,7 +86,7 @@ func TestRecordThatIsOvertakenWithinTheLeadNeverFires(t *testing.T) {
 			h := newHost(t, enableCommitLead)
 			h.script.attesterSlot = 1
 			h.runUntil(slotDuration - tick/2)
-			test.overtake(h)
+			test.preempt(h)
 			h.runUntil(3 * slotDuration)
 			h.assertEvents(duty.Attester, test.expected...)
 		})

@@ -121,7 +121,7 @@ func TestFenceOfASlowClockCoversTheDateHeaders(t *testing.T) {
 	}
 }
 
-func TestDateHeadersThatLeadOnlyLaterReviveNoFence(t *testing.T) {
+func TestDateHeadersThatLeadOnlyLaterReactivateNoFence(t *testing.T) {
 	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 	h.script.attesterSlot = 5
 	h.rebootHost()
@@ -147,7 +147,7 @@ func TestRestartAfterAPauseIsFencedWhileTheClockIsAmbiguous(t *testing.T) {
 	h.assertEvents(duty.Attester, "2 missed history_unknown [1 2]")
 }
 
-func TestDateHeadersDateAFenceAfterALongOutage(t *testing.T) {
+func TestDateHeadersTimestampAFenceAfterALongOutage(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(slotDuration)
 	h.rebootHost()
@@ -209,7 +209,7 @@ func TestDutyThatALeadWouldFenceWaitsForTheDateHeaders(t *testing.T) {
 	}
 }
 
-func TestOldFenceBarsItsEpochOnTheLaterOfTwoClocksUntilThatIsRejected(t *testing.T) {
+func TestOldFenceBlocksItsEpochOnTheLaterOfTwoClocksUntilThatIsRejected(t *testing.T) {
 	const step = 700 * time.Millisecond
 	for isUndone, expected := range map[bool]string{false: "6 missed history_unknown [1 2]", true: "6 fired [1 2]"} {
 		h := newHost(t, func(h *host) { h.now = -maxDrift - step/2 })
@@ -241,7 +241,7 @@ func TestDateLeadOfAnUnconfirmedClockMovesTheFenceAtItsNextUse(t *testing.T) {
 	h.assertEvents(duty.Attester, "0 fired [1 2]", "5 missed history_unknown [1 2]")
 }
 
-func TestQuickRestartLetsNoDateReviveAFence(t *testing.T) {
+func TestQuickRestartLetsNoDateReactivateAFence(t *testing.T) {
 	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 	h.script.attesterSlot = 5
 	h.rebootHost()
@@ -252,12 +252,12 @@ func TestQuickRestartLetsNoDateReviveAFence(t *testing.T) {
 	h.assertEvents(duty.Attester, "5 fired [1 2]")
 }
 
-func TestRestartDuringTheVoteOnALeadMovesAnOldFenceOnlyIfThatAwaitedTheVote(t *testing.T) {
-	for awaitsVote, expected := range map[bool]string{false: "5 fired [1 2]", true: "5 missed history_unknown [1 2]"} {
+func TestRestartDuringTheVoteOnALeadMovesAnOldFenceOnlyIfThatWaitedForTheVote(t *testing.T) {
+	for waitsForVote, expected := range map[bool]string{false: "5 fired [1 2]", true: "5 missed history_unknown [1 2]"} {
 		h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 		h.script.attesterSlot = 5
 		h.rebootHost()
-		if awaitsVote {
+		if waitsForVote {
 			h.script.datesPendingUntil = h.readClock().Elapsed.Add(5 * slotDuration)
 		}
 		h.runUntil(2 * slotDuration)
@@ -268,7 +268,7 @@ func TestRestartDuringTheVoteOnALeadMovesAnOldFenceOnlyIfThatAwaitedTheVote(t *t
 	}
 }
 
-func TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther(t *testing.T) {
+func TestVoteOnALeadBlocksAnAddedValidatorAndDelaysNoOther(t *testing.T) {
 	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
 	h.script.attesterSlot = 1
 	h.runUntil(-slotDuration)
@@ -279,7 +279,7 @@ func TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther(t *testing.T) {
 	h.assertEvents(duty.Attester, "1 fired [1 2]", "1 missed history_unknown [3]")
 }
 
-func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {
+func TestWaitForTheFirstDateBlocksNoAddedValidator(t *testing.T) {
 	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
 	h.script.attesterSlot = 1
 	h.runUntil(-slotDuration)
@@ -298,7 +298,7 @@ func (h *host) killAndInheritLead(lead time.Duration) {
 	h.startProcess(0)
 }
 
-func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
+func TestRestartDuringTheVoteOfAnAdditionReactivatesNoOtherFence(t *testing.T) {
 	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 	h.script.attesterSlot = 5
 	h.rebootHost()
@@ -341,7 +341,7 @@ func TestRebootDuringTheVoteOnALeadFindsNoLock(t *testing.T) {
 func TestRestartBeforeThePostponementIsDurableMovesTheFence(t *testing.T) {
 	h := newHostInDateVote(t)
 	h.runUntil(slotDuration)
-	h.isHeld[CommitQueue], h.script.dateLead, h.script.datesPendingUntil = true, 3*slotDuration, 0
+	h.isBlocked[CommitQueue], h.script.dateLead, h.script.datesPendingUntil = true, 3*slotDuration, 0
 	h.wakeProcess()
 	h.killAndInheritLead(3 * slotDuration)
 	h.runUntil(6 * slotDuration)

@@ -170,7 +170,7 @@ func TestHedgesResumeFromOneProgress(t *testing.T) {
 	}
 }
 
-func TestRowsOfAFailedBatchAreNotKept(t *testing.T) {
+func TestRowsOfAFailedBatchAreNotRetained(t *testing.T) {
 	request := newAttesterRequest(t)
 	request.MaxIDCount = 100
 	client := &stubClient{root: duty.Root{1}, errors: map[int]error{2: upstream.ErrInvalidResponse}, isTruncated: true}

@@ -119,8 +119,8 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 			_, err := a.requestOneValidator(ctx, a.request.Endpoint)
 			return err
 		},
-		getSplitIndex:    a.getSplitIndex,
-		isHarmlessToSkip: func(batch []duty.ValidatorIndex) bool { return a.getStatusRank(batch[0]) != activeRank },
+		getSplitIndex: a.getSplitIndex,
+		canSkip:       func(batch []duty.ValidatorIndex) bool { return a.getStatusRank(batch[0]) != activeRank },
 		skip: func(batch []duty.ValidatorIndex, _ int) bool {
 			progress.Duties.ExcludeValidators(batch)
 			progress.IDCount, skippedCount = progress.IDCount+len(batch), skippedCount+len(batch)

@@ -31,7 +31,7 @@ func TestKeyMismatchIsReportedThroughAClientThatDoesNotWrapErrors(t *testing.T) 
 	}
 }
 
-func TestExitIsDoubtedIfTheValidatorAttestsOrIsExcluded(t *testing.T) {
+func TestExitIsUnconfirmedIfTheValidatorAttestsOrIsExcluded(t *testing.T) {
 	for _, isFallback := range []bool{false, true} {
 		request := newAttesterRequest(t)
 		request.Epoch, request.IsFallback = 1, isFallback

@@ -19,9 +19,9 @@ type batchSender[ID any] struct {
 	sendControl func() error
 	// getSplitIndex returns where rejected ids are split, or 0 if they are skipped together.
 	getSplitIndex func(ids []ID) int
-	// isHarmlessToSkip, unless nil, reports whether ids are not expected to have a result, so that one confirmation is
+	// canSkip, unless nil, reports whether ids are not expected to have a result, so that one confirmation is
 	// enough.
-	isHarmlessToSkip func(ids []ID) bool
+	canSkip func(ids []ID) bool
 	// skip goes on without ids, unless it returns false.
 	skip func(ids []ID, statusCode int) bool
 	// lastRejection is the failure of the last IDs that were skipped.
@@ -87,7 +87,7 @@ func (s *batchSender[ID]) countRejection(
 	ids []ID, search *exchange.RejectionSearch, rejection error,
 ) (skippedCount int, err error) {
 	runLength := confirmationCount
-	if s.isHarmlessToSkip != nil && s.isHarmlessToSkip(ids) {
+	if s.canSkip != nil && s.canSkip(ids) {
 		runLength = 1
 	}
 	switch search.RejectionCount++; {

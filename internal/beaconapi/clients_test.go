@@ -34,7 +34,7 @@ func TestClientIsASubscriberOfTheClustersThatItRequests(t *testing.T) {
 		for index := range f.config.Validators {
 			f.config.Validators[index].Cluster = fmt.Sprint("c", index/4)
 		}
-		f.startAndSettle()
+		f.startAndResolveDuties()
 		f.expectResponse(f.sendRequest("/eth/v1/node/syncing", ""), http.StatusOK, "")
 		f.expectClients("[]")
 		// The client can have fetched its other duties from an earlier process.

@@ -31,7 +31,7 @@ func listDutyRequests(epoch duty.Epoch, body string) map[string]string {
 
 func TestSnapshotAnswersAsTheBeaconNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		for _, slot := range []duty.Slot{startSlot + 2, 351, 352, 360} {
 			f.sleepUntil(slot, time.Second)
 			epoch := f.getChain().GetEpoch(slot)
@@ -52,7 +52,7 @@ func TestEveryEpochAndForkAnswersAsTheBeaconNode(t *testing.T) {
 	} {
 		runSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t, 1, func(c *beacontest.ChainConfig) { c.FuluEpoch, c.GloasEpoch = fork.fulu, fork.gloas })
-			f.startAndSettle()
+			f.startAndResolveDuties()
 			for _, slot := range []duty.Slot{startSlot + 2, 352, 360} {
 				f.sleepUntil(slot, 5*time.Second)
 				for epoch := startEpoch - 1; epoch <= startEpoch+3; epoch++ {
@@ -69,7 +69,7 @@ func TestEveryEpochAndForkAnswersAsTheBeaconNode(t *testing.T) {
 
 func TestDutiesAreServedWhileTheDutyRoutesFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.upstreams[0].overridePath("/duties/", respondWith(http.StatusInternalServerError, "failed"))
 		f.sleepUntil(startSlot+6, 5*time.Second)
 		for path, body := range listDutyRequests(startEpoch, `["1"]`) {
@@ -82,7 +82,7 @@ func TestDutiesAreServedWhileTheDutyRoutesFail(t *testing.T) {
 
 func TestAnswerIsOptimisticWhileEveryUpstreamIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 2, nil).startAndSettle()
+		f := newFixture(t, 2, nil).startAndResolveDuties()
 		for index, expected := range []string{`"execution_optimistic":false`, `"execution_optimistic":true`} {
 			f.addFault(index, beacontest.Fault{Kind: beacontest.FaultOptimistic})
 			time.Sleep(2 * slotDuration)
@@ -93,7 +93,7 @@ func TestAnswerIsOptimisticWhileEveryUpstreamIs(t *testing.T) {
 
 func TestProposersAreCompleteAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.stop()
 		f.startScheduler()
 		for path, body := range listDutyRequests(startEpoch, `["1"]`) {
@@ -106,7 +106,7 @@ func TestNoAnswerIsFromAnOrphanedSet(t *testing.T) {
 	for name, body := range map[string]string{"listed": `["3"]`, "unlisted": unlistedIndices} {
 		for _, lag := range []time.Duration{0, 2 * time.Second, time.Minute} {
 			runSubtest(t, fmt.Sprint(name, " with duty routes that lag by ", lag), func(t *testing.T) {
-				f := newFixture(t, 1, nil).startAndSettle()
+				f := newFixture(t, 1, nil).startAndResolveDuties()
 				f.sleepUntil(startSlot+2, 5*time.Second)
 				if lag > 0 {
 					f.addFault(0, beacontest.Fault{Kind: beacontest.FaultOldBranch, Delay: lag})
@@ -127,7 +127,7 @@ func TestNoAnswerIsFromAnOrphanedSet(t *testing.T) {
 
 func TestPastEpochIsNotAnsweredFromAnOrphanedBranch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.sleepUntil(startSlot+2, 5*time.Second)
 		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultOldBranch, Delay: 2 * time.Second})
 		depth := f.getChain().GetReorgDepth(duty.Attester, startEpoch-1, f.getElapsed())
@@ -140,7 +140,7 @@ func TestPastEpochIsNotAnsweredFromAnOrphanedBranch(t *testing.T) {
 
 func TestForwardedAnswerThatAReorgOvertakesIsRequestedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		orphaned := f.sendRequest(getAttesterPath(startEpoch), unlistedIndices).body
 		u := f.upstreams[0]
 		u.overridePath("/duties/", func(writer http.ResponseWriter, _ *http.Request) {
@@ -158,7 +158,7 @@ func TestForwardedAnswerThatAReorgOvertakesIsRequestedAgain(t *testing.T) {
 
 func TestSlowReaderDoesNotCompleteAnOrphanedResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		received, err := f.openResponse(apiURL+getAttesterPath(startEpoch), "["+strings.Repeat(`"1",`, 5000)+`"1"]`)
 		require.NoError(t, err)
 		defer received.Body.Close()
@@ -175,7 +175,7 @@ func TestFaultyFirstUpstreamServesNoDuties(t *testing.T) {
 		beacontest.FaultMinorityFork, beacontest.FaultTruncatedBody, beacontest.FaultInconsistentBody,
 	} {
 		runSubtest(t, string(kind), func(t *testing.T) {
-			f := newFixture(t, 3, nil).startAndSettle()
+			f := newFixture(t, 3, nil).startAndResolveDuties()
 			f.addFault(0, beacontest.Fault{Kind: kind})
 			f.sleepUntil(startSlot+3, 5*time.Second)
 			for path, body := range listDutyRequests(startEpoch, formatIndices(0, validatorCount)) {
@@ -198,7 +198,7 @@ func (f *fixture) sendConcurrently(clientCount int, getBody func(index int) stri
 
 func TestConcurrentIdenticalRequestsCostOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.upstreams[0].takeRequests("")
 		f.sendConcurrently(100, func(index int) string { return formatIndices(620, 621+index%2) })
 		if requests := f.upstreams[0].takeRequests("/duties/"); len(requests) != 2 {
@@ -207,9 +207,9 @@ func TestConcurrentIdenticalRequestsCostOne(t *testing.T) {
 	})
 }
 
-func TestMergedRequestOutlivesItsFirstClient(t *testing.T) {
+func TestMergedRequestSurvivesItsFirstClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		go func() {
 			client := http.Client{Transport: f.client.Transport, Timeout: latency / 2}
 			received, err := client.Post(apiURL+getAttesterPath(startEpoch), "", strings.NewReader(unlistedIndices))
@@ -225,7 +225,7 @@ func TestMergedRequestOutlivesItsFirstClient(t *testing.T) {
 
 func TestRetryDoesNotJoinAnUnansweredRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.upstreams[0].overridePath("/duties/attester", hangRequest)
 		go f.sendRequest(getAttesterPath(startEpoch), unlistedIndices)
 		time.Sleep(1100 * time.Millisecond)
@@ -238,7 +238,7 @@ func TestRetryDoesNotJoinAnUnansweredRequest(t *testing.T) {
 
 func TestListedClientsWaitForTheRefetchAfterAReorg(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.sleepUntil(startSlot+2, 5*time.Second)
 		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultSlow, Endpoint: beacontest.EndpointAttester})
 		f.injectReorg()
@@ -253,7 +253,7 @@ func TestListedClientsWaitForTheRefetchAfterAReorg(t *testing.T) {
 
 func TestInvalidDutyRequestsAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		for _, body := range []string{`[]`, `{}`, `["1"`, `["1"] ["2"]`, `["1"]x`, `["-1"]`, `[null]`, `[["1"]]`, `["1e3"]`,
 			`["18446744073709551616"]`,
 			`["1",""]`, `["1","]`, `["1","2`, `["`} {

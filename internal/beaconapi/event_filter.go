@@ -56,8 +56,8 @@ type headFields struct {
 	Data          *headFields `json:"data"`
 }
 
-// admitEvent reports whether event passes now. It keeps one that announces a head for releaseHeadEvents.
-func (f *eventFilter) admitEvent(sender *beaconhttp.Client, event *sse.Event, isOnWinningBranch bool) bool {
+// forwardOrBufferEvent reports whether event passes now. It keeps one that announces a head for releaseHeadEvents.
+func (f *eventFilter) forwardOrBufferEvent(sender *beaconhttp.Client, event *sse.Event, isOnWinningBranch bool) bool {
 	switch upstream.Topic(event.Type) {
 	case upstream.HeadTopic, upstream.HeadV2Topic, upstream.ChainReorgTopic:
 		fields := &headFields{}

@@ -65,7 +65,7 @@ func TestStreamHasEachWinningHeadOnce(t *testing.T) {
 		"frozen":  func(f *fixture) { f.addFault(0, beacontest.Fault{Kind: beacontest.FaultFrozen}) },
 	} {
 		runSubtest(t, name, func(t *testing.T) {
-			f := newFixture(t, 2, nil).startAndSettle()
+			f := newFixture(t, 2, nil).startAndResolveDuties()
 			events := f.openEvents("head&topics=chain_reorg")
 			f.sleepUntil(startSlot+4, 0)
 			injectFault(f)
@@ -78,7 +78,7 @@ func TestStreamHasEachWinningHeadOnce(t *testing.T) {
 func TestStreamOmitsAMinorityForkAndItsReorgs(t *testing.T) {
 	for _, depth := range []uint64{1, 65} {
 		runSubtest(t, fmt.Sprint("depth ", depth), func(t *testing.T) {
-			f := newFixture(t, 3, nil).startAndSettle()
+			f := newFixture(t, 3, nil).startAndResolveDuties()
 			events := f.openEvents("head,chain_reorg")
 			start, end := f.getChain().GetSlotStart(startSlot+4), f.getChain().GetSlotStart(startSlot+8)
 			f.addFault(0, beacontest.Fault{Kind: beacontest.FaultMinorityFork, Depth: depth, Start: start, End: end})
@@ -91,7 +91,7 @@ func TestStreamOmitsAMinorityForkAndItsReorgs(t *testing.T) {
 func TestDutiesAfterAReorgEventAreOfItsBranch(t *testing.T) {
 	for _, kind := range []beacontest.FaultKind{beacontest.FaultSyncingFlag, beacontest.FaultReorgWithoutHead} {
 		runSubtest(t, string(kind), func(t *testing.T) {
-			f := newFixture(t, 2, nil).startAndSettle()
+			f := newFixture(t, 2, nil).startAndResolveDuties()
 			f.addFault(0, beacontest.Fault{Kind: kind})
 			f.addFault(1, beacontest.Fault{Kind: kind})
 			events := f.openEvents("chain_reorg")
@@ -112,7 +112,7 @@ func TestDutiesAfterAReorgEventAreOfItsBranch(t *testing.T) {
 
 func TestRequestAfterAHeadEventSharesNoEarlierResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		events, u := f.openEvents("head"), f.upstreams[0]
 		const path = "/eth/v1/beacon/headers/head"
 		time.Sleep(f.getChain().GetNextHeadTime(f.getElapsed()) - f.getElapsed() - 100*time.Millisecond)
@@ -149,7 +149,7 @@ func TestOtherTopicsPassOnceFromTheWinningBranch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 3, nil)
 		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultMinorityFork})
-		f.startAndSettle()
+		f.startAndResolveDuties()
 		forked, second, third := f.upstreams[0].serveTopic(
 			"block",
 		), f.upstreams[1].serveTopic(
@@ -181,7 +181,7 @@ func TestOtherTopicsPassOnceFromTheWinningBranch(t *testing.T) {
 
 func TestSlowClientIsClosedAndDelaysNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		payloads := f.upstreams[0].serveTopic("attestation")
 		slow, fast := f.openEvents("attestation"), f.openEvents("attestation")
 		const eventCount = 5000
@@ -203,7 +203,7 @@ func TestSlowClientIsClosedAndDelaysNoOther(t *testing.T) {
 
 func TestInvalidTopicsAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 2, nil).startAndSettle()
+		f := newFixture(t, 2, nil).startAndResolveDuties()
 		f.expectResponse(f.sendRequest("/eth/v1/events", ""), http.StatusBadRequest, "topics is")
 		f.expectResponse(f.sendRequest("/eth/v1/events?topics=head%0a", ""), http.StatusBadRequest, "topics is")
 		f.expectResponse(f.sendRequest("/eth/v1/events?topics=unknown", ""), http.StatusBadRequest, "refuse the topics")

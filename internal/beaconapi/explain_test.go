@@ -115,7 +115,7 @@ func TestExplainReadsEachForksVotes(t *testing.T) {
 				chain.FuluEpoch = epochs[0]
 				chain.GloasEpoch = epochs[1]
 				loseVotes(t, chain, false)
-			}).startAndSettle()
+			}).startAndResolveDuties()
 			f.sleepUntil(explainedSlot, time.Second)
 			f.expectOutcomes(describeChain, duty.Proposer, "pending", "")
 			f.expectOutcomes(describeDelivery, duty.Attester, "pending {  [] 0}", "")
@@ -140,7 +140,7 @@ func TestExplainReadsEachForksVotes(t *testing.T) {
 
 func TestExplainNeedsAStateOnlyForVotes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newExplainFixture(t, 1, nil).startAndSettle()
+		f := newExplainFixture(t, 1, nil).startAndResolveDuties()
 		f.sleepUntil(windowEndSlot+3*32+2, 0)
 		f.expectOutcomes(describeChain, duty.Attester, "unknown state_unavailable", "")
 		f.expectOutcomes(func(o duty.Outcome) string { return fmt.Sprint(o.Chain.Status, " ", o.Chain.Finalized) },
@@ -161,7 +161,7 @@ func TestExplainFindsAnOrphanedProposal(t *testing.T) {
 		{"from neither", false, true, 2, "not_included orphans_unknown"},
 	} {
 		runSubtest(t, test.name, func(t *testing.T) {
-			f := newExplainFixture(t, 1, nil).startAndSettle()
+			f := newExplainFixture(t, 1, nil).startAndResolveDuties()
 			if test.listsOrphans {
 				f.upstreams[0].overridePath("/beacon/", f.upstreams[0].Node.ServeHTTP)
 			}
@@ -179,7 +179,9 @@ func TestExplainFindsAnOrphanedProposal(t *testing.T) {
 
 func TestExplainFindsVotesInAnOrphan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newExplainFixture(t, 1, func(chain *beacontest.ChainConfig) { loseVotes(t, chain, true) }).startAndSettle()
+		f := newExplainFixture(t, 1, func(chain *beacontest.ChainConfig) {
+			loseVotes(t, chain, true)
+		}).startAndResolveDuties()
 		f.orphanBlock(explainedSlot + 1)
 		f.sleepUntil(windowEndSlot+1, 0)
 		f.expectOutcomes(describeChain, duty.Attester, "included +2", "orphaned +1")
@@ -194,7 +196,7 @@ func TestExplainReadsEmptySlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newExplainFixture(t, 1, func(chain *beacontest.ChainConfig) {
 			chain.Periods = []beacontest.Period{{StartSlot: explainedSlot, EndSlot: explainedSlot + 5}}
-		}).startAndSettle()
+		}).startAndResolveDuties()
 		f.sleepUntil(explainedSlot+4, 0)
 		f.expectOutcomes(describeChain, duty.Proposer, "pending", "")
 		f.sleepUntil(explainedSlot+7, 0)
@@ -207,7 +209,7 @@ func TestExplainReadsEmptySlots(t *testing.T) {
 
 func TestExplainReportsDutiesThatAReorgHasReassigned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newExplainFixture(t, 1, useThreeCommittees).startAndSettle()
+		f := newExplainFixture(t, 1, useThreeCommittees).startAndResolveDuties()
 		f.sleepUntil(explainedSlot+1, 10*time.Second)
 		f.injectReorg()
 		f.sleepUntil(explainedSlot+4, 0)
@@ -261,7 +263,7 @@ func TestExplainDoesNotGuessAfterAnInvalidResponse(t *testing.T) {
 			"unknown upstream_error"},
 	} {
 		runSubtest(t, test.pathPart, func(t *testing.T) {
-			f := newExplainFixture(t, 1, nil).startAndSettle()
+			f := newExplainFixture(t, 1, nil).startAndResolveDuties()
 			f.sleepUntil(explainedSlot+8, 0)
 			f.upstreams[0].overridePath(test.pathPart, test.handle)
 			f.expectOutcomes(describeChain, duty.Attester, test.expected, "")
@@ -275,7 +277,7 @@ func TestExplainDoesNotGuessAfterAnInvalidResponse(t *testing.T) {
 
 func TestExplainFailsOverToTheSecondUpstream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newExplainFixture(t, 2, nil).startAndSettle()
+		f := newExplainFixture(t, 2, nil).startAndResolveDuties()
 		f.sleepUntil(explainedSlot+3, 0)
 		f.upstreams[0].overridePath("/beacon/", respondWith(http.StatusNotFound, ""))
 		f.expectOutcomes(describeChain, duty.Attester, "included +1", "")
@@ -284,7 +286,7 @@ func TestExplainFailsOverToTheSecondUpstream(t *testing.T) {
 
 func TestExplainNamesSubscribersAndMisses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newExplainFixture(t, 1, nil).startAndSettle()
+		f := newExplainFixture(t, 1, nil).startAndResolveDuties()
 		follow := func(options duty.SubscribeOptions, delay time.Duration) {
 			subscription, err := f.scheduler.Subscribe(options)
 			require.NoError(t, err)
@@ -323,7 +325,7 @@ func TestExplainNamesTheGate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newExplainFixture(t, 1, func(chain *beacontest.ChainConfig) { loseVotes(t, chain, false) })
 		f.options.Gate = true
-		f.startAndSettle().sleepUntil(explainedSlot, 0)
+		f.startAndResolveDuties().sleepUntil(explainedSlot, 0)
 		f.expectResponse(f.sendRequest(getDataPath(explainedSlot), ""), http.StatusOK, "")
 		var attestations []string
 		for _, index := range f.listAssigned(duty.Attester, explainedSlot) {
@@ -344,7 +346,7 @@ func TestExplainNamesTheGate(t *testing.T) {
 
 func TestExplainSelectsClustersAndValidators(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newExplainFixture(t, 1, nil).startAndSettle()
+		f := newExplainFixture(t, 1, nil).startAndResolveDuties()
 		f.sleepUntil(explainedSlot+2, 0)
 		index := f.listAssigned(duty.Attester, explainedSlot)[0]
 		cluster, otherCluster := fmt.Sprint("c", index/4), fmt.Sprint("c", index/4+1)
@@ -385,7 +387,7 @@ func TestExplainShowsDutiesFromBeforeAnAddition(t *testing.T) {
 		})
 		validators := f.config.Validators
 		f.config.Validators = []duty.Validator{{Index: 99_999}}
-		f.startAndSettle().sleepUntil(explainedSlot+2, 0)
+		f.startAndResolveDuties().sleepUntil(explainedSlot+2, 0)
 		_, err := f.scheduler.SetValidators(validators)
 		require.NoError(t, err)
 		f.sleepUntil(windowEndSlot+1, 0)

@@ -125,7 +125,7 @@ func (h *handler) broadcastCall(ctx context.Context, c *call, upstreams []*Upstr
 			results <- h.sendAttempt(attemptContext, c, upstream, index)
 		}()
 	}
-	var grace <-chan time.Time
+	var graceTimeout <-chan time.Time
 	for range upstreams {
 		select {
 		case result := <-results:
@@ -133,10 +133,10 @@ func (h *handler) broadcastCall(ctx context.Context, c *call, upstreams []*Upstr
 				return result.reply, nil
 			}
 			failures[result.index] = result
-			if grace == nil && result.isFinal() {
-				grace = time.After(voteTimeout) // A hung upstream must not hold the answer to an invalid request.
+			if graceTimeout == nil && result.isFinal() {
+				graceTimeout = time.After(voteTimeout) // A hung upstream must not hold the answer to an invalid request.
 			}
-		case <-grace:
+		case <-graceTimeout:
 			return chooseFailure(failures)
 		case <-ctx.Done():
 			return nil, ctx.Err()

@@ -112,7 +112,7 @@ func (f *feed) processInput(input feedInput) {
 	case stream == nil:
 	case input.event == nil:
 		f.recordConnection(stream, input.err)
-	case f.filter.admitEvent(input.client, input.event, view.isOnWinningBranch(input.client)):
+	case f.filter.forwardOrBufferEvent(input.client, input.event, view.isOnWinningBranch(input.client)):
 		f.publishEvent(input.event)
 	}
 }

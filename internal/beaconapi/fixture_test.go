@@ -191,8 +191,8 @@ func (f *fixture) startScheduler() {
 	f.t.Cleanup(f.stop)
 }
 
-// startAndSettle returns at the start of startSlot+2, with the duties of two epochs resolved.
-func (f *fixture) startAndSettle() *fixture {
+// startAndResolveDuties returns at the start of startSlot+2, with the duties of two epochs resolved.
+func (f *fixture) startAndResolveDuties() *fixture {
 	f.startScheduler()
 	f.sleepUntil(startSlot+2, 0)
 	return f

@@ -38,7 +38,7 @@ func TestFailover(t *testing.T) {
 		"429": {respondWith(429, ""), 0}, "503": {respondWith(503, ""), 0},
 	} {
 		runSubtest(t, name, func(t *testing.T) {
-			f := newFixture(t, 2, nil).startAndSettle()
+			f := newFixture(t, 2, nil).startAndResolveDuties()
 			for path, body := range map[string]string{dataPath: "", publishPath: "signed block"} {
 				resource, _, _ := strings.Cut(path, "?")
 				f.upstreams[0].overridePath(resource, c.handle)
@@ -54,7 +54,7 @@ func TestFailover(t *testing.T) {
 
 func TestFirstUpstreamDecidesUnlessItFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 2, nil).startAndSettle()
+		f := newFixture(t, 2, nil).startAndResolveDuties()
 		f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon0.test")
 		f.upstreams[0].overridePath(publishPath, respondWith(http.StatusBadRequest, `{"failures":[{"index":1}]}`))
 		f.expectResponse(f.sendRequest(publishPath, "block"), http.StatusBadRequest, `{"failures":[{"index":1}]}`)
@@ -86,7 +86,7 @@ func TestUpstreamOffTheWinningBranchProducesNothing(t *testing.T) {
 		"optimistic":   {Kind: beacontest.FaultOptimisticFork},
 	} {
 		runSubtest(t, name, func(t *testing.T) {
-			f := newFixture(t, 3, nil).startAndSettle()
+			f := newFixture(t, 3, nil).startAndResolveDuties()
 			f.addFault(0, fault)
 			f.sleepUntil(startSlot+4, 4*time.Second)
 			f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon1.test")
@@ -106,7 +106,7 @@ func TestSignedMessageFallsBackToAForkButNotToAnotherChain(t *testing.T) {
 		runSubtest(t, string(kind), func(t *testing.T) {
 			f := newFixture(t, 2, nil)
 			f.addFault(1, beacontest.Fault{Kind: kind})
-			f.startAndSettle()
+			f.startAndResolveDuties()
 			f.upstreams[0].overridePath(publishPath, respondWith(http.StatusServiceUnavailable, ""))
 			f.expectResponse(f.sendRequest(publishPath, "block"), statusCode, "")
 		})
@@ -115,7 +115,7 @@ func TestSignedMessageFallsBackToAForkButNotToAnotherChain(t *testing.T) {
 
 func TestProducerOfABlockReceivesItsPublication(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 2, nil).startAndSettle()
+		f := newFixture(t, 2, nil).startAndResolveDuties()
 		f.upstreams[0].overridePath("/validator/blocks/", hangRequest)
 		f.expectResponse(f.sendRequest("/eth/v4/validator/blocks/342", "{}"), http.StatusOK, "beacon1.test")
 		for path, body := range map[string]string{
@@ -130,7 +130,7 @@ func TestProducerOfABlockReceivesItsPublication(t *testing.T) {
 
 func TestSettingsReachEveryUpstream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 3, nil).startAndSettle()
+		f := newFixture(t, 3, nil).startAndResolveDuties()
 		const path = "/eth/v1/validator/prepare_beacon_proposer"
 		isCancelled := make(chan bool, 1)
 		f.upstreams[0].overridePath(path, func(_ http.ResponseWriter, request *http.Request) {
@@ -153,7 +153,7 @@ func TestSettingsReachEveryUpstream(t *testing.T) {
 
 func TestReloadReplacesTheUpstreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 2, nil).startAndSettle()
+		f := newFixture(t, 2, nil).startAndResolveDuties()
 		events := f.openEvents("head")
 		require.NoError(t, f.scheduler.SetBeaconNodes(f.config.BeaconNodes[1:], nil))
 		synctest.Wait()
@@ -172,7 +172,7 @@ func (f *fixture) serveDirectly(request *http.Request) response {
 
 func TestOnlyBeaconAPIPathsAreForwarded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.upstreams[0].takeRequests("")
 		for _, path := range []string{
 			"/", "/admin/private", "/eth", "/eth/v1", "/ETH/v1/private", "//eth/v1/private", "/eth/../private",
@@ -208,7 +208,7 @@ func TestCredentialsPassInNeitherDirection(t *testing.T) {
 		}, map[string]http.Header{
 			url: {"X-Key": {"secret-header"}},
 		}
-		f.startAndSettle()
+		f.startAndResolveDuties()
 		u := f.upstreams[0]
 		f.sendRequest(dataPath, "", "Authorization", "Bearer client-token", "Cookie", "client-token", "X-Key", "client-token",
 			"Proxy-Authorization", "client-token", "Eth-Consensus-Version", "gloas", "Accept", "application/octet-stream")
@@ -243,7 +243,7 @@ func TestCredentialsPassInNeitherDirection(t *testing.T) {
 
 func TestCompressedErrorIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		f.upstreams[0].overridePath("attestation_data", func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Encoding", "br")
 			writer.Header().Set("Retry-After", "2")
@@ -259,7 +259,7 @@ func TestCompressedErrorIsReplaced(t *testing.T) {
 
 func TestLargeResponseIsStreamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 1, nil).startAndSettle()
+		f := newFixture(t, 1, nil).startAndResolveDuties()
 		state := strings.Repeat("0123456789", 2<<20)
 		f.upstreams[0].overridePath("/debug/", respondWith(http.StatusOK, state))
 		if actual := f.sendRequest("/eth/v2/debug/beacon/states/head", ""); actual.body != state {
@@ -277,7 +277,7 @@ func TestRevokedTokenEndsAnEventStream(t *testing.T) {
 			}
 			return nil, http.StatusUnauthorized, errors.New("revoked")
 		}
-		f.startAndSettle()
+		f.startAndResolveDuties()
 		actual := f.sendRequest("/eth/v1/events?topics=head", "")
 		if strings.Count(actual.body, "event: head") != 1 || time.Since(revokedAt) > 5*time.Second {
 			t.Errorf("the stream has ended %s after the revocation with %q, expected one head",

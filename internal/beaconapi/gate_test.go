@@ -38,7 +38,7 @@ func (f *fixture) listAssigned(dutyType duty.Type, slot duty.Slot) (indices []du
 
 func TestGateHoldsEachRequestUntilItsFiring(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newGatedFixture(t).startAndSettle()
+		f := newGatedFixture(t).startAndResolveDuties()
 		const slot = startSlot + 3
 		f.sleepUntil(slot, -time.Second)
 		var clients sync.WaitGroup
@@ -93,7 +93,7 @@ func TestGateRefusesADutyThatDoesNotFire(t *testing.T) {
 		runSubtest(t, name, func(t *testing.T) {
 			f := newGatedFixture(t)
 			c.configure(f)
-			f.startAndSettle()
+			f.startAndResolveDuties()
 			f.expectResponse(f.sendRequest(getDataPath(startSlot+2), ""), http.StatusServiceUnavailable, c.cause)
 			if requests := f.upstreams[0].takeRequests("attestation_data"); len(requests) > 0 {
 				t.Errorf("the upstream has received %s", requests[0].URL)
@@ -124,7 +124,7 @@ func encodeAttestations(isSSZ bool, slot duty.Slot, attesters ...duty.ValidatorI
 func TestGatePublishesNoSecondAttestationAfterAReorg(t *testing.T) {
 	for contentType, isSSZ := range map[string]bool{"application/json": false, "application/octet-stream": true} {
 		runSubtest(t, contentType, func(t *testing.T) {
-			f := newGatedFixture(t).startAndSettle()
+			f := newGatedFixture(t).startAndResolveDuties()
 			var attested []duty.ValidatorIndex
 			for slot := startSlot + 2; slot < startSlot+8; slot++ {
 				attested = append(attested, f.listAssigned(duty.Attester, slot)...)

@@ -51,7 +51,7 @@ func TestStalledRequestsDoNotKeepMemoryFromOthers(t *testing.T) {
 					f.upstreams[0].ServeHTTP(writer, request)
 				}
 			})
-			f.startAndSettle()
+			f.startAndResolveDuties()
 			var connections []net.Conn
 			for range test.requestCount {
 				connections = append(connections, f.sendPartialRequest(test.head, test.contentLength, body[:test.bodyBytes]))

@@ -20,7 +20,7 @@ func newTenantFixture(t *testing.T, hasGate bool) *fixture {
 	}
 	f.options.Gate = hasGate
 	f.options.CheckAccess = func(*http.Request) ([]string, int, error) { return []string{"alpha"}, http.StatusOK, nil }
-	return f.startAndSettle()
+	return f.startAndResolveDuties()
 }
 
 // findProposal returns the first slot after startSlot+2 with a proposer of the cluster.
@@ -79,7 +79,7 @@ func TestUnresolvedProposerCostsAScopedClientNoBlock(t *testing.T) {
 		f.config.Validators[0].Cluster = "alpha"
 		f.options.CheckAccess = func(*http.Request) ([]string, int, error) { return []string{"alpha"}, http.StatusOK, nil }
 		f.upstreams[0].overridePath("/duties/proposer/", respondWith(http.StatusInternalServerError, ""))
-		f.startAndSettle().sleepUntil(startSlot+2, time.Second)
+		f.startAndResolveDuties().sleepUntil(startSlot+2, time.Second)
 		const path = "/eth/v3/validator/blocks/"
 		f.expectResponse(f.sendRequest(fmt.Sprint(path, startSlot+2), ""), http.StatusOK, "beacon0.test")
 		f.expectResponse(f.sendRequest(fmt.Sprint(path, startSlot+4), ""), http.StatusServiceUnavailable, "unresolved")
@@ -112,7 +112,8 @@ func TestOnlyANarrowedTokenEndsItsEventStream(t *testing.T) {
 			scopes := []string{"alpha beta", "alpha beta", "alpha beta", "alpha beta gamma", "alpha gamma"}
 			return strings.Fields(scopes[time.Since(start)/slotDuration]), http.StatusOK, nil
 		}
-		f.startAndSettle().expectResponse(f.sendRequest("/eth/v1/events?topics=head", ""), http.StatusOK, "event: head")
+		f.startAndResolveDuties().expectResponse(f.sendRequest("/eth/v1/events?topics=head", ""), http.StatusOK,
+			"event: head")
 		if lag := time.Since(start) - 4*slotDuration; lag < 0 || lag > 5*time.Second {
 			t.Errorf("the stream has ended %s after the token lost a cluster, expected 0 to 5 s", lag)
 		}

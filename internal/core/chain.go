@@ -109,7 +109,7 @@ func (m *Machine) observeEvent(event *exchange.Event) {
 // replaceChain forgets what the upstreams have served under the previous chain. The records and the slot cursor stay.
 func (m *Machine) replaceChain(wasBound bool) {
 	m.savedState = stored.State{}
-	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())
+	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ClearLookups(), m.random.Float64())
 	m.schedule.ResetUpstreams(len(m.upstreams))
 	m.views, m.votes, m.bufferedInputs, m.justification = nil, nil, nil, justification{}
 	for index := range m.upstreams {

@@ -33,33 +33,33 @@ type ExporterOptions struct {
 // SIGINT. A scrape gets the last report, so that a slow operator cannot make it time out.
 func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options ExporterOptions) error {
 	options.tokenFlag = "--exporter-token-file"
-	held := &credentials{logger: options.Logger}
-	if err := held.loadFiles(&options.AccessOptions); err != nil {
+	current := &credentials{logger: options.Logger}
+	if err := current.loadFiles(&options.AccessOptions); err != nil {
 		return err
 	}
-	listener, err := held.openListener(&options.AccessOptions, "--exporter-listen", options.ListenAddress)
+	listener, err := current.openListener(&options.AccessOptions, "--exporter-listen", options.ListenAddress)
 	if err != nil {
 		return err
 	}
-	if config := held.NewTLSConfig(); config != nil {
+	if config := current.NewTLSConfig(); config != nil {
 		listener = tls.NewListener(listener, config)
 	}
 	ctx, signals := installSignalHandlers(ctx)
 	go handleSignals(ctx, signals.validators, func() {
-		if err := errors.Join(held.reloadFiles(), options.reloadTargets(monitor)); err != nil {
+		if err := errors.Join(current.reloadFiles(), options.reloadTargets(monitor)); err != nil {
 			options.Logger.Error("reload failed", "error", err)
 		} else {
 			options.Logger.Info("reload succeeded")
 		}
 	})
 	accessPoller := &poller{subject: "tokens and certificates", logger: options.Logger}
-	go accessPoller.pollUntilCancelled(ctx, options.AccessPollInterval, held.reloadFiles)
+	go accessPoller.pollUntilCancelled(ctx, options.AccessPollInterval, current.reloadFiles)
 	compress, err := gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed))
 	if err != nil {
 		return err
 	}
 	collector, mux := newQuorumCollector(), http.NewServeMux()
-	mux.Handle("GET /metrics", compress(httpapi.ProtectHandler(&held.Guard, func(grant *access.Grant) http.Handler {
+	mux.Handle("GET /metrics", compress(httpapi.ProtectHandler(&current.Guard, func(grant *access.Grant) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 			_ = collector.report.Load().writeMetrics(writer, grant) // An error means that the client has disconnected.
@@ -67,7 +67,7 @@ func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options Ex
 	})))
 	server := &http.Server{Handler: mux, ReadTimeout: exporterTimeout, WriteTimeout: exporterTimeout}
 	context.AfterFunc(ctx, func() { server.Close() })
-	options.Logger.Info("dutyd started", "command", "quorum", "url", held.formatURL(listener))
+	options.Logger.Info("dutyd started", "command", "quorum", "url", current.formatURL(listener))
 	go collector.updateReports(ctx, monitor, options.Logger)
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)

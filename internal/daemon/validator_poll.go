@@ -10,9 +10,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// maxSettleTime separates the two reads that must agree on a changed list. One read can see a file that is being
+// maxDebounceDelay separates the two reads that must agree on a changed list. One read can see a file that is being
 // written, a directory in mid-swap, or a signer that is loading its keys.
-const maxSettleTime = time.Second
+const maxDebounceDelay = time.Second
 
 // polledScheduler is the part of scheduler.Scheduler that a poll needs.
 type polledScheduler interface {
@@ -28,7 +28,7 @@ func (l *validatorLoader) pollList(ctx context.Context, target polledScheduler) 
 		return nil
 	}
 	select {
-	case <-time.After(min(source.getPollInterval(), maxSettleTime)):
+	case <-time.After(min(source.getPollInterval(), maxDebounceDelay)):
 	case <-ctx.Done():
 		return ctx.Err()
 	}

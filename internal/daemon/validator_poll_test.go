@@ -93,7 +93,7 @@ func TestPollAppliesOnlyFilesThatAreCompleteAndStable(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 
 		harness.WriteFile(t, directory, "list", "1\n2\n")
-		time.AfterFunc(maxSettleTime/2, func() { harness.WriteFile(t, directory, "list", "1\n2\n3\n4\n") })
+		time.AfterFunc(maxDebounceDelay/2, func() { harness.WriteFile(t, directory, "list", "1\n2\n3\n4\n") })
 		f.expectPoll(3, "changed between two reads")
 		f.applyErr = errors.New("conflicting clusters")
 		f.expectPoll(3, "conflicting clusters")

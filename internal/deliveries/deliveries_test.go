@@ -11,9 +11,9 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-const incarnation = 7
+const processGeneration = 7
 
-var nodeProcess = Process{FirstSlot: 1, Incarnation: incarnation}
+var nodeProcess = Process{FirstSlot: 1, Incarnation: processGeneration}
 
 func getSlotStart(slot duty.Slot) time.Time { return time.Unix(12*int64(slot), 0) }
 
@@ -21,7 +21,7 @@ func getSlotStart(slot duty.Slot) time.Time { return time.Unix(12*int64(slot), 0
 func newEvent(slot duty.Slot, sequence uint32, status duty.Status) duty.Event {
 	event := duty.Event{Kind: duty.DutyEvent, Type: duty.Attester, Slot: slot, Status: status}
 	event.SlotEnd = getSlotStart(slot + 1)
-	event.ID = duty.EventID{Slot: slot, Incarnation: incarnation, Sequence: sequence}
+	event.ID = duty.EventID{Slot: slot, Incarnation: processGeneration, Sequence: sequence}
 	if sequence == 0 {
 		event.Kind = duty.SlotEvent
 	}
@@ -96,7 +96,7 @@ func TestOnlySubscribersThatSelectTheDutyCount(t *testing.T) {
 	expectDelivery(t, &h, nodeProcess, 3, 1, "{in_time  [{all in_time} {dutyd gateway in_time} {own in_time}] 0}")
 }
 
-func TestWriteThatCloseOvertakesIsKept(t *testing.T) {
+func TestWriteThatCloseOvertakesIsRetained(t *testing.T) {
 	var h History
 	tracker := openTracker(&h, "signer")
 	tracker.StageEvent(new(newEvent(2, 1, duty.Fired)))
@@ -107,8 +107,8 @@ func TestWriteThatCloseOvertakesIsKept(t *testing.T) {
 
 func TestIncompleteHistoryClaimsNoAbsence(t *testing.T) {
 	var h History
-	expectDelivery(t, &h, Process{FirstSlot: 3, Incarnation: incarnation + 1}, 3, 1, "{unknown restart [] 0}")
-	expectDelivery(t, &h, Process{FirstSlot: 3, Incarnation: incarnation}, 3, 1, "{not_delivered  [] 0}")
+	expectDelivery(t, &h, Process{FirstSlot: 3, Incarnation: processGeneration + 1}, 3, 1, "{unknown restart [] 0}")
+	expectDelivery(t, &h, Process{FirstSlot: 3, Incarnation: processGeneration}, 3, 1, "{not_delivered  [] 0}")
 	for index := range maxEndedRunCount + 1 {
 		tracker := openTracker(&h, fmt.Sprint("signer", index))
 		writeSlots(tracker, duty.Slot(2+min(index, 1)), duty.Slot(2+min(index, 1)))

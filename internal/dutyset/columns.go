@@ -48,14 +48,14 @@ func (r *Registry) copyMembers(previous *Registry, names []nameKinds, clusters [
 		return
 	}
 	newPositions := make([]uint32, len(names))
-	keptCount := 0
+	retainedCount := 0
 	for position := range names {
-		newPositions[position] = uint32(keptCount)
+		newPositions[position] = uint32(retainedCount)
 		if names[position] != 0 {
-			keptCount++
+			retainedCount++
 		}
 	}
-	r.allocateColumns(keptCount)
+	r.allocateColumns(retainedCount)
 	var keys keyColumnBuilder
 	for position := range names {
 		if names[position] != 0 {
@@ -64,7 +64,7 @@ func (r *Registry) copyMembers(previous *Registry, names []nameKinds, clusters [
 		}
 	}
 	r.publicKeys = keys.buildColumn(&previous.publicKeys)
-	r.positionsByKey = make([]uint32, 0, keptCount)
+	r.positionsByKey = make([]uint32, 0, retainedCount)
 	for _, position := range previous.positionsByKey {
 		if names[position] != 0 {
 			r.positionsByKey = append(r.positionsByKey, newPositions[position])
@@ -98,22 +98,22 @@ func (r *Registry) mergeMembers(added *Registry) error {
 	}
 	r.publicKeys = keys.buildColumn(&sources[0].publicKeys, &added.publicKeys)
 	r.positionsByKey = make([]uint32, 0, count)
-	kept, keptRank := sources[0].members, 0
-	appendKept := func(endRank int) {
-		for ; keptRank < endRank; keptRank++ {
-			r.positionsByKey = append(r.positionsByKey, newPositions[0][kept.positionsByKey[keptRank]])
+	retained, retainedRank := sources[0].members, 0
+	appendRetained := func(endRank int) {
+		for ; retainedRank < endRank; retainedRank++ {
+			r.positionsByKey = append(r.positionsByKey, newPositions[0][retained.positionsByKey[retainedRank]])
 		}
 	}
 	for _, position := range added.positionsByKey {
-		rank, found := kept.findKeyRank(added.publicKeys.first[position])
+		rank, found := retained.findKeyRank(added.publicKeys.first[position])
 		if found {
 			return fmt.Errorf("%w: %w",
-				r.newConflictError(newPositions[0][kept.positionsByKey[rank]], newPositions[1][position]), ErrKeyMismatch)
+				r.newConflictError(newPositions[0][retained.positionsByKey[rank]], newPositions[1][position]), ErrKeyMismatch)
 		}
-		appendKept(rank)
+		appendRetained(rank)
 		r.positionsByKey = append(r.positionsByKey, newPositions[1][position])
 	}
-	appendKept(len(kept.positionsByKey))
+	appendRetained(len(retained.positionsByKey))
 	return nil
 }
 

@@ -66,16 +66,16 @@ func (m *registryModel) checkRegistry(t *rapid.T, registry *dutyset.Registry) {
 	if !slices.Equal(registry.GetIndices(), indices) {
 		t.Fatalf("GetIndices = %v, expected %v", registry.GetIndices(), indices)
 	}
-	forgotten, fresh := registry.ForgetLookups(), newRegistry(t, slices.Collect(maps.Values(m.listed))...)
+	cleared, fresh := registry.ClearLookups(), newRegistry(t, slices.Collect(maps.Values(m.listed))...)
 	if actual, expected := slices.Collect(
-		forgotten.GetLookupIDs(nil),
+		cleared.GetLookupIDs(nil),
 	), slices.Collect(
 		fresh.GetLookupIDs(nil),
 	); !slices.Equal(
 		actual,
 		expected,
 	) {
-		t.Fatalf("ForgetLookups has the list %#v, expected %#v", actual, expected)
+		t.Fatalf("ClearLookups has the list %#v, expected %#v", actual, expected)
 	}
 	lookupIDs, recheckIDs := slices.Collect(registry.GetLookupIDs(nil)), slices.Collect(registry.GetLookupIDs(indices))
 	activeCount, lookupCount := 0, 0

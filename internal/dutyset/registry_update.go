@@ -33,7 +33,7 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	names, clusterKeys := newClusterNames(validators)
 	next := &Registry{notFound: r.notFound, clusterNames: names, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
-	keptNames, keptClusters := make([]nameKinds, len(r.indices)), make([]record.ClusterKey, len(r.indices))
+	retainedNames, retainedClusters := make([]nameKinds, len(r.indices)), make([]record.ClusterKey, len(r.indices))
 	positions := r.findPositions(validators)
 	for listIndex, validator := range validators {
 		if len(validator.Cluster) > MaxClusterIDLength {
@@ -44,20 +44,21 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 		switch position := int(positions[listIndex]) - 1; {
 		case position < 0:
 			next.unconfirmed = append(next.unconfirmed, entry)
-		case keptNames[position] != 0:
-			cluster, err := next.addRepeatedEntry(r.indices[position], keptNames[position], keptClusters[position], entry)
+		case retainedNames[position] != 0:
+			cluster, err := next.addRepeatedEntry(r.indices[position], retainedNames[position], retainedClusters[position],
+				entry)
 			if err != nil {
 				return nil, err
 			}
-			keptNames[position], keptClusters[position] = keptNames[position]|entry.getKind(), cluster
+			retainedNames[position], retainedClusters[position] = retainedNames[position]|entry.getKind(), cluster
 		default:
-			keptNames[position], keptClusters[position] = entry.getKind(), entry.cluster
+			retainedNames[position], retainedClusters[position] = entry.getKind(), entry.cluster
 		}
 	}
 	if err := next.sortUnconfirmed(); err != nil {
 		return nil, err
 	}
-	next.copyMembers(r, keptNames, keptClusters)
+	next.copyMembers(r, retainedNames, retainedClusters)
 	if next.hasSameList(r) {
 		return r, nil
 	}
@@ -72,9 +73,9 @@ func (r *Registry) hasSameList(other *Registry) bool {
 		slices.Equal(r.clusterNames.keys, other.clusterNames.keys)
 }
 
-// ForgetLookups returns the registry that NewRegistry would for the same list. Its indices and public keys can belong
+// ClearLookups returns the registry that NewRegistry would for the same list. Its indices and public keys can belong
 // to other validators on another chain. It takes about as long as NewRegistry.
-func (r *Registry) ForgetLookups() *Registry {
+func (r *Registry) ClearLookups() *Registry {
 	next := &Registry{
 		members: &members{}, clusterNames: r.clusterNames,
 		unconfirmed: slices.Grow(slices.Clone(r.unconfirmed), len(r.indices)),

@@ -81,7 +81,7 @@ func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) 
 	column, count := d.ReadSequence(storedCount)
 	// values holds the positions, then the committee fields in the order of Encode.
 	*scratch = slices.Grow((*scratch)[:0], rowColumnCount*count)
-	values, kept := (*scratch)[:rowColumnCount*count], make([]row, 0, count)
+	values, retained := (*scratch)[:rowColumnCount*count], make([]row, 0, count)
 	codec.UnpackColumn(&column, 0, values[:count])
 	for start := 1; start < rowColumnCount; start++ {
 		column = d.ReadColumn(count)
@@ -101,11 +101,11 @@ func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) 
 			s.syncIndices[r.position] = codec.ReadDeltas[duty.SyncCommitteeIndex](d)
 		}
 		if r.position != droppedPosition {
-			kept = append(kept, r)
+			retained = append(retained, r)
 		}
 	}
 	delete(s.syncIndices, droppedPosition)
-	return kept
+	return retained
 }
 
 // hasIndices compares the indices with a column of equal length, without a copy of it.

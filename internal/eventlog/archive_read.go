@@ -62,7 +62,7 @@ func (c *slotCache) ensureRead(slot duty.Slot, semaphore chan struct{}, logClose
 // readArchive returns errReadPending if the cursor must release its replay queue and wait for b.pendingRead. Poll holds
 // no queue, and starts no goroutine.
 func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, error) {
-	cache, queue := &b.current.cache, b.replay.heldQueue
+	cache, queue := &b.current.cache, b.replay.lockedQueue
 	if queue == nil || !cache.archive.NeedsDisk(slot) {
 		return cache.readSlot(slot), nil
 	}

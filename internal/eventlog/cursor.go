@@ -85,7 +85,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 	cursor.position = cursor.requested
 	if current := l.snapshot.Load(); current != nil {
 		cursor.isHistorical = cursor.lastSlot <= current.headSlot
-		if cursor.requested.awaitsFirstSlot {
+		if cursor.requested.waitsForFirstSlot {
 			cursor.position = position{slot: l.getSlotInProgress(current)}
 		}
 	}
@@ -148,7 +148,7 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 	if current == nil {
 		return duty.SubscriberStatus{Name: c.name}
 	}
-	if c.requested.awaitsFirstSlot && slot == math.MaxUint64 {
+	if c.requested.waitsForFirstSlot && slot == math.MaxUint64 {
 		slot = current.firstSlot
 	}
 	if c.isHistorical {
@@ -166,7 +166,7 @@ func (c *Cursor) PeekEOF(ctx context.Context) bool {
 	current := c.log.snapshot.Load()
 	start := c.position
 	switch {
-	case start.awaitsFirstSlot || start.slot < c.lastSlot:
+	case start.waitsForFirstSlot || start.slot < c.lastSlot:
 		return false
 	case start.slot > c.lastSlot:
 		return true
@@ -283,7 +283,7 @@ func (c *Cursor) waitForRetry(ctx context.Context) {
 
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
-	if c.replay.heldQueue == nil {
+	if c.replay.lockedQueue == nil {
 		if !c.needsArchive(current) {
 			return c.readBatch(ctx, current, math.MaxUint64, consume)
 		}
@@ -292,7 +292,7 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 			return err
 		}
 	}
-	defer c.replay.heldQueue.releaseLock(c)
+	defer c.replay.lockedQueue.releaseLock(c)
 	if c.replay.groupEnd != resumeGroup {
 		c.log.WaitForLiveDeliveries()
 	}

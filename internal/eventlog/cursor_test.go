@@ -395,7 +395,7 @@ func TestCursorsKeepTheirPositionsInACorrectedChain(t *testing.T) {
 	})
 }
 
-func TestCursorWithAnEndedRangeWaitsAtHeldSlots(t *testing.T) {
+func TestCursorWithAnEndedRangeWaitsAtBlockedSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newNode()
 		defer node.Log.Close()

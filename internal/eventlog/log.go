@@ -34,7 +34,7 @@ type Log struct {
 	// chain is that of the next Publish.
 	chain *chain
 	// The first Publish uses these.
-	heldStart, heldEnd, firstCompleteSlot duty.Slot
+	blockedStart, blockedEnd, firstCompleteSlot duty.Slot
 
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
@@ -102,7 +102,8 @@ func (l *Log) Publish(records []record.Record) {
 		return
 	}
 	next := newSnapshot(l.chain, records[0].Header.ID)
-	next.heldStart, next.heldEnd, next.firstCompleteSlot = l.heldStart, l.heldEnd, min(l.firstCompleteSlot, next.firstSlot)
+	next.blockedStart, next.blockedEnd, next.firstCompleteSlot = l.blockedStart, l.blockedEnd, min(l.firstCompleteSlot,
+		next.firstSlot)
 	if previous := l.snapshot.Load(); previous != nil {
 		next = *previous
 	}
@@ -123,16 +124,16 @@ func (l *Log) SetFirstCompleteSlot(slot duty.Slot) { l.firstCompleteSlot = slot 
 
 // HoldSlots makes cursors wait at the archive's slots in [start, end) until ReleaseSlots, because their records can
 // still change and a cursor never returns to a slot. It must precede the first Publish.
-func (l *Log) HoldSlots(start, end duty.Slot) { l.heldStart, l.heldEnd = start, end }
+func (l *Log) HoldSlots(start, end duty.Slot) { l.blockedStart, l.blockedEnd = start, end }
 
 // ReleaseSlots ends HoldSlots. The publisher calls it.
 func (l *Log) ReleaseSlots() {
-	l.heldStart, l.heldEnd = 0, 0
+	l.blockedStart, l.blockedEnd = 0, 0
 	if l.snapshot.Load() == nil {
 		return
 	}
 	next := *l.snapshot.Load()
-	next.heldStart, next.heldEnd = 0, 0
+	next.blockedStart, next.blockedEnd = 0, 0
 	l.snapshot.Store(&next)
 	l.notifier.signalDispatcher()
 }

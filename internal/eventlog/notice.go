@@ -84,7 +84,7 @@ func (c *Cursor) deliverNotice(consume func(*Delivery) bool) bool {
 		if entry.sequence <= c.noticeSequence {
 			continue
 		}
-		if event, isKept := c.buildNotice(list, entry.Notice); isKept {
+		if event, isRetained := c.buildNotice(list, entry.Notice); isRetained {
 			c.noticeSequence = entry.sequence
 			if entry.Kind == duty.ProposerPreferencesNotice {
 				c.noticeSequence-- // The entry can have further proposals.
@@ -97,7 +97,7 @@ func (c *Cursor) deliverNotice(consume func(*Delivery) bool) bool {
 	return false
 }
 
-func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event, isKept bool) {
+func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event, isRetained bool) {
 	if !slices.Contains(c.filter.notices, notice.Kind) {
 		return event, false
 	}

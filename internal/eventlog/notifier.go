@@ -153,7 +153,7 @@ func (n *notifier) enqueueEvents() {
 		return
 	}
 	n.enqueueCluster(allClusters)
-	if start.chain != current.chain || start.slot != current.headSlot || start.heldEnd != current.heldEnd {
+	if start.chain != current.chain || start.slot != current.headSlot || start.blockedEnd != current.blockedEnd {
 		n.broadcastCount, start.recordCount = len(n.cursors), 0
 	}
 	for index := start.recordCount; index < len(current.headRecords) && n.clusterCursorCount.Load() > 0; index++ {

@@ -12,8 +12,8 @@ import (
 // position is a cursor's progress through one slot.
 type position struct {
 	slot duty.Slot
-	// awaitsFirstSlot is true if the cursor starts with this process's first slot, which is not known yet.
-	awaitsFirstSlot bool
+	// waitsForFirstSlot is true if the cursor starts with this process's first slot, which is not known yet.
+	waitsForFirstSlot bool
 	// lastID is the last event that was delivered or filtered out. It is zero before the slot event.
 	lastID duty.EventID
 	// lastRow is where a per-validator log has last found lastID.
@@ -46,7 +46,7 @@ func getRequestedPosition(options *duty.SubscribeOptions) position {
 	case options.FromSlot != nil:
 		return position{slot: *options.FromSlot}
 	}
-	return position{slot: math.MaxUint64, awaitsFirstSlot: true}
+	return position{slot: math.MaxUint64, waitsForFirstSlot: true}
 }
 
 // getSlotInProgress can be after the head slot: by this clock, the next slot may have started before it is due.
@@ -80,11 +80,12 @@ func (p *position) checkRequestedID(records []record.Record, isHeadSlot bool) {
 
 // precedesEvent reports whether the duty event id, of the same slot, is still to be delivered. An ID from another
 // process never hides this process's events: a lost disk and a wrong clock can make an earlier incarnation higher.
-func (p *position) precedesEvent(id duty.EventID, ownIncarnation uint64) bool {
+func (p *position) precedesEvent(id duty.EventID, ownProcessGeneration uint64) bool {
 	if miss.IsDerivedID(id) && id.Incarnation <= p.lastMissID.Incarnation {
 		return false
 	}
-	return p.lastID.Compare(id) < 0 || (id.Incarnation == ownIncarnation && p.lastID.Incarnation != ownIncarnation)
+	return p.lastID.Compare(id) < 0 ||
+		(id.Incarnation == ownProcessGeneration && p.lastID.Incarnation != ownProcessGeneration)
 }
 
 // skipPassedRecords returns the records after that of lastID, or all if they lack it. In an adopted directory a later

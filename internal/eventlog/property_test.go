@@ -24,13 +24,13 @@ type modelEvent struct {
 
 // queueModel compares a cursor with the unbounded per-subscriber queue that it replaces.
 type queueModel struct {
-	archive      *eventlogtest.Archive
-	node         *eventlogtest.Node
-	incarnation  uint64
-	options      duty.SubscribeOptions
-	clusterIndex int // -1 without a cluster filter
-	cursor       *eventlog.Cursor
-	queue        []modelEvent
+	archive           *eventlogtest.Archive
+	node              *eventlogtest.Node
+	processGeneration uint64
+	options           duty.SubscribeOptions
+	clusterIndex      int // -1 without a cluster filter
+	cursor            *eventlog.Cursor
+	queue             []modelEvent
 }
 
 func TestCursorMatchesUnboundedQueue(t *testing.T) {
@@ -52,7 +52,7 @@ func drawType(t *rapid.T) duty.Type { return duty.Type(rapid.IntRange(0, 2).Draw
 
 func newQueueModel(t *rapid.T) *queueModel {
 	const firstSlot = 5
-	model := &queueModel{archive: &eventlogtest.Archive{}, incarnation: 1 << 60}
+	model := &queueModel{archive: &eventlogtest.Archive{}, processGeneration: 1 << 60}
 	model.options.FromSlot = new(duty.Slot(rapid.IntRange(0, 2*firstSlot).Draw(t, "fromSlot")))
 	model.options.Types = rapid.SliceOfN(rapid.Custom(drawType), 0, 2).Draw(t, "types")
 	model.options.OmitDefinitions = rapid.Bool().Draw(t, "omitDefinitions")
@@ -129,7 +129,7 @@ func (m *queueModel) checkDefinitions(t *rapid.T, event *duty.Event) {
 	for _, definition := range event.Definitions {
 		actual = append(actual, definition.ValidatorIndex)
 	}
-	if event.Slot == m.node.HeadSlot && event.ID.Incarnation == m.incarnation && !m.options.OmitDefinitions {
+	if event.Slot == m.node.HeadSlot && event.ID.Incarnation == m.processGeneration && !m.options.OmitDefinitions {
 		expected = event.Validators
 	}
 	if !slices.Equal(actual, expected) {
@@ -143,8 +143,8 @@ func (m *queueModel) reconnectCursor(t *rapid.T) {
 }
 
 func (m *queueModel) startNode(t *rapid.T, firstSlot duty.Slot) {
-	m.incarnation++
-	m.node = eventlogtest.NewNode(m.incarnation, m.archive)
+	m.processGeneration++
+	m.node = eventlogtest.NewNode(m.processGeneration, m.archive)
 	m.cursor = openCursor(t, m.node, m.options)
 	m.node.PublishSlot(firstSlot)
 }
@@ -163,7 +163,7 @@ func (m *queueModel) restartNode(t *rapid.T) {
 // loseDisk restarts with an empty archive and a lower incarnation, as after a clock that was far ahead.
 func (m *queueModel) loseDisk(t *rapid.T) {
 	m.archive = &eventlogtest.Archive{}
-	m.incarnation -= 1 << 20
+	m.processGeneration -= 1 << 20
 	m.queue = slices.DeleteFunc(m.queue, func(event modelEvent) bool { return event.id.Sequence > 0 })
 	m.restartNode(t)
 }

@@ -92,7 +92,7 @@ func (b *batch) readEvent(ctx context.Context) error {
 }
 
 func (b *batch) findEvent(ctx context.Context) error {
-	if b.position.awaitsFirstSlot {
+	if b.position.waitsForFirstSlot {
 		b.position = position{slot: b.current.firstSlot}
 	}
 	for ; b.position.slot <= b.lastSlot; b.position = (position{slot: b.position.slot + 1}) {
@@ -133,7 +133,7 @@ func (b *batch) loadSlot(ctx context.Context) error {
 		b.events = slotEvents{slot: slot}
 	case slot >= b.current.getOldestSlot():
 		b.events = slotEvents{slot: slot, records: b.current.getRecords(slot)}
-	case slot >= b.current.heldStart && slot < b.current.heldEnd:
+	case slot >= b.current.blockedStart && slot < b.current.blockedEnd:
 		return errNoEvent
 	case b.position.rebuilt != nil:
 		b.events = *b.position.rebuilt
@@ -173,7 +173,7 @@ func (b *batch) generateSlotEvent() {
 		reason = duty.ReasonNoRecord
 	}
 	b.delivery = Delivery{Event: duty.Event{
-		ID:        duty.EventID{Slot: slot, Incarnation: b.current.incarnation},
+		ID:        duty.EventID{Slot: slot, Incarnation: b.current.processGeneration},
 		Kind:      duty.SlotEvent,
 		Slot:      slot,
 		Epoch:     spec.EpochOf(slot),
@@ -192,7 +192,7 @@ func (b *batch) findRecord() *record.Record {
 	records := b.position.skipPassedRecords(b.events.records)
 	for index := range records {
 		next := &records[index]
-		if b.position.precedesEvent(next.Header.ID, b.current.incarnation) && b.filter.matchesRecord(next) {
+		if b.position.precedesEvent(next.Header.ID, b.current.processGeneration) && b.filter.matchesRecord(next) {
 			return next
 		}
 	}

@@ -26,8 +26,8 @@ const (
 // lag, and every cursor advances once per round. See journal/cursor-log.md.
 type replayQueue struct {
 	// mutex is shared by a log's queues, because it also guards each cursor's replayState.
-	mutex  *sync.Mutex
-	isHeld bool
+	mutex     *sync.Mutex
+	isBlocked bool
 	// groups holds the lists of *Cursor that a cursor can join, by the last slot of their range.
 	groups     map[duty.Slot]*list.List
 	groupOrder []duty.Slot
@@ -43,8 +43,8 @@ type replayQueue struct {
 type replayState struct {
 	// groupEnd is the key of the group for which the cursor requested the lock.
 	groupEnd duty.Slot
-	// heldQueue is written only while the cursor waits or by its own goroutine, which reads it without the mutex.
-	heldQueue *replayQueue
+	// lockedQueue is written only while the cursor waits or by its own goroutine, which reads it without the mutex.
+	lockedQueue *replayQueue
 	// group is the list that the cursor joined last. element is set while it waits there.
 	group   *list.List
 	element *list.Element
@@ -95,8 +95,8 @@ func (q *replayQueue) enqueueCursor(cursor *Cursor, group duty.Slot) bool {
 	state := &cursor.replay
 	isContinuing := state.groupEnd == group && state.group == q.activeGroup
 	state.groupEnd = group
-	if !q.isHeld {
-		q.isHeld, state.heldQueue = true, q
+	if !q.isBlocked {
+		q.isBlocked, state.lockedQueue = true, q
 		return true
 	}
 	if !isContinuing || state.group == nil {
@@ -131,17 +131,17 @@ func (s *replayState) leaveGroup() bool {
 	return true
 }
 
-func (q *replayQueue) releaseLock(holder *Cursor) {
+func (q *replayQueue) releaseLock(owner *Cursor) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	holder.replay.heldQueue = nil
+	owner.replay.lockedQueue = nil
 	group := q.selectGroup()
-	if q.isHeld = group != nil; !q.isHeld {
+	if q.isBlocked = group != nil; !q.isBlocked {
 		return
 	}
 	next := group.Front().Value.(*Cursor)
 	next.replay.leaveGroup()
-	next.replay.heldQueue = q
+	next.replay.lockedQueue = q
 	if next.resume != nil {
 		go next.resume()
 	} else {

@@ -52,7 +52,7 @@ func (l *Log) ReadSlot(ctx context.Context, slot duty.Slot) (report SlotReport, 
 		return false
 	})
 	report.Deliveries = l.deliveries.ReadSlot(slot, deliveries.Process{
-		FirstSlot: current.firstSlot, Incarnation: current.incarnation, HasUnorderedIDs: l.isPerValidator,
+		FirstSlot: current.firstSlot, Incarnation: current.processGeneration, HasUnorderedIDs: l.isPerValidator,
 	})
 	return report, err
 }

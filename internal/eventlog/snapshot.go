@@ -23,7 +23,7 @@ const (
 // spec. A stored snapshot is immutable. Its successor shares the backing arrays and writes only beyond their lengths.
 type snapshot struct {
 	*chain
-	incarnation uint64
+	processGeneration uint64
 	// firstSlot and headSlot are the slots of this process's first and last slot events.
 	firstSlot, headSlot duty.Slot
 	headRecords         []record.Record
@@ -34,14 +34,16 @@ type snapshot struct {
 	droppedStart, droppedEnd duty.Slot
 	// [skippedStart, skippedEnd) is the last range of slots that the publisher has skipped.
 	skippedStart, skippedEnd duty.Slot
-	// [heldStart, heldEnd) is the range of HoldSlots.
-	heldStart, heldEnd duty.Slot
+	// [blockedStart, blockedEnd) is the range of HoldSlots.
+	blockedStart, blockedEnd duty.Slot
 	// From firstCompleteSlot on, a slot without records had no duties.
 	firstCompleteSlot duty.Slot
 }
 
 func newSnapshot(started *chain, firstID duty.EventID) snapshot {
-	return snapshot{chain: started, incarnation: firstID.Incarnation, firstSlot: firstID.Slot, headSlot: firstID.Slot}
+	return snapshot{
+		chain: started, processGeneration: firstID.Incarnation, firstSlot: firstID.Slot, headSlot: firstID.Slot,
+	}
 }
 
 // logEnd differs between any two snapshots of one log that hold different events.
@@ -49,7 +51,7 @@ type logEnd struct {
 	chain       *chain
 	slot        duty.Slot
 	recordCount int
-	heldEnd     duty.Slot
+	blockedEnd  duty.Slot
 }
 
 // getEnd is valid on a nil receiver.
@@ -57,7 +59,7 @@ func (s *snapshot) getEnd() logEnd {
 	if s == nil {
 		return logEnd{}
 	}
-	return logEnd{s.chain, s.headSlot, len(s.headRecords), s.heldEnd}
+	return logEnd{s.chain, s.headSlot, len(s.headRecords), s.blockedEnd}
 }
 
 func (s *snapshot) getOldestSlot() duty.Slot {

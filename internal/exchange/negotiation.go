@@ -94,15 +94,15 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
 	request.IsFallback = request.IsFallback || (request.Kind == FetchHead && n.headerErrorCount >= maxHeaderErrorCount)
 	request.IsLimitTentative = request.MaxIDCount > 0 && now >= n.variants[key.route].limitConfirmedUntil
-	request.IsRouteFailing = now < n.failingUntil[request.Kind][request.Endpoint] || n.awaitsRecheck(request)
+	request.IsRouteFailing = now < n.failingUntil[request.Kind][request.Endpoint] || n.waitsForRecheck(request)
 	if request.Progress, request.StartedAt = n.findProgress(request), now; request.Progress != nil {
 		request.StartedAt = n.progressByKey[key].request.StartedAt
 	}
 }
 
-// awaitsRecheck reports whether request is an epoch's first fallback that omits every exited validator. One lookup
+// waitsForRecheck reports whether request is an epoch's first fallback that omits every exited validator. One lookup
 // finds all new exits, where a search takes 20 requests for each.
-func (n *Negotiation) awaitsRecheck(request *Request) bool {
+func (n *Negotiation) waitsForRecheck(request *Request) bool {
 	return request.Kind == FetchDuties && request.IsFallback && request.Endpoint != dutyset.SyncEndpoint &&
 		request.Epoch >= n.nextUnsearchedEpoch[request.Endpoint]
 }
@@ -224,11 +224,11 @@ func (n *Negotiation) excludeValidators(request *Request, response *Response, no
 	// A 404 or 501 is not worth a lookup in each epoch, because the route can be missing.
 	isRouteMissing := request.Kind == FetchDuties && response.StatusCode != StatusBadRequest &&
 		response.StatusCode != StatusInternalError
-	awaitsRecheck := n.awaitsRecheck(request)
-	if awaitsRecheck {
+	waitsForRecheck := n.waitsForRecheck(request)
+	if waitsForRecheck {
 		n.nextUnsearchedEpoch[request.Endpoint] = request.Epoch + 1
 	}
-	if !request.IsRouteFailing || (awaitsRecheck && !isRouteMissing) {
+	if !request.IsRouteFailing || (waitsForRecheck && !isRouteMissing) {
 		n.failingUntil[request.Kind][request.Endpoint] = now + routeFailureLifetime
 	}
 	if isRouteMissing || request.Epoch < n.nextRecheckEpoch {

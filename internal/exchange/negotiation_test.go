@@ -134,7 +134,7 @@ func TestConfirmedLimitBecomesTentativeAgain(t *testing.T) {
 	runSteps(t, &negotiation, request, exchange.NegotiationLifetime, step{})
 }
 
-func TestProgressIsKeptOnlyForTheSameRequest(t *testing.T) {
+func TestProgressIsRetainedOnlyForTheSameRequest(t *testing.T) {
 	var negotiation exchange.Negotiation
 	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
 	runSteps(t, &negotiation, request, 0, step{statusCode: 429, completedIDCount: 10, advice: exchange.Continue},

@@ -45,12 +45,12 @@ func (b *Builder) MergeReplicas(answers []ReplicaAnswer) (head duty.Block) {
 	return head
 }
 
-// absenceOrder ranks the statuses that all mean "not in the canonical chain", from the one that says most.
-var absenceOrder = []duty.Status{duty.Orphaned, duty.NeverSeen, duty.NotIncluded}
+// notIncludedOrder ranks the statuses that all mean "not in the canonical chain", from the one that says most.
+var notIncludedOrder = []duty.Status{duty.Orphaned, duty.NeverSeen, duty.NotIncluded}
 
 func areCompatible(a, b duty.ChainOutcome) bool {
-	areAbsent := slices.Contains(absenceOrder, a.Status) && slices.Contains(absenceOrder, b.Status)
-	return areAbsent || (a.Status == b.Status && a.Block == b.Block)
+	areNotIncluded := slices.Contains(notIncludedOrder, a.Status) && slices.Contains(notIncludedOrder, b.Status)
+	return areNotIncluded || (a.Status == b.Status && a.Block == b.Block)
 }
 
 // electChainOutcome returns the outcome of most of the replicas that know one, because a replica can follow a fork.
@@ -60,7 +60,7 @@ func electChainOutcome(outcomes []duty.ChainOutcome) duty.ChainOutcome {
 		return outcomes[0]
 	}
 	slices.SortStableFunc(known, func(a, b duty.ChainOutcome) int {
-		return slices.Index(absenceOrder, a.Status) - slices.Index(absenceOrder, b.Status)
+		return slices.Index(notIncludedOrder, a.Status) - slices.Index(notIncludedOrder, b.Status)
 	})
 	for _, candidate := range known {
 		voteCount := 0

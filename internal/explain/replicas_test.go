@@ -10,7 +10,7 @@ func TestMostReplicasDecideTheChainOutcome(t *testing.T) {
 	included := duty.ChainOutcome{Status: duty.Included, Block: duty.Block{Slot: 1, Root: duty.Root{1}}}
 	onFork := duty.ChainOutcome{Status: duty.Included, Block: duty.Block{Slot: 1, Root: duty.Root{2}}}
 	orphaned := duty.ChainOutcome{Status: duty.Orphaned, Block: onFork.Block}
-	absent := duty.ChainOutcome{Status: duty.NotIncluded, Reason: duty.ReasonOrphansUnknown}
+	notIncluded := duty.ChainOutcome{Status: duty.NotIncluded, Reason: duty.ReasonOrphansUnknown}
 	pruned := duty.ChainOutcome{Status: duty.Unknown, Reason: duty.ReasonStateUnavailable}
 	noQuorum := duty.ChainOutcome{Status: duty.Unknown, Reason: duty.ReasonNoQuorum}
 	for _, test := range []struct {
@@ -22,8 +22,8 @@ func TestMostReplicasDecideTheChainOutcome(t *testing.T) {
 		{[]duty.ChainOutcome{pruned, pruned, included}, included},
 		{[]duty.ChainOutcome{onFork, included, included}, included},
 		{[]duty.ChainOutcome{onFork, included}, noQuorum},
-		{[]duty.ChainOutcome{onFork, absent, pruned}, noQuorum},
-		{[]duty.ChainOutcome{onFork, absent, orphaned}, orphaned},
+		{[]duty.ChainOutcome{onFork, notIncluded, pruned}, noQuorum},
+		{[]duty.ChainOutcome{onFork, notIncluded, orphaned}, orphaned},
 	} {
 		if actual := electChainOutcome(test.outcomes); actual != test.expected {
 			t.Errorf("%v elect %v, expected %v", test.outcomes, actual, test.expected)

@@ -15,12 +15,12 @@ import (
 
 // checkRole refuses a gateway and its replicas. The two other replicas would go on firing.
 func checkRole(status *duty.NodeStatus) error {
-	const advice = "remove the validators from the lists of all three replicas, and then add them to the new ones"
+	const hint = "remove the validators from the lists of all three replicas, and then add them to the new ones"
 	switch {
 	case len(status.Replicas) > 0:
-		return errors.New("it is a gateway, which has no list or history to hand over; " + advice)
+		return errors.New("it is a gateway, which has no list or history to hand over; " + hint)
 	case inspect.IsReplica(status):
-		return errors.New("it is a replica of a gateway, where any two replicas fire a duty; " + advice)
+		return errors.New("it is a replica of a gateway, where any two replicas fire a duty; " + hint)
 	case status.Chain == nil:
 		return fmt.Errorf("it does not know its chain yet: %s", strings.Join(status.NotReadyReasons, "; "))
 	}

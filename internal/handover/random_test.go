@@ -68,14 +68,14 @@ func (f *fleet) injectAt(step string, restart func(), isCommandKilled bool) (rem
 func TestFaultAtEachStepRepeatsNoDuty(t *testing.T) {
 	for _, step := range steps {
 		for _, kind := range faults {
-			for victim := range 2 {
-				t.Run(fmt.Sprintf("%s of node %d %s", kind, victim, step), func(t *testing.T) {
+			for failedNode := range 2 {
+				t.Run(fmt.Sprintf("%s of node %d %s", kind, failedNode, step), func(t *testing.T) {
 					runWithFleet(t, fleetOptions{slotDuration: 4 * time.Second}, func(_ *testing.T, f *fleet) {
 						a, b := f.nodes[0], f.nodes[1]
-						backup := f.nodes[victim].takeBackup()
+						backup := f.nodes[failedNode].takeBackup()
 						f.sleepUntil(startSlot+12, 0)
 						a.removeFromSource("cluster-1")
-						removeFault := f.injectAt(step, func() { f.nodes[victim].restartProcess(kind, backup) }, false)
+						removeFault := f.injectAt(step, func() { f.nodes[failedNode].restartProcess(kind, backup) }, false)
 						_, _ = runCommand(a, b, "cluster-1") // finishMove completes a failed run.
 						removeFault()
 						f.finishMove(a, b, "cluster-1")
@@ -116,10 +116,10 @@ func (f *fleet) runRandomMoves(t *testing.T, random *rand.Rand, hasFaults bool) 
 	moveCount := 0
 	for f.getSlot() < nextEpochSlot+28 {
 		time.Sleep(time.Duration(random.Int64N(int64(6 * time.Second))))
-		cluster, victim, kind := random.IntN(len(owners)), f.nodes[random.IntN(3)], faults[random.IntN(len(faults))]
+		cluster, failedNode, kind := random.IntN(len(owners)), f.nodes[random.IntN(3)], faults[random.IntN(len(faults))]
 		from, clusterID := owners[cluster], getClusterID(cluster)
 		to := f.nodes[(slices.Index(f.nodes[:], from)+1+random.IntN(2))%3]
-		restart, removeFault := func() { victim.restartProcess(kind, backups[victim]) }, func() {}
+		restart, removeFault := func() { failedNode.restartProcess(kind, backups[failedNode]) }, func() {}
 		switch event := random.IntN(16); {
 		case !hasFaults:
 		case event == 0:
@@ -131,7 +131,7 @@ func (f *fleet) runRandomMoves(t *testing.T, random *rand.Rand, hasFaults bool) 
 		case event == 3:
 			removeFault = f.injectAt(steps[random.IntN(len(steps))], func() {}, true)
 		case event < 10:
-			backups[victim] = victim.takeBackup()
+			backups[failedNode] = failedNode.takeBackup()
 		}
 		from.removeFromSource(clusterID)
 		result, err := runCommand(from, to, clusterID)

@@ -46,12 +46,12 @@ func TestEveryRouteChecksRoleAndScope(t *testing.T) {
 		isRead := isScoped || slices.Contains(unscopedReadPatterns, route.pattern)
 		// The unknown parameter makes an admitted request fail before it opens a stream or changes anything.
 		target := route.pattern + "?unknown=1"
-		for token, isAdmitted := range map[string]bool{
+		for token, isAuthorized := range map[string]bool{
 			"admin": true, "reader": isRead, "tenant": isScoped, "tenant-admin": isScoped,
 		} {
 			response := f.sendRequest(route.methods[0], target, "Authorization", "Bearer "+token)
-			if response.Code == http.StatusUnauthorized || (response.Code != http.StatusForbidden) != isAdmitted {
-				t.Errorf("%s with token %s = %d, expected admission to be %t", route.pattern, token, response.Code, isAdmitted)
+			if response.Code == http.StatusUnauthorized || (response.Code != http.StatusForbidden) != isAuthorized {
+				t.Errorf("%s with token %s = %d, expected admission to be %t", route.pattern, token, response.Code, isAuthorized)
 			}
 		}
 		if route.acceptsForm() {

@@ -52,10 +52,10 @@ func encodeEvents(t testing.TB, log *eventlog.Log, pool *chunkPool, count int, c
 		events := pool.acquireChunk()
 		require.NoError(t, cursor.NextBatch(t.Context(), func(delivery *eventlog.Delivery) bool {
 			start := len(events.buffer)
-			hasRoom := events.appendEvent(delivery)
+			hasCapacity := events.appendEvent(delivery)
 			check(&delivery.Event, events.buffer[start:])
 			count--
-			return hasRoom
+			return hasCapacity
 		}))
 		pool.releaseChunk(events)
 	}

@@ -40,10 +40,10 @@ func (l limitingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.server.admitConnection(accepted), nil
+	return l.server.registerConnection(accepted), nil
 }
 
-func (s *server) getSpareConnectionCount() int {
+func (s *server) getFreeConnectionCount() int {
 	return int(s.limits.maxConnections - s.connectionCount.Load())
 }
 
@@ -58,21 +58,21 @@ func (s *server) delayHandshake(*tls.ClientHelloInfo) (*tls.Config, error) {
 	return nil, nil // The server's own configuration applies.
 }
 
-// admitConnection must not be called concurrently with itself.
-func (s *server) admitConnection(accepted net.Conn) *connection {
-	admitted := &connection{Conn: accepted, socket: nonblockingSocket{Conn: accepted}, server: s}
-	admitted.isRefused = s.connectionCount.Load() >= s.limits.maxConnections
+// registerConnection must not be called concurrently with itself.
+func (s *server) registerConnection(accepted net.Conn) *connection {
+	registered := &connection{Conn: accepted, socket: nonblockingSocket{Conn: accepted}, server: s}
+	registered.isRefused = s.connectionCount.Load() >= s.limits.maxConnections
 	if s.tlsConfig != nil {
-		admitted.Conn = tls.Server(&admitted.socket, s.tlsConfig) // Its first Read performs the handshake.
+		registered.Conn = tls.Server(&registered.socket, s.tlsConfig) // Its first Read performs the handshake.
 	}
-	if admitted.isRefused {
-		if oldest := s.refused.addConnection(admitted, s.limits.refusalConnections); oldest != nil {
+	if registered.isRefused {
+		if oldest := s.refused.addConnection(registered, s.limits.refusalConnections); oldest != nil {
 			oldest.Close()
 		}
 	} else if s.connectionCount.Add(1) == tableGrowthConnectionCount {
 		s.tableGrowth.Do(func() { go growDescriptorTable(int(s.limits.maxConnections)) })
 	}
-	return admitted
+	return registered
 }
 
 func (c *connection) Close() error {

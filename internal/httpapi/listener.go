@@ -29,8 +29,8 @@ func growDescriptorTable(count int) {
 // See journal/accept-queue.md.
 type drainingListener struct {
 	*net.TCPListener
-	// getSpareCount returns how many further connections the server can hold, which bounds pending.
-	getSpareCount func() int
+	// getFreeCount returns how many further connections the server can hold, which bounds pending.
+	getFreeCount func() int
 
 	mutex sync.Mutex
 	// pending holds descriptors, oldest first.
@@ -84,7 +84,7 @@ func (l *drainingListener) takeNewest() (descriptor int, isFound bool) {
 	defer l.mutex.Unlock()
 	// AcceptTCP meets a lasting error again.
 	_ = controlSocket(l.TCPListener, func(listener int) error {
-		for spareCount := l.getSpareCount(); len(l.pending) < spareCount; {
+		for freeCount := l.getFreeCount(); len(l.pending) < freeCount; {
 			accepted, err := acceptDescriptor(listener)
 			if err != nil {
 				return err

@@ -10,10 +10,10 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func newDrainingListener(t *testing.T, spareCount int) *drainingListener {
+func newDrainingListener(t *testing.T, freeCount int) *drainingListener {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	draining := &drainingListener{TCPListener: listener, getSpareCount: func() int { return spareCount }}
+	draining := &drainingListener{TCPListener: listener, getFreeCount: func() int { return freeCount }}
 	t.Cleanup(func() { draining.Close() })
 	return draining
 }

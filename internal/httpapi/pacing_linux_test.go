@@ -25,7 +25,7 @@ func TestOnlyALoopbackConnectionLeavesTheHostsCongestionControl(t *testing.T) {
 	client, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
 	defer client.Close()
-	accepted, err := (&drainingListener{TCPListener: listener, getSpareCount: func() int { return 1 }}).Accept()
+	accepted, err := (&drainingListener{TCPListener: listener, getFreeCount: func() int { return 1 }}).Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
 	if name := getCongestionControl(t, accepted.(*net.TCPConn)); name != "reno" {

@@ -120,7 +120,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s := newServer(options, processLimits)
 	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
 		disableLoopbackPacing(tcpListener, listener.Addr())
-		listener = &drainingListener{TCPListener: tcpListener, getSpareCount: s.getSpareConnectionCount}
+		listener = &drainingListener{TCPListener: tcpListener, getFreeCount: s.getFreeConnectionCount}
 	}
 	return s.serveListener(ctx, listener)
 }

@@ -110,7 +110,7 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		})
 		require.NoError(f.t, err)
 		serverConnection, clientConnection := net.Pipe()
-		opened := f.newStream(f.admitConnection(serverConnection), cursor, &streamOptions{}, true)
+		opened := f.newStream(f.registerConnection(serverConnection), cursor, &streamOptions{}, true)
 		require.NoError(t, f.streams.addStream(1, opened))
 		go func() { opened.closeOnError(opened.startDelivery()) }()
 		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)

@@ -60,11 +60,11 @@ func (c *chain) findProposal(blocks branch, outcome *duty.Outcome) duty.ChainOut
 	if hasBlock {
 		return duty.ChainOutcome{Status: duty.Reassigned}
 	}
-	return describeAbsence(areOrphansKnown)
+	return describeMissingMessage(areOrphansKnown)
 }
 
-// describeAbsence returns the outcome of a message that is in no canonical block and in no known orphan.
-func describeAbsence(areOrphansKnown bool) duty.ChainOutcome {
+// describeMissingMessage returns the outcome of a message that is in no canonical block and in no known orphan.
+func describeMissingMessage(areOrphansKnown bool) duty.ChainOutcome {
 	if areOrphansKnown {
 		return duty.ChainOutcome{Status: duty.NeverSeen}
 	}

@@ -42,7 +42,7 @@ func (c *chain) readVotes(outcomes []*duty.Outcome, voters committee, lastSlot d
 		setRemaining(outcomes, duty.ChainOutcome{Status: duty.Pending, LastSlot: lastSlot})
 		return nil
 	}
-	c.readAbsentVotes(&search, blocks, lastSlot)
+	c.readMissingVotes(&search, blocks, lastSlot)
 	return nil
 }
 
@@ -84,23 +84,23 @@ func (s *voteSearch) searchBlocks(blocks []header, status duty.Status) error {
 	return err
 }
 
-// readAbsentVotes decides the remaining outcomes, whose votes are in none of blocks, which reach lastSlot.
-func (c *chain) readAbsentVotes(search *voteSearch, blocks branch, lastSlot duty.Slot) {
-	var absent []*duty.Outcome
+// readMissingVotes decides the remaining outcomes, whose votes are in none of blocks, which reach lastSlot.
+func (c *chain) readMissingVotes(search *voteSearch, blocks branch, lastSlot duty.Slot) {
+	var missing []*duty.Outcome
 	for _, outcome := range search.remaining {
-		absent = append(absent, outcome)
+		missing = append(missing, outcome)
 	}
 	orphans, isComplete := selectVoteOrphans(c.listOrphans(blocks, lastSlot), blocks, c.slot)
 	err := search.searchBlocks(orphans, duty.Orphaned)
-	result := describeAbsence(isComplete && err == nil && c.hasFollowedEmptySlots(blocks, c.slot+1, lastSlot))
+	result := describeMissingMessage(isComplete && err == nil && c.hasFollowedEmptySlots(blocks, c.slot+1, lastSlot))
 	_, hasOwnBlock := blocks.findBlock(c.slot)
 	hasWindowBlock := slices.ContainsFunc(blocks, func(b header) bool { return b.Slot > c.slot && b.Slot <= lastSlot })
 	// A payload attestation is a vote on its own slot's block.
-	if !hasWindowBlock || (absent[0].Type == duty.PayloadAttester && !hasOwnBlock) {
+	if !hasWindowBlock || (missing[0].Type == duty.PayloadAttester && !hasOwnBlock) {
 		result = duty.ChainOutcome{Status: duty.NotIncluded, Reason: duty.ReasonEmptySlot}
 	}
-	setRemaining(absent, result)
-	for _, outcome := range absent {
+	setRemaining(missing, result)
+	for _, outcome := range missing {
 		outcome.Chain.Finalized = blocks.getLast().isFinalized
 	}
 }

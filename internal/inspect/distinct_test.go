@@ -15,9 +15,9 @@ import (
 )
 
 // readNodeWithAMiss returns a node that has read a slot of the process with incarnation, which ends in a miss.
-func readNodeWithAMiss(t *testing.T, incarnation uint64) *nodeState {
+func readNodeWithAMiss(t *testing.T, processGeneration uint64) *nodeState {
 	slotEvent := duty.Event{
-		ID: duty.EventID{Slot: 5, Incarnation: incarnation}, Kind: duty.SlotEvent, Slot: 5, Status: duty.Missed,
+		ID: duty.EventID{Slot: 5, Incarnation: processGeneration}, Kind: duty.SlotEvent, Slot: 5, Status: duty.Missed,
 	}
 	missed := duty.Event{Kind: duty.DutyEvent, Slot: 5, Status: duty.Missed, Reason: duty.ReasonEpochLocked}
 	missed.ID = miss.NewID(&missed, true)
@@ -41,10 +41,10 @@ func readNodeWithAMiss(t *testing.T, incarnation uint64) *nodeState {
 }
 
 func TestOperatorsWithTheSameMissAreDistinct(t *testing.T) {
-	for incarnation, isDistinct := range map[uint64]bool{1: false, 2: true} {
-		err := checkNodesAreDistinct([]*nodeState{readNodeWithAMiss(t, 1), readNodeWithAMiss(t, incarnation)})
+	for processGeneration, isDistinct := range map[uint64]bool{1: false, 2: true} {
+		err := checkNodesAreDistinct([]*nodeState{readNodeWithAMiss(t, 1), readNodeWithAMiss(t, processGeneration)})
 		if (err == nil) != isDistinct {
-			t.Errorf("processes 1 and %d yield the error %v, expected one only for the same process", incarnation, err)
+			t.Errorf("processes 1 and %d yield the error %v, expected one only for the same process", processGeneration, err)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-func TestAttestationThatAReorgHasVoidedIsListed(t *testing.T) {
+func TestAttestationThatAReorgHasAbortedIsListed(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 	for _, node := range nodes {
 		for _, dutyType := range []duty.Type{duty.Proposer, duty.Attester} {

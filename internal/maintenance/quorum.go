@@ -11,8 +11,8 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-// maxAbsenceCount bounds the operators that an obstacle names.
-const maxAbsenceCount = 4
+// maxExcludedOperatorCount bounds the operators that an obstacle names.
+const maxExcludedOperatorCount = 4
 
 // checkOperators returns why a cluster of this node, which is the monitor's last target, can lose its quorum.
 func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
@@ -24,34 +24,35 @@ func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 	if own.Error != "" {
 		return []string{"this node's clusters are unknown: " + own.Error}
 	}
-	var endangered []*inspect.Cluster
+	var withoutQuorum []*inspect.Cluster
 	for index := range quorum.Clusters {
 		cluster := &quorum.Clusters[index]
 		if cluster.Margin < 0 && cluster.State != inspect.ClusterIdle && slices.Contains(cluster.Operators, own.URL) {
-			endangered = append(endangered, cluster)
+			withoutQuorum = append(withoutQuorum, cluster)
 		}
 	}
-	if len(endangered) == 0 {
+	if len(withoutQuorum) == 0 {
 		return nil
 	}
-	example := endangered[0]
+	example := withoutQuorum[0]
 	obstacle := fmt.Sprintf("%d clusters would have no known quorum, such as %q with %d of the %d operators that it needs",
-		len(endangered), example.ID, len(example.Available), quorum.Threshold)
+		len(withoutQuorum), example.ID, len(example.Available), quorum.Threshold)
 	others := slices.DeleteFunc(quorum.Operators, func(operator inspect.Operator) bool {
 		_, isOwn := p.ownURLs.Load(operator.URL)
 		return isOwn
 	})
-	if absences := describeAbsences(others, example); len(absences) > maxAbsenceCount {
-		obstacle += fmt.Sprintf(" (%s, and %d more)", strings.Join(absences[:maxAbsenceCount], ", "),
-			len(absences)-maxAbsenceCount)
-	} else if len(absences) > 0 {
-		obstacle += " (" + strings.Join(absences, ", ") + ")"
+	if exclusions := describeExcludedOperators(others, example); len(exclusions) > maxExcludedOperatorCount {
+		obstacle += fmt.Sprintf(" (%s, and %d more)", strings.Join(exclusions[:maxExcludedOperatorCount], ", "),
+			len(exclusions)-maxExcludedOperatorCount)
+	} else if len(exclusions) > 0 {
+		obstacle += " (" + strings.Join(exclusions, ", ") + ")"
 	}
 	return []string{obstacle}
 }
 
-// describeAbsences says why operators do not count for cluster. One that is down cannot say whether it is a member.
-func describeAbsences(operators []inspect.Operator, cluster *inspect.Cluster) (absences []string) {
+// describeExcludedOperators says why operators do not count for cluster. One that is down cannot say whether it is a
+// member.
+func describeExcludedOperators(operators []inspect.Operator, cluster *inspect.Cluster) (exclusions []string) {
 	var hidden []string // They come last, because most of them are no members.
 	for _, operator := range operators {
 		cause := "is not ready"
@@ -70,9 +71,9 @@ func describeAbsences(operators []inspect.Operator, cluster *inspect.Cluster) (a
 		case slices.Contains(cluster.WithoutSigner, operator.URL):
 			cause = "has no signer"
 		}
-		absences = append(absences, operator.URL+" "+cause)
+		exclusions = append(exclusions, operator.URL+" "+cause)
 	}
-	return append(absences, hidden...)
+	return append(exclusions, hidden...)
 }
 
 // checkReplicas returns why the gateway can lose its quorum without this replica.
@@ -85,15 +86,15 @@ func (p *Planner) checkReplicas(ctx context.Context) (obstacles []string) {
 		return []string{fmt.Sprintf("--gateway has %d replicas, and none has this node's replica ID %s",
 			len(status.Replicas), p.identity)}
 	}
-	var absences []string
+	var exclusions []string
 	votingCount := 0
 	for _, replica := range status.Replicas {
 		switch {
 		case replica.ID == p.identity:
 		case p.announcements.isStoppingFirst(&status, replica.ID):
-			absences = append(absences, replica.URL+" is about to stop")
+			exclusions = append(exclusions, replica.URL+" is about to stop")
 		case replica.State != duty.ReplicaVoting:
-			absences = append(absences, fmt.Sprintf("%s is %s", replica.URL, replica.State))
+			exclusions = append(exclusions, fmt.Sprintf("%s is %s", replica.URL, replica.State))
 		default:
 			votingCount++
 		}
@@ -102,5 +103,5 @@ func (p *Planner) checkReplicas(ctx context.Context) (obstacles []string) {
 		return nil
 	}
 	return []string{fmt.Sprintf("the gateway would have %d of the %d replicas that it needs (%s)",
-		votingCount, replicas.QuorumSize, strings.Join(absences, ", "))}
+		votingCount, replicas.QuorumSize, strings.Join(exclusions, ", "))}
 }

@@ -24,8 +24,8 @@ type Machine struct {
 	replicas [Count]replica
 	// spec is nil until two replicas have agreed on it.
 	spec *duty.ChainSpec
-	// incarnation identifies this process in the IDs of slot events.
-	incarnation uint64
+	// processGeneration identifies this process in the IDs of slot events.
+	processGeneration uint64
 	// firstSlot is the first slot whose window this process can see open. nextSlot is the first that is not published.
 	firstSlot, nextSlot duty.Slot
 	// overdue is the newest slot that has started on this clock or on two replicas, and when a step has first seen that.
@@ -119,7 +119,7 @@ func (r StatusReport) apply(m *Machine) {
 	} else if spec, isAgreed := findAgreement(chains, isSameChain); isAgreed {
 		m.spec = spec
 		m.effects.Chain = spec
-		m.incarnation = uint64(m.now.Wall.UnixNano())
+		m.processGeneration = uint64(m.now.Wall.UnixNano())
 		m.firstSlot = spec.SlotAt(m.now.Latest)
 		m.nextSlot = m.firstSlot
 	}
@@ -222,7 +222,7 @@ func (m *Machine) removeUnusedSlots() {
 }
 
 func (m *Machine) startSlot(slot duty.Slot) {
-	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.incarnation})
+	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.processGeneration})
 	slotEvent := record.Record{Header: header}
 	if m.hasPublishedSlot() {
 		m.endSlot(m.getCurrentSlot())
@@ -262,7 +262,7 @@ func (m *Machine) endSlot(slot duty.Slot) {
 			case !sender.hasReached(slot):
 				known.unknown.add(index)
 			case sender.requestedSlot == slot && !m.isAnnounced(slot): // No other replica has shown the duties.
-			case sender.knowsDuties(epochKey{m.spec.EpochOf(slot), dutyType}):
+			case sender.hasKnownDuties(epochKey{m.spec.EpochOf(slot), dutyType}):
 				known.complete.add(index)
 			}
 		}

@@ -52,8 +52,8 @@ func (r *replica) setStatus(report StatusReport, now *clock.Reading) {
 	}
 	r.statusID = report.ID
 	r.clockGap = 0
-	if theirs := &report.Status.Clock; theirs.Confirmed {
-		r.clockGap = max(theirs.Earliest.Sub(now.Latest), now.Earliest.Sub(theirs.Latest)-report.Duration)
+	if replicaClock := &report.Status.Clock; replicaClock.Confirmed {
+		r.clockGap = max(replicaClock.Earliest.Sub(now.Latest), now.Earliest.Sub(replicaClock.Latest)-report.Duration)
 	}
 	if report.Status.Chain != nil {
 		r.chain = report.Status.Chain
@@ -71,8 +71,8 @@ func (r *replica) hasReached(slot duty.Slot) bool {
 	return r.isReachable() && r.hasSentSlot && r.slot >= slot
 }
 
-// knowsDuties is true for unverified duties too, because those fire through an outage of the upstreams.
-func (r *replica) knowsDuties(key epochKey) bool {
+// hasKnownDuties is true for unverified duties too, because those fire through an outage of the upstreams.
+func (r *replica) hasKnownDuties(key epochKey) bool {
 	notice, found := r.epochs[key]
 	return !found || notice.status == duty.Resolved || notice.reason == duty.ReasonUnverified
 }

@@ -184,9 +184,9 @@ func (b *backup) writeCopy(name string, content io.Reader) error {
 	})
 }
 
-func (b *backup) removeCopiesExcept(keptFiles []vfs.FileInfo) (err error) {
+func (b *backup) removeCopiesExcept(retainedFiles []vfs.FileInfo) (err error) {
 	removed := maps.Clone(b.copiedSizes)
-	for _, file := range keptFiles {
+	for _, file := range retainedFiles {
 		delete(removed, file.Name)
 	}
 	for name := range removed {

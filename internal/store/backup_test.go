@@ -119,7 +119,7 @@ func TestFailedBackupLeavesNoFiles(t *testing.T) {
 }
 
 // The lowest bit of every 13th byte is inverted in turn. A start repairs a manifest or a set from its other file.
-func TestBackupOfACorruptStoreIsKeptAndNamesTheFile(t *testing.T) {
+func TestBackupOfACorruptStoreIsRetainedAndNamesTheFile(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	for slot := range duty.Slot(12) {
 		n.runSlot(slot + 1)

@@ -92,9 +92,9 @@ func (c *catalog) removeSegment(removed *segment) error {
 	return nil
 }
 
-func (c *catalog) forgetSegment(forgotten *segment) {
+func (c *catalog) forgetSegment(removed *segment) {
 	c.runLocked(func() {
-		c.segments = slices.DeleteFunc(c.segments, func(candidate *segment) bool { return candidate == forgotten })
+		c.segments = slices.DeleteFunc(c.segments, func(candidate *segment) bool { return candidate == removed })
 	})
 }
 

@@ -19,11 +19,11 @@ func TestOnlyANewFenceWithoutAnExemptionWaivesAGap(t *testing.T) {
 		return commit
 	}
 	for name, test := range map[string]struct {
-		commit      record.Commit
-		restarts    bool
-		isGapWaived bool
+		commit       record.Commit
+		restarts     bool
+		isGapIgnored bool
 	}{
-		"new fence": {commit: newFence(5, time.Hour, record.LockID{}), restarts: true, isGapWaived: true},
+		"new fence": {commit: newFence(5, time.Hour, record.LockID{}), restarts: true, isGapIgnored: true},
 		"fence with an exemption": {
 			commit: newFence(5, time.Hour, record.LockID{Set: record.SetDigest{1}}), restarts: true,
 		},
@@ -34,18 +34,18 @@ func TestOnlyANewFenceWithoutAnExemptionWaivesAGap(t *testing.T) {
 			n := newMemoryNode(t, 1)
 			require.NoError(t, n.Commit(newFence(1, time.Second, record.LockID{})))
 			n.fireSlots(3, 4)
-			damagedName := fileID{n.active.segment.Number, logFile}.getName()
+			corruptName := fileID{n.active.segment.Number, logFile}.getName()
 			if require.NoError(t, n.Maintain(4)); test.restarts {
 				n.reopenStore()
 			}
 			require.NoError(t, n.Commit(test.commit))
 			for range 2 { // The second start reads the waiver from a checkpoint.
 				snapshot := n.disk.TakeSnapshot(testDataDir)
-				clear(snapshot[damagedName])
+				clear(snapshot[corruptName])
 				n.disk.RestoreSnapshot(testDataDir, snapshot)
 				n.reopenStore()
 				_, err := n.loadEvents(0)
-				requireEqual(t, "gap is waived", !errors.Is(err, record.ErrIncompleteHistory), test.isGapWaived)
+				requireEqual(t, "gap is waived", !errors.Is(err, record.ErrIncompleteHistory), test.isGapIgnored)
 				require.NoError(t, n.Commit(newCommit()))
 			}
 		})

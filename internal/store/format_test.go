@@ -36,16 +36,16 @@ func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) 
 	events = append(events, n.fireRecord(newRecord(3, duty.Attester, sharedRows)),
 		n.fireRecord(newRecord(3, duty.Aggregator, sharedRows)),
 		n.fireRecord(newRecord(3, duty.SyncMessage, syncRows)))
-	unconfirmed, voided := newRecord(4, duty.Proposer, newRows(4, 1)), newRecord(4, duty.Attester, newRows(4, 2))
-	require.NoError(n.t, n.Commit(newCommit(unconfirmed, voided)))
+	unconfirmed, aborted := newRecord(4, duty.Proposer, newRows(4, 1)), newRecord(4, duty.Attester, newRows(4, 2))
+	require.NoError(n.t, n.Commit(newCommit(unconfirmed, aborted)))
 	n.reopenStore()
 	if start := n.loadStart(); start.List.Registry != nil {
 		require.NoError(n.t, n.SaveState(start.State).Err)
 	}
-	voided.Header.Status, voided.Header.Reason, voided.Header.Voided, voided.Header.Late = duty.Missed, duty.ReasonReorg, true, true
+	aborted.Header.Status, aborted.Header.Reason, aborted.Header.Voided, aborted.Header.Late = duty.Missed, duty.ReasonReorg, true, true
 	unresolved, missed := newMissedRecord(5, duty.Proposer, nil), newMissedRecord(5, duty.Attester, newRows(5, 4))
-	require.NoError(n.t, n.Commit(record.Commit{Outcomes: []record.Record{{Header: voided.Header}, unresolved, missed}}))
-	for _, stored := range []record.Record{unconfirmed, voided, unresolved, missed} {
+	require.NoError(n.t, n.Commit(record.Commit{Outcomes: []record.Record{{Header: aborted.Header}, unresolved, missed}}))
+	for _, stored := range []record.Record{unconfirmed, aborted, unresolved, missed} {
 		events = append(events, convertToEvent(stored.Header, stored.Rows))
 	}
 	return events, fences

@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-func TestStalledBranchesAreLoaded(t *testing.T) {
+func TestLaggingBranchesAreLoaded(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 2)
 	n.commitState(state)
 	state.LaggingBranches = []stored.LaggingBranch{{Boundary: 9, Root: duty.Root{7}, Slot: 341}}

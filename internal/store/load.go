@@ -71,7 +71,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 			IsKnown: true, Epoch: m.Lookup.Epoch, SourceEpoch: m.Lookup.SourceEpoch,
 		}
 	}
-	return s.loadSets(ctx, start, s.applyWithdrawal(&m))
+	return s.loadSets(ctx, start, s.applyOrphanedSets(&m))
 }
 
 func (d *dataDirectory) readList(ctx context.Context, id record.ListID) (savedList, error) {

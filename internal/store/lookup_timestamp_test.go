@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestLookupDateIsLoadedOnlyWithItsList(t *testing.T) {
+func TestLookupTimestampIsLoadedOnlyWithItsList(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 2)
 	state.LookupTimestamp = stored.LookupTimestamp{IsKnown: true, Epoch: 5, SourceEpoch: 4}
 	n.commitState(state)

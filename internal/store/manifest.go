@@ -97,10 +97,10 @@ func (w *manifestWriter) findSyncedDigest(set *stored.Set) (digest record.SetDig
 	return digest, false
 }
 
-// writeManifest makes m durable, unless it equals the last manifest. withdrawalLength does not refer to the result.
-func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest, withdrawalLength int64) error {
+// writeManifest makes m durable, unless it equals the last manifest. orphanedSetsLength does not refer to the result.
+func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest, orphanedSetsLength int64) error {
 	sequence := w.syncedSequence + 1
-	m.sequence, m.InvertsParity = sequence, withdrawalLength != 0 && withdrawalLength&1 == int64(sequence&1)
+	m.sequence, m.InvertsParity = sequence, orphanedSetsLength != 0 && orphanedSetsLength&1 == int64(sequence&1)
 	body, err := json.Marshal(m)
 	if err != nil || m.headSlot == w.syncedHeadSlot && bytes.Equal(body, w.syncedBody) {
 		return err

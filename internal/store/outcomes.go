@@ -37,8 +37,8 @@ func (p *pendingOutcomes) adoptRecords(found []record.Record) {
 
 // mergeWith returns the pending outcomes that outcomes does not replace, followed by outcomes.
 func (p *pendingOutcomes) mergeWith(outcomes []record.Record) []record.Record {
-	if kept := removeOutcomes(p.getRecords(), listKeys(outcomes)); len(kept) > 0 {
-		return append(kept, outcomes...)
+	if retained := removeOutcomes(p.getRecords(), listKeys(outcomes)); len(retained) > 0 {
+		return append(retained, outcomes...)
 	}
 	return outcomes
 }
@@ -63,11 +63,11 @@ func listKeys(records []record.Record) []outcomeKey {
 }
 
 // removeOutcomes returns a copy of records without those in keys.
-func removeOutcomes(records []record.Record, keys []outcomeKey) (kept []record.Record) {
+func removeOutcomes(records []record.Record, keys []outcomeKey) (retained []record.Record) {
 	for index := range records {
 		if r := &records[index]; !slices.Contains(keys, outcomeKey{r.Header.ID, r.Header.Status}) {
-			kept = append(kept, *r)
+			retained = append(retained, *r)
 		}
 	}
-	return kept
+	return retained
 }

@@ -60,14 +60,14 @@ func (r *fileReader) resolveBlockError(err error, offset, length int64) error {
 // findGapError returns why frames does not cover a log up to durableLength.
 func (r *fileReader) findGapError(frames []frame.Header, logID uint64, durableLength int64) error {
 	var endOffset int64
-	isDamagedBefore := func(offset int64) bool { return endOffset < offset && !r.isFrameUnwritten(endOffset) }
+	isCorruptBefore := func(offset int64) bool { return endOffset < offset && !r.isFrameUnwritten(endOffset) }
 	for _, header := range frames {
-		if header.FileID != logID || isDamagedBefore(header.Offset) {
+		if header.FileID != logID || isCorruptBefore(header.Offset) {
 			return codec.ErrCorrupt
 		}
 		endOffset = header.GetEndOffset()
 	}
-	if isDamagedBefore(durableLength) {
+	if isCorruptBefore(durableLength) {
 		return codec.ErrCorrupt
 	}
 	return ErrPartialCopy

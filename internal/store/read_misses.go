@@ -47,23 +47,23 @@ func (a *Archive) deriveMisses(slot duty.Slot, records []record.Record) (misses 
 	if !isInGap {
 		return nil, nil
 	}
-	facts := miss.GapSlot{Timing: a.Timing, Slot: slot, Records: records, FirstCoveredSlot: a.FirstSlot}
+	gapSlot := miss.GapSlot{Timing: a.Timing, Slot: slot, Records: records, FirstCoveredSlot: a.FirstSlot}
 	for endpoint := range dutyset.EndpointCount {
-		if facts.Assignments[endpoint], err = a.catalog.loadAssignment(endpoint, slot, gap); err != nil {
+		if gapSlot.Assignments[endpoint], err = a.catalog.loadAssignment(endpoint, slot, gap); err != nil {
 			return nil, err
 		}
 	}
-	if facts.Assignments[dutyset.AttesterEndpoint] != nil {
+	if gapSlot.Assignments[dutyset.AttesterEndpoint] != nil {
 		earlier, err := a.readEarlierAttestations(slot)
 		switch {
 		case errors.Is(err, record.ErrNoRecord) || err != nil && ignoreCorruption(err) == nil:
-			facts.Assignments[dutyset.AttesterEndpoint] = nil // A lost record can hold any validator.
+			gapSlot.Assignments[dutyset.AttesterEndpoint] = nil // A lost record can hold any validator.
 		case err != nil:
 			return nil, err
 		}
-		facts.Records = slices.Concat(earlier, records)
+		gapSlot.Records = slices.Concat(earlier, records)
 	}
-	misses, isComplete := facts.DeriveMisses()
+	misses, isComplete := gapSlot.DeriveMisses()
 	if !isComplete {
 		err = record.ErrNoRecord
 	}
@@ -86,16 +86,16 @@ func (a *Archive) readEarlierAttestations(slot duty.Slot) (attestations []record
 		if !isInGap {
 			continue
 		}
-		facts := miss.GapSlot{Timing: a.Timing, Slot: earlier}
-		facts.Records = slices.DeleteFunc(slices.Clone(attestations), func(r record.Record) bool {
+		gapSlot := miss.GapSlot{Timing: a.Timing, Slot: earlier}
+		gapSlot.Records = slices.DeleteFunc(slices.Clone(attestations), func(r record.Record) bool {
 			return r.Header.Slot > earlier || r.Header.Slot < earlier && r.Header.Status == duty.Missed
 		})
 		assignment, err := a.catalog.loadAssignment(dutyset.AttesterEndpoint, earlier, gap)
 		if err != nil {
 			return nil, err
 		}
-		facts.Assignments[dutyset.AttesterEndpoint] = assignment
-		misses, _ := facts.DeriveMisses()
+		gapSlot.Assignments[dutyset.AttesterEndpoint] = assignment
+		misses, _ := gapSlot.DeriveMisses()
 		attestations = append(attestations, record.SelectType(misses, duty.Attester)...)
 	}
 	return attestations, nil

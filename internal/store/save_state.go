@@ -36,8 +36,8 @@ type stateSaver struct {
 
 	// hasUnsyncedEntries is true if a file was written after the last sync of the directory.
 	hasUnsyncedEntries bool
-	// keptFiles is the argument of the last successful removeUnusedFiles.
-	keptFiles []string
+	// retainedFiles is the argument of the last successful removeUnusedFiles.
+	retainedFiles []string
 }
 
 func newStateSaver(manifestSequence uint64) stateSaver {
@@ -65,8 +65,8 @@ func (s *Store) SaveState(state stored.State) (result stored.SaveResult) {
 
 func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err error) {
 	saver := &s.saver
-	err = s.saveWithdrawal(state.Sets)
-	if saver.keptFiles == nil { // A crash loop can end each process inside this call, so its files are deleted first.
+	err = s.saveOrphanedSets(state.Sets)
+	if saver.retainedFiles == nil { // A crash loop can end each process inside this call, so its files are deleted first.
 		err = errors.Join(err, s.removeUnusedFiles(state.Sets))
 	}
 	err = errors.Join(err, s.saveList(state))
@@ -170,16 +170,16 @@ func (s *Store) writeSetFile(name string, content []byte) error {
 // refers to.
 func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 	saver := &s.saver
-	kept := []string{getListName(saver.list.id), getListName(saver.previousListID)}
+	retained := []string{getListName(saver.list.id), getListName(saver.previousListID)}
 	for _, digest := range s.listLockableSets(sets) {
-		kept = append(kept, getSetCopyName(digest))
+		retained = append(retained, getSetCopyName(digest))
 	}
 	for _, set := range saver.manifest.syncedSets {
-		kept = append(kept, getSetName(record.SetDigest(set.Digest)))
+		retained = append(retained, getSetName(record.SetDigest(set.Digest)))
 	}
 	s.catalog.runLocked(func() {
 		for _, file := range s.shared.committedFiles {
-			kept = append(kept, file.getName())
+			retained = append(retained, file.getName())
 		}
 		tables := frame.Contents{
 			KeyTables: slices.Concat(
@@ -192,7 +192,7 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 			tables.IncludeContents(segment.Contents)
 		}
 		for _, id := range tables.KeyTables {
-			kept = append(kept, getKeyTableName(id))
+			retained = append(retained, getKeyTableName(id))
 		}
 	})
 	var setNames []string
@@ -200,27 +200,27 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 		setNames = append(setNames, getSetName(saver.setDigests[set.Duties]))
 	}
 	maps.DeleteFunc(saver.setDigests, func(set *dutyset.Set, digest record.SetDigest) bool {
-		isLockedOnly := slices.Contains(kept, getSetName(digest)) && !slices.Contains(setNames, getSetName(digest))
+		isLockedOnly := slices.Contains(retained, getSetName(digest)) && !slices.Contains(setNames, getSetName(digest))
 		return !isLockedOnly && !slices.ContainsFunc(sets, func(s stored.Set) bool { return s.Duties == set })
 	})
-	kept = append(kept, setNames...)
-	slices.Sort(kept)
-	if slices.Equal(kept, saver.keptFiles) {
+	retained = append(retained, setNames...)
+	slices.Sort(retained)
+	if slices.Equal(retained, saver.retainedFiles) {
 		return nil
 	}
 	entries, err := s.directory.listFiles()
 	var size int64
 	for _, entry := range entries {
-		switch _, isKept := slices.BinarySearch(kept, entry.Name); {
+		switch _, isRetained := slices.BinarySearch(retained, entry.Name); {
 		case !isStateFile(entry.Name):
-		case isKept:
+		case isRetained:
 			size += entry.Size
 		default:
 			err = errors.Join(err, s.directory.removeFile(entry.Name))
 		}
 	}
 	if err == nil {
-		saver.keptFiles = kept
+		saver.retainedFiles = retained
 		s.stateSize.Store(size)
 	}
 	return err

@@ -62,7 +62,7 @@ func refuseAllWrites(operation memfs.Operation, _ string) error {
 	return nil
 }
 
-func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
+func TestSetThatAFailedSaveOrphansIsLoadedAsOrphaned(t *testing.T) {
 	for name, test := range map[string]struct {
 		// roots holds the root in use in epoch 1 at each save. Zero stands for a suspended one.
 		roots      []byte
@@ -99,7 +99,7 @@ func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
 	}
 }
 
-func TestWithdrawalThatCannotBeClearedMatchesNoLaterManifest(t *testing.T) {
+func TestOrphanedSetsFileThatCannotBeClearedMatchesNoLaterManifest(t *testing.T) {
 	for saveCount := 1; saveCount <= 4; saveCount++ {
 		n, state := newMemoryNode(t, 1), newState(t, 4)
 		n.commitState(state)
@@ -124,7 +124,7 @@ func TestWithdrawalThatCannotBeClearedMatchesNoLaterManifest(t *testing.T) {
 	}
 }
 
-func TestSetThatAFailedSaveWithdrawsStaysOutOfUseAfterAReboot(t *testing.T) {
+func TestSetThatAFailedSaveOrphansStaysOutOfUseAfterAReboot(t *testing.T) {
 	knownbug.ExpectFailure(t, "reorg-unsaved-at-a-stop", "the orphan's set is loaded as in use")
 	n, state := newMemoryNode(t, 1), newState(t, 4)
 	n.commitState(state)

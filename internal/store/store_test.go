@@ -122,15 +122,15 @@ func TestRebindKeepsTheHistory(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 4)
 	n.commitState(state)
 	earlier := n.fireSlots(1, 3)
-	rebind, kept := newFenceCommit(5), newRecord(5, duty.Proposer, newRows(5, 1))
-	rebind.Chain, rebind.Rebinds, rebind.Records = record.ChainID{GenesisUnixSeconds: 5}, true, []record.Record{kept}
+	rebind, retained := newFenceCommit(5), newRecord(5, duty.Proposer, newRows(5, 1))
+	rebind.Chain, rebind.Rebinds, rebind.Records = record.ChainID{GenesisUnixSeconds: 5}, true, []record.Record{retained}
 	n.failOperation(memfs.Sync, syscall.EIO)
 	requireErrorText(t, n.Commit(rebind), "input/output error")
 	n.disk.SetHook(nil)
 	require.NoError(t, n.Commit(rebind))
 	for range 2 {
 		n.reopenStore()
-		n.requireCompleteHistory(append(earlier, convertToEvent(kept.Header, kept.Rows)))
+		n.requireCompleteHistory(append(earlier, convertToEvent(retained.Header, retained.Rows)))
 		start := n.loadStart()
 		requireEqual(t, "start", []any{start.Chain, start.Spec == nil, start.ListOrigin, len(start.Sets)},
 			[]any{rebind.Chain, true, stored.ListUnknown, 0})
@@ -184,7 +184,7 @@ func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
 	}
 }
 
-func TestFencesOutliveTheirSegmentUntilTheyBarNothing(t *testing.T) {
+func TestFencesSurviveTheirSegmentUntilTheyBlockNothing(t *testing.T) {
 	n, commit := newMemoryNode(t, 1), newFenceCommit(40, 3, 9)
 	commit.Fences[0].PublicKeys = []duty.PublicKey{{1}, {2}}
 	require.NoError(t, n.Commit(commit))

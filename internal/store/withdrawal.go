@@ -20,8 +20,8 @@ func (m *manifest) getParity() int64 {
 	return int64(m.sequence & 1)
 }
 
-// saveWithdrawal precedes the save of sets. It writes nothing while the manifest's roots stay in use.
-func (s *Store) saveWithdrawal(sets []stored.Set) error {
+// saveOrphanedSets precedes the save of sets. It writes nothing while the manifest's roots stay in use.
+func (s *Store) saveOrphanedSets(sets []stored.Set) error {
 	var length int64
 	synced := slices.DeleteFunc(slices.Clone(s.saver.manifest.syncedSets), func(set manifestSet) bool {
 		return set.IsOrphaned
@@ -43,8 +43,8 @@ func (s *Store) saveWithdrawal(sets []stored.Set) error {
 	return nil
 }
 
-// applyWithdrawal returns the sets of m, with the withdrawn ones as orphaned.
-func (s *Store) applyWithdrawal(m *manifest) []manifestSet {
+// applyOrphanedSets returns the sets of m, with the withdrawn ones as orphaned.
+func (s *Store) applyOrphanedSets(m *manifest) []manifestSet {
 	s.saver.manifest.syncedParity = m.getParity()
 	if s.withdrawalLength, _ = s.withdrawal.readLength(); s.withdrawalLength&1 != m.getParity() {
 		return m.Sets

@@ -15,7 +15,7 @@
 - **Result:** 2 of the 160 runs remain. In one, before Fulu, every probe since the freeze had reached the frozen backend, which is the input of a sole frozen upstream. The other, after Fulu, is not traced. With a healthy second upstream and a reorg, 27 of 48 runs fired an orphan before the last rule, and none does now.
 - **Failed attempts:** At first a root that was leased as provisional also needed 20 responses, and got one per lease. In seed 7300183 an empty epoch's root became final after 7 slots. It now needs them only after a contradiction, and is then probed in rounds until it has them. With one response per header, that had taken up to three slots (`drawn/root_of_an_empty_epoch_without_events`).
 - **Cost:** A reorg that no event announces needs one more round of four requests, and five rounds within an epoch of a contradiction. A balancer on two heads gets up to four times the one-index requests.
-- **Test:** In `internal/core/testdata/contradictions.txt`, the scripts from `rival_that_a_header_shows_as_an_old_head_suspends_nothing` to `root_of_a_frozen_backend_is_not_paired_with_a_header_of_a_new_branch`, `orphan_of_a_frozen_backend_does_not_win_with_a_header_that_no_event_has_named` and `later_header_before_the_boundary_suspends_a_provisional_root`.
+- **Test:** In `internal/core/testdata/contradictions.txt`, the scripts from `candidate_root_that_a_header_shows_as_an_old_head_blocks_nothing` to `root_of_a_frozen_backend_is_not_paired_with_a_header_of_a_new_branch`, `orphan_of_a_frozen_backend_does_not_win_with_a_header_that_no_event_has_reported` and `later_header_before_the_boundary_blocks_a_provisional_root`.
 
 ## What remains (`lagging-backend-names-a-first-root`)
 

@@ -5,7 +5,7 @@
 - **Cause:** A head before a boundary was its provisional root, however late the upstream had imported it.
 - **Fix:** A view *catches up* for one lease after it has imported a block over 3 s after its slot, and for 3 s after it returns with an old head. Its provisional roots then win no vote, and suspend an unsupported provisional root.
 - **Failed attempts:** Events that had waited during a pause counted as late imports (seed 7300153). Without a probe every 3 s, the end of a catch-up was seen too late (7300345). An upstream that was frozen far behind won while the others had no vote (9100308).
-- **Regression:** A model tester showed that a view that had lagged when it went down suspended known duties in any later outage. It now opposes only a root whose head it has passed (`upstream_that_lagged_when_it_went_down_suspends_nothing_in_an_outage`).
+- **Regression:** A model tester showed that a view that had lagged when it went down suspended known duties in any later outage. It now opposes only a root whose head it has passed (`upstream_that_lagged_when_it_went_down_blocks_nothing_in_an_outage`).
 - **Second regression:** Such a view at first had no vote, so a frozen one won alone, and a wrong proposal fired. It votes now, and its win suspends the root (`frozen_upstream_does_not_outvote_those_that_import_a_late_block`).
 - **Second fix:** The same tester showed that status 503 or a hang did not count as an outage. A lease plus 3 s without a head does now (`old_head_after_any_outage_is_no_root_for_three_seconds`).
 - **Limit:** An upstream that stays at an old head for longer than that looks like empty slots, and that head's duties fire.

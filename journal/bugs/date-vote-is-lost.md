@@ -10,4 +10,4 @@
 - **Wrong guess:** That random plans would show it. None of 200 with a kill or a reboot in the wait failed before the fix: the reboot also needs a reorg of a locked epoch, and the plans have no reload of the upstreams.
 - **Cost:** Only while a `Date` is over 1 s ahead: such a reload, step or kill postpones the waiting fence by two slots plus 3 s, and the lock is up to 3 s later. After a quick restart on a provisional clock, the lock can be 1 s later. The clock record has one more field.
 - **Limit:** The next boot has its own vote. If no `Date` reaches it and its clock is still slow, it repeats, as any such start does.
-- **Test:** `reload_or_step_during_the_vote_on_a_lead_postpones_the_fence` in `internal/core/testdata/clock.txt`; in `internal/actor`, `TestRebootDuringTheVoteOnALeadFindsNoLock`, `TestRestartBeforeThePostponementIsDurableMovesTheFence` and `TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence`.
+- **Test:** `reload_or_step_during_the_vote_on_a_lead_postpones_the_fence` in `internal/core/testdata/clock.txt`; in `internal/actor`, `TestRebootDuringTheVoteOnALeadFindsNoLock`, `TestRestartBeforeThePostponementIsDurableMovesTheFence` and `TestRestartDuringTheVoteOfAnAdditionReactivatesNoOtherFence`.

@@ -5,4 +5,4 @@
 - **Cause:** Its stall was confirmed by a timeout of 3.5 s, although the probe had failed.
 - **Fix:** A failed probe confirms a stall of 1 s. A rate limit does not.
 - **Cost:** None.
-- **Test:** `failed_probe_confirms_a_stall` in `internal/core/testdata/stalls.txt`.
+- **Test:** `failed_probe_confirms_a_lag` in `internal/core/testdata/lag.txt`.

@@ -5,4 +5,4 @@
 - **Cause:** The cursor had left the epoch and dropped the lock, so the fence seemed to last until the epoch's end, which the estimate had not reached.
 - **Fix:** The status omits a fence that ends before the cursor's epoch.
 - **Cost:** None.
-- **Test:** `TestLiftedFenceIsNotReportedAtTheEndOfItsEpoch` in `internal/actor`.
+- **Test:** `TestOverriddenFenceIsNotReportedAtTheEndOfItsEpoch` in `internal/actor`.

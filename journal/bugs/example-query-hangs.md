@@ -6,4 +6,4 @@
 - **Fix:** `runQuery` repeats a query after 3 s, and doubles that timeout each time.
 - **Failed attempt:** A fixed timeout that returned `duty.ErrUnavailable`. `FollowCommittees` then began the epoch again, and a model tester's 1.5 Mbit/s link got 2 of 64 slots.
 - **Cost:** A query that needs over 3 s takes up to three times as long.
-- **Test:** `TestFollowCommitteesOutlastsAQueryThatHangs`, `TestFollowCommitteesAdvancesOnASlowLink` and `TestWaitOutlastsAQueryThatHangs` in `examples/host`.
+- **Test:** `TestFollowCommitteesSurvivesAQueryThatHangs`, `TestFollowCommitteesAdvancesOnASlowLink` and `TestWaitSurvivesAQueryThatHangs` in `examples/host`.

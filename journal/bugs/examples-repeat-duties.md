@@ -6,4 +6,4 @@
 - **Fix:** `host.StartLog` records an ID durably before its duty starts. The operator uses it, and the patterns' callbacks are told to.
 - **Rejected:** Skipping events that fired before the host started: it needs no file, but rests on comparing clocks, and loses the duties of every restart.
 - **Cost:** Two syncs before each event's duties. A crash between the record and the duty loses the duty.
-- **Test:** `TestRestartInsideASlotRepeatsNoDuty` in `examples/operator`, and `TestStartLogAdmitsEachEventOnceBeforeItsDeadline`.
+- **Test:** `TestRestartInsideASlotRepeatsNoDuty` in `examples/operator`, and `TestStartLogAcceptsEachEventOnceBeforeItsDeadline`.

@@ -8,4 +8,4 @@
 - **Regressions:** Three restarts behind were taken for such a reorg, and lost duties: one during a slow reconnect (seed 9100177), and two of a model tester, whose stream stayed open while probes hung or got 503. Each counts as a possible restart now. One that meets no probe and closes no stream cannot be recognized (`restart-between-probes`). The last block's rule also suspends the right root if a node restarts on an orphaned last block (`restart-on-an-orphaned-last-block`). That has the same input, and stays.
 - **Cost:** The duties meanwhile are lost, also in empty slots if a balancer moves all requests, but not the stream, to a backend that is before the boundary.
 - **Open:** After a downtime, or without an open stream, an older head gives the same responses in both situations. A suspension there would stop the duties at each restart of a host whose beacon node comes back behind. Only a request for the root's own header could separate some of them. The first plan has open but lossy streams, and its remaining failures were not traced.
-- **Test:** `final_root_does_not_fire_after_a_silent_return_to_before_the_boundary` and `stored_final_root_does_not_fire_beside_another_last_block` in `internal/core/testdata/impaired_voters.txt`. `TestKnownBugsOfTheVote` and `TestLimits` have the open part.
+- **Test:** `final_root_does_not_fire_after_a_silent_return_to_before_the_boundary` and `stored_final_root_does_not_fire_beside_another_last_block` in `internal/core/testdata/degraded_voters.txt`. `TestKnownBugsOfTheVote` and `TestLimits` have the open part.

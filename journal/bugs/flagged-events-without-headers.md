@@ -5,4 +5,4 @@
 - **Cause:** The 20 answers that end the flag were requested one after another.
 - **Fix:** While the vote waits for them, they are requested five at a time. The rounds end one lease after the change of the root, so that a split balancer is not polled at that rate for good.
 - **Cost:** Five requests at once after such a reorg. The first version sent 15, which tripped a model tester's limit of 12 and lost duties.
-- **Test:** `flag_of_an_upstream_without_headers_is_probed_in_rounds` in `internal/core/testdata/impaired_voters.txt`.
+- **Test:** `flag_of_an_upstream_without_headers_is_probed_in_rounds` in `internal/core/testdata/degraded_voters.txt`.

@@ -12,4 +12,4 @@
 | Both | 0 of 40 | 15.1 s, 16.95 s |
 
 - **Cost:** About one more request per process in that start, from earlier hedges.
-- **Test:** `TestFirstHeaderCancelsItsDuplicatesAlthoughItsNeedRemains`, `TestHedgeFollowsTheEndOfAnOverload`. The fleet's test is unchanged.
+- **Test:** `TestFirstHeaderCancelsItsDuplicatesAlthoughItsTaskRemains`, `TestHedgeFollowsTheEndOfAnOverload`. The fleet's test is unchanged.

@@ -9,4 +9,4 @@
 - **Regression:** A model tester stopped a forked first upstream after one early head, and its fork kept firing. An early head now counts only until the next slot's end, and on an open stream.
 - **Cost:** A majority on a fork that then failed [kept that fork firing](stopped-majority-keeps-its-fork.md). If it hangs or its streams close, its votes now only suspend the root, and the duties of the outage are lost.
 - **Open:** The first of two upstreams fails beside a forked second. That is the input of a forked first that is stopped for repair, and neither has a majority. After 8 slots, a reload or a restart, the same holds for a majority: the remaining upstream is the only one, and is believed.
-- **Test:** `outvoted_fork_does_not_win_a_short_outage_of_the_majority` and `lagging_header_confirms_the_root_that_a_reorg_has_kept` in `internal/core/testdata/impaired_voters.txt`. `TestPlans/slow_clock_rejects_all_heads_but_those_of_a_fork`. `TestKnownBugsOfTheVote` has the open part.
+- **Test:** `outvoted_fork_does_not_win_a_short_outage_of_the_majority` and `lagging_header_confirms_the_root_that_a_reorg_has_kept` in `internal/core/testdata/degraded_voters.txt`. `TestPlans/slow_clock_rejects_all_heads_but_those_of_a_fork`. `TestKnownBugsOfTheVote` has the open part.

@@ -6,4 +6,4 @@
 - **Fix:** They retry at the next event, and a waiter gets the error of `Run`.
 - **Rejected:** Retrying on a timer: a stopped library returns the same error, so the pattern would never end.
 - **Cost:** None.
-- **Test:** `TestPatternsOutlastUnavailableQueries` and `TestWaitEndsWithRun` in `examples/host`.
+- **Test:** `TestPatternsSurviveUnavailableQueries` and `TestWaitEndsWithRun` in `examples/host`.

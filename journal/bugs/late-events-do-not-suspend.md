@@ -6,4 +6,4 @@
 - **Fix:** A final root that has never had a lease suspends a root in use that has no supporter. After two server errors of the header in a row, the next attempt uses the sync status.
 - **Failed attempts:** On paper, counting every unleased view for its own root lets an outvoted fork suspend the duties in an outage of all upstreams. Keeping the sync status for five minutes, as after a 404, lets one restart of a proxy degrade all probes.
 - **Cost:** Old events of a fork stop the duties while no probe is answered.
-- **Test:** `final_root_of_late_events_suspends_a_root_that_nothing_confirms` in `internal/core/testdata/contradictions.txt`, `TestSyncStatusStandsInForAHeaderThatKeepsFailing`.
+- **Test:** `final_root_of_late_events_blocks_a_root_that_nothing_confirms` in `internal/core/testdata/contradictions.txt`, `TestSyncStatusStandsInForAHeaderThatKeepsFailing`.

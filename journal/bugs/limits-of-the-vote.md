@@ -20,7 +20,7 @@ Believing an older head once all responses have named it for a lease, as for oth
 behind stays there for longer than a lease, and its duties would fire as verified.
 
 An orphaned proposal after a restart across a reorg was no such limit. A probe's first answer now suspends the stored root
-(`probe_after_a_restart_suspends_a_stored_root_until_the_second_probe`).
+(`probe_after_a_restart_blocks_a_stored_root_until_the_second_probe`).
 
 ## Long seeds that were traced and not fixed
 

@@ -5,4 +5,4 @@
 - **Cause:** Its unconfirmed root won the assumed tie, although a confirmed one would not have.
 - **Fix:** Beside a validated supporter that keeps up, a flagged view's rival only contests the root.
 - **Cost:** None.
-- **Test:** `rival_of_a_flagged_upstream_does_not_suspend_a_healthy_upstreams_root` in `internal/core/testdata/undecidable.txt`.
+- **Test:** `candidate_root_of_a_flagged_upstream_does_not_block_a_healthy_upstreams_root` in `internal/core/testdata/undecidable.txt`.

@@ -5,4 +5,4 @@
 - **Cause:** [The fix for rootless responses](rootless-response-overtakes-first.md). A fallback answered the lookup of the added validators first, and every omission then counted as unproven, also those that the first upstream had confirmed before.
 - **Fix:** Such a lookup casts doubt only if it omits a further validator. Earlier omissions keep their date.
 - **Cost:** None.
-- **Test:** `TestOvertakingLookupCastsDoubtOnlyOnNewOmissions`.
+- **Test:** `TestOvertakingLookupLeavesOnlyNewOmissionsUnconfirmed`.

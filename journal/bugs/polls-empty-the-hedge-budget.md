@@ -5,4 +5,4 @@
 - **Cause:** At a median of 150 ms and a p99 of 3 s, the polls of a view that has missed a block spend tokens faster than successes add them.
 - **Fix:** A poll, and a need's second or later hedge, leave one token.
 - **Cost:** A budget that is nearly empty pays for one hedge fewer.
-- **Test:** `TestOneTokenRemainsForTheFirstHedgeOfAnotherNeed`.
+- **Test:** `TestOneTokenRemainsForTheFirstHedgeOfAnotherTask`.

@@ -5,4 +5,4 @@
 - **Cause:** It skipped each record of reason `reorg` as a duty that no longer exists. An attestation exists on every branch, and its saved record bars the new one.
 - **Fix:** Such a record counts as a miss.
 - **Cost:** None.
-- **Test:** `TestAttestationThatAReorgHasVoidedIsListed` in `internal/inspect`.
+- **Test:** `TestAttestationThatAReorgHasAbortedIsListed` in `internal/inspect`.

@@ -8,4 +8,4 @@
 - **Tried:** Only the age of the sync in flight. In the tester's run, the attestations' sync began under 100 ms before the deadline, behind the proposal's.
 - **Rejected:** Comparing the last sync with the windows. One slow sync would leave a node with few duties unready until its next commit.
 - **Cost:** Readiness returns up to a slot later after a stall.
-- **Test:** `TestNodeIsNotReadyInTheSlotAfterASlowSyncVoidsARecord` in `internal/actor`.
+- **Test:** `TestNodeIsNotReadyInTheSlotAfterASlowSyncAbortsARecord` in `internal/actor`.

@@ -5,4 +5,4 @@
 - **Cause:** The dispute lasted until the winners had a head after the slot of the wrong clock.
 - **Fix:** The recorded slots move back with the clock's.
 - **Cost:** None.
-- **Test:** `dispute_that_begins_during_a_rejected_clock_step_ends_with_the_next_block` in `internal/core/testdata/recovery.txt`.
+- **Test:** `conflict_with_that_begins_during_a_rejected_clock_step_ends_with_the_next_block` in `internal/core/testdata/recovery.txt`.

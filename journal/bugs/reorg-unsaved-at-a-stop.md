@@ -8,5 +8,5 @@
 - **Rejected:** Deleting the orphan's files, which would outlast a reboot. A lock can name them, also one whose commit is in flight.
 - **Wrong guess:** That a failing or stalled sync shows it too. The unsynced manifest is readable in the same boot.
 - **Cost:** Two changes of a file's length per reorg or suspension. After a restore of an older backup, that file can withdraw sets of the wrong manifest, which are then used only once an upstream has confirmed their root.
-- **Open:** A reboot before the save, a kill before it begins, or an earlier save that hangs, leaves no trace of the reorg. `TestSetThatAFailedSaveWithdrawsStaysOutOfUseAfterAReboot` is expected to fail. Left to try: delete the orphaned sets that no lock can name, and write the runtime file outside the save's queue.
-- **Test:** `TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned` in `internal/store`.
+- **Open:** A reboot before the save, a kill before it begins, or an earlier save that hangs, leaves no trace of the reorg. `TestSetThatAFailedSaveOrphansStaysOutOfUseAfterAReboot` is expected to fail. Left to try: delete the orphaned sets that no lock can name, and write the runtime file outside the save's queue.
+- **Test:** `TestSetThatAFailedSaveOrphansIsLoadedAsOrphaned` in `internal/store`.

@@ -5,4 +5,4 @@
 - **Cause:** A tie went to the earliest upstream that was not stalled, although the third showed that the first one's root was no orphan.
 - **Fix:** A root loses a tie only if all of its voters are stalled.
 - **Cost:** If the first freezes on an orphan and another keeps extending that orphan, the two win against two canonical ones for 8 slots.
-- **Test:** `TestPlans/first_of_four_restarts_behind_beside_a_fork_of_two`. The first half of `tie_between_stalled_upstreams_goes_to_the_first` had required the old result.
+- **Test:** `TestPlans/first_of_four_restarts_behind_beside_a_fork_of_two`. The first half of `tie_between_lagging_upstreams_goes_to_the_first` had required the old result.

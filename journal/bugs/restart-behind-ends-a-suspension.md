@@ -6,4 +6,4 @@
 - **Fix:** If final rivals have been named before and after a new block, the root stays withdrawn until evidence confirms one. A single final rival can come from a probe that straddles the restart, and still ends.
 - **Failed attempt:** Requiring the same rival twice missed the seed, whose two backends named two other roots in turn.
 - **Cost:** Duties are lost until that upstream has passed the boundary again.
-- **Test:** `restart_behind_does_not_end_the_suspension_by_a_lasting_rival` in `internal/core/testdata/impaired_voters.txt`.
+- **Test:** `restart_behind_does_not_end_the_evidence_conflict_by_a_persistent_candidate_root` in `internal/core/testdata/degraded_voters.txt`.

@@ -7,4 +7,4 @@
 - **Rejected:** A date in the list's file would rewrite all keys in each epoch.
 - **Limit:** As in a running process, the absence counts for three more epochs.
 - **Cost:** A manifest write per lookup while a key is unknown to the chain.
-- **Test:** The scripts from `restart_in_an_outage_keeps_the_date_of_an_absence` on in `internal/core/testdata/lookup.txt`, and `TestLookupDateIsLoadedOnlyWithItsList`.
+- **Test:** The scripts from `restart_in_an_outage_keeps_the_timestamp_of_an_outage` on in `internal/core/testdata/lookup.txt`, and `TestLookupTimestampIsLoadedOnlyWithItsList`.

@@ -5,4 +5,4 @@
 - **Cause:** A root that the stream has left is ignored for a lease, because endpoints lag behind it. That assumed that the stream would announce a return.
 - **Fix:** Once the stream has closed, a header or response with such a root is a rival. It suspends the root in use, and is believed after the lease as before.
 - **Cost:** If the stream closes while the endpoints lag, duties wait until they have caught up.
-- **Test:** `return_to_a_withdrawn_root_after_the_stream_has_closed_suspends_the_root_in_use` in `internal/core/testdata/contradictions.txt`.
+- **Test:** `return_to_an_orphaned_root_after_the_stream_has_closed_blocks_the_root_in_use` in `internal/core/testdata/contradictions.txt`.

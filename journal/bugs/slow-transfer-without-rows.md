@@ -18,5 +18,5 @@
   requests starve at 128 kbit/s even before the undo. Untried: treat the link as slow only once two connections are.
 - **Open then:** `slow-transfer-without-counters`. A host's HTTP/2 connection counts other requests too, which could keep a hung one alive for ever. A tunnel on the same host
   acknowledges what it only buffers. The counters are read on Linux only.
-- **Test:** `TestSlowUploadOutlastsTheRequestTimeout` and `TestSlowUploadDoesNotHoldUpAFastConnection` in `test/slowlink`;
+- **Test:** `TestSlowUploadMayExceedTheRequestTimeout` and `TestSlowUploadDoesNotHoldUpAFastConnection` in `test/slowlink`;
   `TestHungRequestHasNoParts` in `internal/beaconhttp`.

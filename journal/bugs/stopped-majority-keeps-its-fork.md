@@ -9,4 +9,4 @@
 - **Open:** A stopped majority behind a proxy that keeps its streams open has that input (`stopped-majority-keeps-its-fork`).
 - **Not built:** Undoing the other fix, which lets one forked upstream win instead of two. Suspending only if the remaining upstream has never held the root: a majority that builds on a branch which the healthy one has left is as possible.
 - **Cost:** In both situations the duties are lost from the end of the majority's leases until one of it returns, or for 8 slots after its last block (`absent-majority-suspends-a-split`). That includes one stopped upstream of three, if the first is on the other branch, as that tester showed. It stays: with a healthy first upstream and a forked second, the same input made the fork's answers verified. No rule can fire the canonical duties in both. `outvoted_fork_does_not_win_a_short_outage_of_the_majority` expected those firings beside a hung majority. That case is now the expected failure.
-- **Test:** `fork_of_a_stopped_majority_does_not_fire` in `internal/core/testdata/impaired_voters.txt`. The two scripts after it bound the cost.
+- **Test:** `fork_of_a_stopped_majority_does_not_fire` in `internal/core/testdata/degraded_voters.txt`. The two scripts after it bound the cost.

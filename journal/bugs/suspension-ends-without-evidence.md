@@ -6,4 +6,4 @@
 - **Fix:** A root that has lost to a final root stays suspended beside heads before the boundary. The next boundary's root inherits that when the vote ends, unless it has a supporter. Only an election that was already undecidable is affected, so a restart behind on the same branch is not.
 - **Rejected:** Keeping every suspension until the root has a supporter. A probe that straddles an ordinary restart behind suspends the root briefly, and that must end.
 - **Cost:** If the suspended root was right, its duties are lost until an upstream has passed the boundary. 9500110 now loses the slots that it fired wrongly.
-- **Test:** `restart_behind_does_not_end_the_suspension_by_a_final_root` and `suspension_by_a_final_root_passes_to_the_next_epochs_root` in `internal/core/testdata/undecidable.txt`.
+- **Test:** `restart_behind_does_not_end_the_evidence_conflict_by_a_final_root` and `evidence_conflict_by_a_final_root_passes_to_the_next_epochs_root` in `internal/core/testdata/undecidable.txt`.

@@ -5,4 +5,4 @@
 - **Cause:** Every start without a spec treated the conflict as a configuration error.
 - **Fix:** Only the start of a new, initialized store does. Any other waits, and `/readyz` names the conflict.
 - **Cost:** None.
-- **Test:** `upstreams_of_another_chain_are_awaited_after_a_wipe` in `internal/core/testdata/identity.txt`.
+- **Test:** `upstreams_of_another_chain_are_pending_after_a_wipe` in `internal/core/testdata/identity.txt`.

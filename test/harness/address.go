@@ -36,12 +36,12 @@ func reserveAddress(t testing.TB, isUDPServer bool) string {
 			udpSocket.Close()
 			continue
 		}
-		var held, released io.Closer = udpSocket, tcpSocket
+		var reserved, released io.Closer = udpSocket, tcpSocket
 		if isUDPServer {
-			held, released = released, held
+			reserved, released = released, reserved
 		}
 		released.Close()
-		t.Cleanup(func() { held.Close() })
+		t.Cleanup(func() { reserved.Close() })
 		return address
 	}
 	t.Fatalf("%d random ports from %d to %d are in use", maxPortAttempts, firstPort, firstPort+portCount-1)

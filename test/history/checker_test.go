@@ -178,14 +178,14 @@ func (c *checker) checkCompleteness(s *stream) {
 			isFalseMiss := status == "missed" && id != "" && len(c.DutySets) == 1
 			c.expect(!isFalseMiss, "P2/fired_and_missed", "%s: %v fired as %s", s.Name, key, id)
 			if s.IsPrompt && status != "fired" {
-				c.expect(c.isLossExcused(key), "P5/lost", "%s: %v is %q", s.Name, key, status)
+				c.expect(c.isLossExempt(key), "P5/lost", "%s: %v is %q", s.Name, key, status)
 			}
 		}
 	}
 }
 
-// isLossExcused reports whether the duty fell into an outage, unless two replicas fired it for a running gateway.
-func (c *checker) isLossExcused(key dutyKey) bool {
+// isLossExempt reports whether the duty fell into an outage, unless two replicas fired it for a running gateway.
+func (c *checker) isLossExempt(key dutyKey) bool {
 	window := c.getWindow(key)
 	if !slices.ContainsFunc(c.Outages, window.overlaps) {
 		return false

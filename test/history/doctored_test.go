@@ -26,7 +26,7 @@ func TestCheckerRejectsDoctoredRecords(t *testing.T) {
 	shiftReceipt := func(index int, shift time.Duration) func(*record, *stream) {
 		return func(_ *record, s *stream) { s.Events[index].ReceivedAt = s.Events[index].ReceivedAt.Add(shift) }
 	}
-	for rule, doctor := range map[string]func(r *record, signer *stream){
+	for rule, corrupt := range map[string]func(r *record, signer *stream){
 		"P1/slot_order":           deleteEvent(slotIndex),
 		"P1/duty_outside_slot":    insertRepeat(len(events)),
 		"P1/early_slot":           shiftReceipt(slotIndex, -2*time.Second),
@@ -46,12 +46,12 @@ func TestCheckerRejectsDoctoredRecords(t *testing.T) {
 		"P5/lost":                 func(_ *record, s *stream) { s.Events[dutyIndex].Status = "expired" },
 		"API/filter":              func(_ *record, s *stream) { s.IsFiltered = true },
 	} {
-		doctored, signer := *original, *original.Streams[0]
+		corrupted, signer := *original, *original.Streams[0]
 		signer.Events = slices.Clone(events)
-		doctored.Streams = append([]*stream{&signer}, original.Streams[1:]...)
-		doctored.Queries = slices.Clone(original.Queries)
-		doctor(&doctored, &signer)
-		if count := len(checkRecord(&doctored)[rule]); count <= len(baseline[rule]) {
+		corrupted.Streams = append([]*stream{&signer}, original.Streams[1:]...)
+		corrupted.Queries = slices.Clone(original.Queries)
+		corrupt(&corrupted, &signer)
+		if count := len(checkRecord(&corrupted)[rule]); count <= len(baseline[rule]) {
 			t.Errorf("rule %s has %d violations, expected more than before the change", rule, count)
 		}
 	}

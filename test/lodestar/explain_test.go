@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// The validators below absentCount are listed, and have no signer.
-	absentCount      = 12
+	// The validators below offlineCount are listed, and have no signer.
+	offlineCount     = 12
 	explainForkEpoch = 1
 	// explainEndSlot follows the inclusion window of epoch 0.
 	explainEndSlot = 2*slotsPerEpoch + 4
@@ -56,7 +56,7 @@ func (p *blockDelayProxy) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	}
 }
 
-func TestExplainNamesAnOrphanedBlockAndAnAbsentSigner(t *testing.T) {
+func TestExplainNamesAnOrphanedBlockAndAnOfflineSigner(t *testing.T) {
 	t.Parallel()
 	ctx, startCtx, cancel := newRunContexts(t, explainEndSlot)
 	apiURL := &url.URL{Scheme: "http", Host: harness.FindFreeAddress(t)}
@@ -68,7 +68,7 @@ func TestExplainNamesAnOrphanedBlockAndAnAbsentSigner(t *testing.T) {
 	proxy.delayedSlot.Store(-1)
 	// The node's own process is the validator client, and reaches the node only through dutyd.
 	node := startBeaconNode(t, cancel, explainForkEpoch, "--server", harness.ServeHandler(t, proxy),
-		"--startValidators", fmt.Sprintf("%d..%d", absentCount, validatorCount-1))
+		"--startValidators", fmt.Sprintf("%d..%d", offlineCount, validatorCount-1))
 	proxy.node.Store(&node)
 	var list strings.Builder
 	for index := range validatorCount {
@@ -90,7 +90,7 @@ func TestExplainNamesAnOrphanedBlockAndAnAbsentSigner(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(output), &explanation))
 		for _, outcome := range explanation.Duties {
 			checkOutcome(t, slot, outcome, roots, orphanSlot)
-			signer := [...]string{"absent", "present"}[min(*outcome.Validator/absentCount, 1)]
+			signer := [...]string{"absent", "present"}[min(*outcome.Validator/offlineCount, 1)]
 			fork := [...]string{"Fulu", "Gloas"}[slot/slotsPerEpoch]
 			counts[fmt.Sprint(fork, " ", signer, " ", outcome.Type, " ", outcome.Delivery.Status, " ", outcome.Chain.Status)]++
 		}
@@ -120,7 +120,7 @@ func selectOrphanSlot(ctx context.Context, t *testing.T, node beaconNode, firstS
 	for _, object := range node.fetchDuties(ctx, t, 0, []string{"0"})["proposer"] {
 		slot, _ := strconv.Atoi(object["slot"].(string))
 		index, _ := strconv.Atoi(object["validator_index"].(string))
-		hasSigner[slot] = index >= absentCount
+		hasSigner[slot] = index >= offlineCount
 	}
 	for slot := firstSlot + 4; slot < slotsPerEpoch-1; slot++ {
 		if hasSigner[slot-1] && hasSigner[slot] && hasSigner[slot+1] {
@@ -134,7 +134,7 @@ func selectOrphanSlot(ctx context.Context, t *testing.T, node beaconNode, firstS
 // checkOutcome compares an outcome with the canonical roots, and with what an absent signer cannot have done.
 func checkOutcome(t *testing.T, slot int, outcome duty.Outcome, roots map[int]string, orphanSlot int) {
 	t.Helper()
-	isAbsent, chain := *outcome.Validator < absentCount, outcome.Chain
+	isOffline, chain := *outcome.Validator < offlineCount, outcome.Chain
 	expected := []duty.Status{duty.Included, duty.Orphaned, duty.NeverSeen, duty.NotIncluded, duty.Pending}
 	switch {
 	case outcome.Type == duty.Aggregator, outcome.Type == duty.SyncContribution:
@@ -143,12 +143,12 @@ func checkOutcome(t *testing.T, slot int, outcome duty.Outcome, roots map[int]st
 		expected = []duty.Status{duty.Orphaned}
 	case outcome.Type == duty.Proposer && roots[slot] != "":
 		expected = []duty.Status{duty.Included}
-	case outcome.Type == duty.Proposer && isAbsent:
+	case outcome.Type == duty.Proposer && isOffline:
 		expected = []duty.Status{duty.NeverSeen, duty.NotIncluded} // The latter follows a late block on a slow host.
 		if outcome.Firing.Status == duty.Fired && outcome.Delivery.Status != duty.NotDelivered {
 			t.Errorf("slot %d: an absent signer's proposal has delivery %v", slot, outcome.Delivery)
 		}
-	case isAbsent:
+	case isOffline:
 		expected = []duty.Status{duty.NeverSeen, duty.NotIncluded, duty.Pending}
 	}
 	isCanonical := roots[int(chain.Block.Slot)] == chain.Block.Root.String()
@@ -156,7 +156,7 @@ func checkOutcome(t *testing.T, slot int, outcome duty.Outcome, roots map[int]st
 		t.Errorf("slot %d: the %s duty of validator %d has %+v, expected one of %v",
 			slot, outcome.Type, *outcome.Validator, chain, expected)
 	}
-	if isAbsent && outcome.Delivery.Status == duty.InTime {
+	if isOffline && outcome.Delivery.Status == duty.InTime {
 		t.Errorf("slot %d: the %s duty of absent validator %d was delivered", slot, outcome.Type, *outcome.Validator)
 	}
 }

@@ -20,8 +20,8 @@ import (
 const (
 	maxDrift = 500 * time.Millisecond
 
-	// From deathSlot on, each duty needs all three remaining operators.
-	deathSlot = 16
+	// From failureSlot on, each duty needs all three remaining operators.
+	failureSlot = 16
 	// Operator 1 has replicas. One is down across the start of epoch 1, and another from lastReplicaLossSlot on.
 	replicaLossSlot, replicaReturnSlot, lastReplicaLossSlot = 28, 36, 70
 	// A signer restarts before the quorum of this slot's block, and another after that of the next constant's.
@@ -61,7 +61,7 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 		firstSlot = node.getCurrentSlot() + 3
 	}
 
-	node.waitForSlot(ctx, t, deathSlot)
+	node.waitForSlot(ctx, t, failureSlot)
 	operators[3].powerOff()
 
 	// The replica is killed half a slot later, when its proposal is due.

@@ -22,13 +22,13 @@ import (
 
 func TestStockClientLosesNoDutyWhileABeaconNodeIsKilled(t *testing.T) {
 	t.Parallel()
-	t.Run("without the gate, before Gloas", func(t *testing.T) { runStockClient(t, 24) })
-	t.Run("with the gate, in Gloas", func(t *testing.T) { runStockClient(t, 44, "--beacon-api-gate") })
+	t.Run("without the gate, before Gloas", func(t *testing.T) { runUnmodifiedClient(t, 24) })
+	t.Run("with the gate, in Gloas", func(t *testing.T) { runUnmodifiedClient(t, 44, "--beacon-api-gate") })
 }
 
-// runStockClient runs Lodestar's validator client on dutyd alone, for an epoch of Fulu and one of Gloas. Its token is
-// limited to its cluster.
-func runStockClient(t *testing.T, killSlot int, daemonArguments ...string) {
+// runUnmodifiedClient runs Lodestar's validator client on dutyd alone, for an epoch of Fulu and one of Gloas. Its token
+// is limited to its cluster.
+func runUnmodifiedClient(t *testing.T, killSlot int, daemonArguments ...string) {
 	t.Parallel()
 	const forkEpoch, endSlot = 1, 2 * slotsPerEpoch
 	ctx, startCtx, cancel := newRunContexts(t, endSlot)

@@ -33,7 +33,7 @@ func listGatewayMutants() []mutant {
 			replacement{log, "Sequence: uint32(dutyType) + 1", "Sequence: uint32(dutyType)/2 + 1"}),
 		newMutant("only new votes count", "P5/not_delivered",
 			replacement{machine, "counted.hasReport(added)",
-				"counted.hasReport(added) || added.isVote() && added.FiredAt.UnixNano() < int64(m.incarnation)"}),
+				"counted.hasReport(added) || added.isVote() && added.FiredAt.UnixNano() < int64(m.processGeneration)"}),
 		newMutant("a duty needs the third replica", "P5/not_delivered",
 			replacement{tally, hasTwoFirings, hasTwoFirings + " && earlier.Index+added.Index > 1"}),
 		newMutant("the deadline ignores the drift", "P2/fired_after_deadline",

@@ -18,7 +18,7 @@ func listRestartMutants() []restartMutant {
 	const fenceTimes = "internal/core/firing/fence_times.go"
 	const standby, takeoverTest = "internal/core/firing/standby.go", "TestInterruptedTakeoverAtAnEpochStartGivesNoRightToAttest"
 	const epochHasBegun = "!f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch))"
-	const dueTest = "TestLockDoesNotLiftTheFenceOfDutiesThatWereDue"
+	const dueTest = "TestLockDoesNotOverrideTheFenceOfDutiesThatWereDue"
 	const standbyTest = "TestAttestationOfAStandbyIsNotRepeatedAfterAReorg"
 	ignoreEpochStart := replacement{locks, epochHasBegun, "true"}
 	return []restartMutant{
@@ -49,7 +49,7 @@ func listRestartMutants() []restartMutant {
 		{"ended fence keeps its date", "TestCorrectionOfASlowClockMovesAnEndedFence", []replacement{
 			{fenceTimes, "fence.Clock.ClockID != clockID", "fence.Clock.ClockID != clockID && fence.LastEpoch >= f.getEpoch()"},
 		}},
-		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
+		{"lock overrides a stored fence", "TestLockDoesNotOverrideAStoredFence", []replacement{
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
 		}},
 		{"any later commit confirms the lock", "TestLockIsNotConfirmedOutsideItsEpoch", []replacement{
@@ -74,13 +74,13 @@ func listRestartMutants() []restartMutant {
 				"!f.getIdealTime(dutyType, slot).Before(fence.DueBefore)",
 			},
 		}},
-		{"unconfirmed lock lifts the fence", "TestUnconfirmedLockDoesNotLiftTheFence", []replacement{
+		{"unconfirmed lock overrides the fence", "TestUnconfirmedLockDoesNotOverrideTheFence", []replacement{
 			{locks, "loaded.IsConfirmed && loaded.Epoch", "loaded.Epoch"},
 		}},
 		{"unconfirmed lock does not bind", "TestUnconfirmedLockBinds", []replacement{
 			{locks, "l.commit = f.commits.getNextCommit()", "continue"},
 		}},
-		{"lock lifts the fence of earlier duties", dueTest, []replacement{
+		{"lock overrides the fence of earlier duties", dueTest, []replacement{
 			{
 				fences, "	slot := f.spec.SlotAt(fence.DueBefore)",
 				"if f.isExempt(fence) { return time.Time{} }\nslot := f.spec.SlotAt(fence.DueBefore)",
@@ -103,7 +103,7 @@ func listRestartMutants() []restartMutant {
 			[]replacement{{standby, "f.getTakeoverRemainder(fence, refreshedAt) > 0", "false"}},
 		},
 		{"lock does not wait for the takeover", takeoverTest, []replacement{{locks, "f.getTakeoverDelay() <= 0", "true"}}},
-		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{
+		{"fence keeps the timestamp of a slow clock", "TestFenceIsTimestampedAgainByACorrectedClock", []replacement{
 			{fenceTimes, "fence.Clock.ClockID != clockID", "false"},
 		}},
 		{"removal is stored in the background", "TestRemovalIsRecordedBeforeTheReloadReturns", []replacement{

@@ -80,7 +80,7 @@ func (f *fixture) serveLookups(t *testing.T, usesHTTP2 bool, handle http.Handler
 	return config
 }
 
-func TestSlowUploadOutlastsTheRequestTimeout(t *testing.T) { checkFirstUploadSurvives(t, false) }
+func TestSlowUploadMayExceedTheRequestTimeout(t *testing.T) { checkFirstUploadSurvives(t, false) }
 
 func checkFirstUploadSurvives(t *testing.T, usesHTTP2 bool) {
 	f := newFixture(t)
@@ -151,7 +151,7 @@ func TestSlowUploadIsNotRepeated(t *testing.T) {
 }
 
 // An HTTP/2 connection's counters include other requests.
-func TestSlowUploadOverHTTP2OutlastsTheRequestTimeout(t *testing.T) {
+func TestSlowUploadOverHTTP2MayExceedTheRequestTimeout(t *testing.T) {
 	checkFirstUploadSurvives(t, true)
 }
 

@@ -228,7 +228,7 @@ func TestUpgradeFromFormat2InsideAnEpochKeepsEachRecordAndSetsNoFence(t *testing
 				n.stopSignal = syscall.SIGTERM
 				for range 2 { // The first start imports the outcomes file, and the second has only the log.
 					requireAttestations(t, n.runDaemon(*currentPath), "")
-					requireKeptRecords(t, records, n.runCommand(*currentPath, "records"))
+					requireRetainedRecords(t, records, n.runCommand(*currentPath, "records"))
 				}
 				refused := harness.StartProcess(t, n.newRunCommand(path))
 				refused.WaitForOutput("the store needs a newer dutyd: its format version is 3")
@@ -238,9 +238,9 @@ func TestUpgradeFromFormat2InsideAnEpochKeepsEachRecordAndSetsNoFence(t *testing
 	}
 }
 
-// requireKeptRecords checks that later has each line of earlier. A record that a kill has left without an outcome can
-// gain a reason.
-func requireKeptRecords(t *testing.T, earlier, later string) {
+// requireRetainedRecords checks that later has each line of earlier. A record that a kill has left without an outcome
+// can gain a reason.
+func requireRetainedRecords(t *testing.T, earlier, later string) {
 	t.Helper()
 	if !strings.Contains(earlier, `"status":"fired"`) {
 		t.Fatalf("the release has stored no firing:\n%.2000s", earlier)

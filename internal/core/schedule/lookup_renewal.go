@@ -54,7 +54,7 @@ func (s *Schedule) RefetchFromOutvoted(now clock.Instant, votesFor, outvoted quo
 
 func (s *Schedule) startRenewal(now clock.Instant) {
 	if v := &s.validators; v.renewal.base == nil {
-		v.renewal.base, v.replacedAt, v.isLookupRestarted = v.registry.ForgetLookups(), now, false
+		v.renewal.base, v.replacedAt, v.isLookupRestarted = v.registry.ClearLookups(), now, false
 	}
 }
 

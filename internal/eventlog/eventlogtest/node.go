@@ -78,19 +78,19 @@ type Node struct {
 	// DiskFull stops PublishDuty from storing records.
 	DiskFull bool
 
-	archive     *Archive
-	incarnation uint64
-	sequence    uint32
-	reading     atomic.Pointer[clock.Reading]
+	archive           *Archive
+	processGeneration uint64
+	sequence          uint32
+	reading           atomic.Pointer[clock.Reading]
 }
 
 // NewNode returns a node on mainnet's time parameters that has published nothing.
-func NewNode(incarnation uint64, archive *Archive) *Node {
+func NewNode(processGeneration uint64, archive *Archive) *Node {
 	node := &Node{
 		Spec: duty.ChainSpec{
 			GenesisTime: time.Unix(1606824023, 0).UTC(), SlotDuration: 12 * time.Second, SlotsPerEpoch: 32,
 		},
-		archive: archive, incarnation: incarnation,
+		archive: archive, processGeneration: processGeneration,
 	}
 	node.Log = eventlog.New(func() clock.Reading { return *node.reading.Load() })
 	node.Log.Start(&node.Spec, archive)
@@ -110,7 +110,7 @@ func (n *Node) SetClock(offset time.Duration, confirmed bool) {
 func (n *Node) PublishSlot(slot duty.Slot) {
 	n.HeadSlot, n.sequence = slot, 0
 	n.SetClock(0, true)
-	header := duty.Event{ID: duty.EventID{Slot: slot, Incarnation: n.incarnation}, Kind: duty.SlotEvent, Slot: slot}
+	header := duty.Event{ID: duty.EventID{Slot: slot, Incarnation: n.processGeneration}, Kind: duty.SlotEvent, Slot: slot}
 	n.Log.Publish(append([]record.Record{{Header: header}}, n.archive.getRecords(slot)...))
 }
 
@@ -119,7 +119,7 @@ func (n *Node) PublishDuty(dutyType duty.Type, rows *record.Rows) duty.EventID {
 	n.sequence++
 	slot, reading := n.HeadSlot, n.reading.Load()
 	header := duty.Event{
-		ID:   duty.EventID{Slot: slot, Incarnation: n.incarnation, Sequence: n.sequence},
+		ID:   duty.EventID{Slot: slot, Incarnation: n.processGeneration, Sequence: n.sequence},
 		Kind: duty.DutyEvent, Type: dutyType, Status: duty.Missed, Reason: duty.ReasonUnresolved,
 		Slot: slot, Epoch: n.Spec.EpochOf(slot), SlotStart: n.Spec.SlotStart(slot), SlotEnd: n.Spec.SlotStart(slot + 1),
 		DueAt: reading.Wall, ClockEarliest: reading.Earliest, ClockLatest: reading.Latest,

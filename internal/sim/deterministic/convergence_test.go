@@ -110,10 +110,10 @@ func newConvergenceScenarios(t *testing.T, seed uint64) (reference, scenario *pl
 	reference = newFaultFreeReference(scenario)
 	lastFault := newUpstreamFault(beacontest.FaultCutOff, 0)
 	lastFault.Slot = endSlot + getConvergenceSlotCount(scenario)
-	survivor := random.IntN(2 * scenario.Upstreams.Count)
+	healthyIndex := random.IntN(2 * scenario.Upstreams.Count)
 	for upstream := range scenario.Upstreams.Count {
 		addServerBehaviors(random, reference, scenario, upstream, endSlot)
-		if survivor < scenario.Upstreams.Count && upstream != survivor {
+		if healthyIndex < scenario.Upstreams.Count && upstream != healthyIndex {
 			addFaults(reference, upstream, lastFault)
 			addFaults(scenario, upstream, lastFault)
 		}

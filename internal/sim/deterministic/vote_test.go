@@ -55,8 +55,8 @@ func newUpstreamFault(mode beacontest.FaultKind, delay time.Duration) plan.Fault
 	return plan.FaultConfig{Kind: plan.FaultUpstream, Parameters: plan.Parameters{Mode: mode, Delay: delay}}
 }
 
-// keepUpstreams returns a copy of scenario, which must have no fault of an upstream, with only the given upstreams.
-func keepUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *plan.Scenario {
+// retainUpstreams returns a copy of scenario, which must have no fault of an upstream, with only the given upstreams.
+func retainUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *plan.Scenario {
 	reference := *scenario
 	reference.Faults, reference.Upstreams.Nodes = slices.Clone(scenario.Faults), nodes
 	reference.Upstreams.Count, reference.Upstreams.PerOperator = len(nodes), len(nodes)
@@ -140,7 +140,7 @@ func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
 	checkVoteProperty(t, map[uint64]string{6: "fork-beside-empty-slots"},
 		func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
 			scenario, faults := newVoteScenario(t, seed, 2)
-			reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[0])
+			reference = retainUpstreams(scenario, scenario.Upstreams.Nodes[0])
 			addFaults(scenario, 1, faults...)
 			return reference, scenario
 		})
@@ -156,7 +156,7 @@ func TestOneHealthyUpstreamIsEnough(t *testing.T) {
 			scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
 			scenario.FirstSlot = max(scenario.FirstSlot, 32)
 			healthy := random.IntN(scenario.Upstreams.Count)
-			reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
+			reference = retainUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
 			addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
 			faults := []plan.FaultConfig{
 				newUpstreamFault(beacontest.FaultCutOff, 0), newUpstreamFault(beacontest.FaultHang, 0),
@@ -178,7 +178,7 @@ func TestHealthyMajorityOverridesAnyMinority(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scenario, faults := newVoteScenario(t, seed, 3+random.IntN(2))
 		faulty := random.IntN(scenario.Upstreams.Count)
-		reference = keepUpstreams(scenario, slices.Delete(slices.Clone(scenario.Upstreams.Nodes), faulty, faulty+1)...)
+		reference = retainUpstreams(scenario, slices.Delete(slices.Clone(scenario.Upstreams.Nodes), faulty, faulty+1)...)
 		addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
 		addFaults(scenario, faulty, faults...)
 		return reference, scenario

@@ -24,7 +24,7 @@ func (s Stack) ListIDs() (ids []uint64) {
 
 // PlanUpdate returns the tables to keep and the names of a table to put after them, so that the stack has all of
 // names. added is empty if no table is needed.
-func (s Stack) PlanUpdate(names Names) (kept Stack, added Names) {
+func (s Stack) PlanUpdate(names Names) (retained Stack, added Names) {
 	if len(s) == 0 {
 		return nil, names
 	}

@@ -75,9 +75,9 @@ func (f *FileSystem) LosePower() {
 		slices.Sort(names)
 		remaining := Snapshot{}
 		for _, name := range slices.Compact(names) {
-			if kept := [...]*inode{d.entries[name], d.durableEntries[name]}[f.random.IntN(2)]; kept != nil {
-				kept.writeBackPartially(f.random)
-				remaining[name] = kept.durableContent
+			if retained := [...]*inode{d.entries[name], d.durableEntries[name]}[f.random.IntN(2)]; retained != nil {
+				retained.writeBackPartially(f.random)
+				remaining[name] = retained.durableContent
 			}
 		}
 		d.replaceFiles(remaining)
