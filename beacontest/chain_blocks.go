@@ -86,8 +86,8 @@ func (c *Chain) hasBlock(owner *branch, slot duty.Slot) bool {
 		return !isEmpty
 	}
 	for _, period := range c.config.Periods {
-		if !owner.isMinority && period.StartSlot <= slot && slot < period.EndSlot &&
-			(period.BlockInterval == 0 || uint64(slot-period.StartSlot+1)%period.BlockInterval != 0) {
+		isInPeriod := !owner.isMinority && period.StartSlot <= slot && slot < period.EndSlot
+		if isInPeriod && (period.BlockInterval == 0 || uint64(slot-period.StartSlot+1)%period.BlockInterval != 0) {
 			return false
 		}
 	}

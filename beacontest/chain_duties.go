@@ -36,9 +36,11 @@ func (c *Chain) IsEnabled(dutyType duty.Type, epoch duty.Epoch) bool {
 
 // GetDependentEpoch returns the epoch d for which R(d) determines the duties of dutyType in epoch.
 func (c *Chain) GetDependentEpoch(dutyType duty.Type, epoch duty.Epoch) duty.Epoch {
-	if epoch == 0 || dutyType == duty.Proposer && epoch <= c.config.FuluEpoch ||
-		dutyType == duty.PayloadAttester && epoch == c.config.GloasEpoch ||
-		dutyDomains[dutyType] == domainSync && epoch == c.config.AltairEpoch {
+	isProposerUpToFulu := dutyType == duty.Proposer && epoch <= c.config.FuluEpoch
+	isFirstPTCEpoch := dutyType == duty.PayloadAttester && epoch == c.config.GloasEpoch
+	isFirstSyncEpoch := dutyDomains[dutyType] == domainSync && epoch == c.config.AltairEpoch
+	isFirstEpoch := epoch == 0 || isFirstPTCEpoch || isFirstSyncEpoch
+	if isFirstEpoch || isProposerUpToFulu {
 		return epoch
 	}
 	return epoch - 1
@@ -183,7 +185,8 @@ func (d Duties) GetCommittee(index duty.ValidatorIndex) (duty.Definition, bool) 
 	}
 	slotsPerEpoch := d.chain.config.SlotsPerEpoch
 	slotIndex, rank := position%slotsPerEpoch, position/slotsPerEpoch
-	if definition.Slot = d.chain.GetFirstSlot(d.epoch) + duty.Slot(slotIndex); d.domain == domainAttester {
+	definition.Slot = d.chain.GetFirstSlot(d.epoch) + duty.Slot(slotIndex)
+	if d.domain == domainAttester {
 		slotMemberCount := (d.positionCount - slotIndex + slotsPerEpoch - 1) / slotsPerEpoch
 		committeeCount := d.getCommitteeCount()
 		definition.CommitteesAtSlot, definition.CommitteeIndex, definition.ValidatorCommitteeIndex = committeeCount, rank%committeeCount, rank/committeeCount

@@ -119,7 +119,8 @@ func encodeBits(bits []bool) string {
 func (c *Chain) listVotes(block Block, slot duty.Slot, committees ...[]duty.ValidatorIndex) (votes []bool) {
 	for _, member := range slices.Concat(committees...) {
 		votes = append(votes, !slices.ContainsFunc(c.config.LostVotes, func(lost LostVote) bool {
-			return lost.Validator == member && lost.Slot == slot && (!lost.IsOrphaned || block.branch != c.canonical[0])
+			isSameVote := lost.Validator == member && lost.Slot == slot
+			return isSameVote && (!lost.IsOrphaned || block.branch != c.canonical[0])
 		}))
 	}
 	return votes

@@ -94,7 +94,8 @@ func (n *Node) getSecond(at time.Duration) *RequestCount {
 }
 
 func (c *RequestCount) addRequest(endpoint Endpoint, rowCount uint64, rejection error) {
-	if c.Requests[endpoint]++; rejection != nil {
+	c.Requests[endpoint]++
+	if rejection != nil {
 		c.RejectedCount++
 	} else {
 		c.RowCount += rowCount

@@ -150,7 +150,8 @@ func (n *Node) scheduleRequest(endpoint Endpoint, rowCount uint64, at time.Durat
 		latency += fault.Delay
 	}
 	a.responseDelay = time.Duration(n.random.Float64() * float64(latency))
-	if a.rejection = n.applyRateLimit(v, at); a.rejection == nil {
+	a.rejection = n.applyRateLimit(v, at)
+	if a.rejection == nil {
 		a.ticket, a.rejection = n.queue.addRequest(endpoint, rowCount, at)
 	}
 	a.evaluationTime = max(at, a.ticket.end) + latency - a.responseDelay

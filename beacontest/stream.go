@@ -65,7 +65,8 @@ func (s *stream) waitForNextView(ctx context.Context) error {
 // connect returns nil once the node has accepted the subscription.
 func (s *stream) connect(ctx context.Context) (err error) {
 	at := s.clock.Now()
-	if s.view, s.timeline = s.node.getView(EndpointEvents, streamBackend, at); ctx.Err() != nil {
+	s.view, s.timeline = s.node.getView(EndpointEvents, streamBackend, at)
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	for err = s.node.acceptSubscription(s.view, at); err == nil; err = s.waitForNextView(ctx) {

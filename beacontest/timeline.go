@@ -91,9 +91,12 @@ func (t *timeline) computeView(endpoint Endpoint, backend int, at time.Duration)
 		if at < fault.Start || at >= fault.End {
 			continue
 		}
-		v.isUniform = v.isUniform && fault.Endpoint == "" && fault.Backend == 0 && fault.Kind != FaultOldBranch
-		if (fault.Endpoint == "" || fault.Endpoint.includes(endpoint)) && (fault.Backend == 0 || fault.Backend == backend) &&
-			(fault.Kind != FaultOldBranch || endpoint != EndpointEvents) {
+		affectsAllRequests := fault.Endpoint == "" && fault.Backend == 0 && fault.Kind != FaultOldBranch
+		v.isUniform = v.isUniform && affectsAllRequests
+		matchesEndpoint := fault.Endpoint == "" || fault.Endpoint.includes(endpoint)
+		matchesBackend := fault.Backend == 0 || fault.Backend == backend
+		isOldBranchStream := fault.Kind == FaultOldBranch && endpoint == EndpointEvents
+		if matchesEndpoint && matchesBackend && !isOldBranchStream {
 			v.faults = append(v.faults, fault)
 			if fault.chain != nil && (v.chain == t.chain || fault.Kind == FaultOtherChain) {
 				v.chain = fault.chain

@@ -25,10 +25,12 @@ func checkRoot(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot, root dut
 }
 
 func isSameDefinition(a, b duty.Definition) bool {
-	return a.PublicKey == b.PublicKey && a.ValidatorIndex == b.ValidatorIndex && a.Slot == b.Slot &&
-		a.CommitteeIndex == b.CommitteeIndex &&
-		a.CommitteeLength == b.CommitteeLength && a.CommitteesAtSlot == b.CommitteesAtSlot &&
-		a.ValidatorCommitteeIndex == b.ValidatorCommitteeIndex && slices.Equal(a.SyncCommitteeIndices, b.SyncCommitteeIndices)
+	isSameDuty := a.PublicKey == b.PublicKey && a.ValidatorIndex == b.ValidatorIndex && a.Slot == b.Slot
+	isSameCommittee := a.CommitteeIndex == b.CommitteeIndex && a.CommitteeLength == b.CommitteeLength &&
+		a.CommitteesAtSlot == b.CommitteesAtSlot
+	isSamePosition := a.ValidatorCommitteeIndex == b.ValidatorCommitteeIndex &&
+		slices.Equal(a.SyncCommitteeIndices, b.SyncCommitteeIndices)
+	return isSameDuty && isSameCommittee && isSamePosition
 }
 
 // checkDefinitions requires definitions to be exactly those of validators.

@@ -91,13 +91,16 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.handovers.releaseSemaphore = make(chan struct{}, 1)
 	var err error
-	if s.upstreams, err = newUpstreamPool(config); err != nil {
+	s.upstreams, err = newUpstreamPool(config)
+	if err != nil {
 		return nil, err
 	}
-	if s.timeSources, err = timesource.Parse(config.TimeSources); err != nil {
+	s.timeSources, err = timesource.Parse(config.TimeSources)
+	if err != nil {
 		return nil, fmt.Errorf("time-sources: %w", err)
 	}
-	if s.faults, err = fault.Load(config.FaultFile); err != nil {
+	s.faults, err = fault.Load(config.FaultFile)
+	if err != nil {
 		return nil, fmt.Errorf("fault-file: %w", err)
 	}
 	network, err := identity.ParseNetwork(config.Network)
@@ -106,7 +109,8 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.clock = host.New(s.faults)
 	s.beaconClients = beaconapi.NewClientTable()
-	if s.actor, err = actor.New(s.newActorConfig(network)); err != nil {
+	s.actor, err = actor.New(s.newActorConfig(network))
+	if err != nil {
 		return nil, err
 	}
 	s.log, s.config.Validators = s.actor.GetLog(), nil

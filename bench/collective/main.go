@@ -70,7 +70,8 @@ func runShard(arguments []string) (err error) {
 	for len(shards.Operators) < scenario.Topology.MachineCount {
 		shards.Operators = append(shards.Operators, local[0])
 	}
-	if options.Plan, err = expandPlan(scenario, *isReplicated); err != nil {
+	options.Plan, err = expandPlan(scenario, *isReplicated)
+	if err != nil {
 		return err
 	}
 	options.Sharding.Local, options.Sharding.LaunchTime = local[0], time.Unix(*startTime, 0)

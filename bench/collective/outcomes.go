@@ -105,7 +105,8 @@ func (o *outcomes) countLosses(dutyType duty.Type, slot duty.Slot) {
 				o.lostCounts[slot]++
 			}
 		}
-		if o.dutyCount++; performedCount < quorumSize {
+		o.dutyCount++
+		if performedCount < quorumSize {
 			o.noQuorumCounts[slot]++
 		}
 	}

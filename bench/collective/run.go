@@ -46,14 +46,17 @@ func readRun(directory string) (*recordedRun, error) {
 	}
 	r := &recordedRun{}
 	isReplicated := slices.ContainsFunc(files, func(file history.File) bool { return file.Manifest.IsGateway })
-	if r.nodes, err = expandPlan(scenario, isReplicated); err != nil {
+	r.nodes, err = expandPlan(scenario, isReplicated)
+	if err != nil {
 		return nil, err
 	}
-	if r.chain, err = beacontest.NewChain(r.nodes.NewChainConfig(files[0].Manifest.GenesisTime)); err != nil {
+	r.chain, err = beacontest.NewChain(r.nodes.NewChainConfig(files[0].Manifest.GenesisTime))
+	if err != nil {
 		return nil, err
 	}
 	r.nodeEvents = make([][]history.Event, len(r.nodes.Operators))
-	if r.servers, r.signerEvents = r.nodes, r.nodeEvents; isReplicated {
+	r.servers, r.signerEvents = r.nodes, r.nodeEvents
+	if isReplicated {
 		r.servers, r.signerEvents = r.nodes.Gateways, make([][]history.Event, len(r.nodes.Gateways.Operators))
 	}
 	for _, file := range files {

@@ -38,15 +38,18 @@ func (s *clientSession) bindCommand(command *cobra.Command, run func(*cobra.Comm
 	addJSONFlag(command.Flags(), &s.isJSON)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		s.output = command.OutOrStdout()
-		if s.options.HTTPClient, err = newHTTPClient(caFile); err != nil {
+		s.options.HTTPClient, err = newHTTPClient(caFile)
+		if err != nil {
 			return err
 		}
 		s.options.HTTPClient.Timeout = requestTimeout
 		s.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		if s.options.AuthToken, err = settings.ReadToken(tokenFile); err != nil {
+		s.options.AuthToken, err = settings.ReadToken(tokenFile)
+		if err != nil {
 			return fmt.Errorf("--auth-token-file: %w", err)
 		}
-		if s.Client, err = client.New(url, s.options); err != nil {
+		s.Client, err = client.New(url, s.options)
+		if err != nil {
 			return fmt.Errorf("--url: %w", err)
 		}
 		return addRequestErrorHint(run(command, arguments), url)

@@ -134,7 +134,8 @@ func newTargets(urls, tokenFiles []string, caFile string) (targets []inspect.Tar
 		if err != nil {
 			return nil, fmt.Errorf("token of URL %d: %w", index+1, err)
 		}
-		if target.Client, err = client.New(url, client.Options{AuthToken: token, HTTPClient: httpClient}); err != nil {
+		target.Client, err = client.New(url, client.Options{AuthToken: token, HTTPClient: httpClient})
+		if err != nil {
 			return nil, fmt.Errorf("URL %d: %w", index+1, err)
 		}
 		targets = append(targets, target)

@@ -70,13 +70,16 @@ func newRunCommand() *cobra.Command {
 func (f *runFlags) runScenario(command *cobra.Command, source string) (err error) {
 	options := &f.options
 	options.Progress = command.OutOrStdout()
-	if options.SimulatorPath, err = os.Executable(); err != nil {
+	options.SimulatorPath, err = os.Executable()
+	if err != nil {
 		return err
 	}
-	if options.Sharding, err = f.parseSharding(); err != nil {
+	options.Sharding, err = f.parseSharding()
+	if err != nil {
 		return err
 	}
-	if options.Plan, err = f.loadPlan(source, command.Flags().Changed("seed")); err != nil {
+	options.Plan, err = f.loadPlan(source, command.Flags().Changed("seed"))
+	if err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)

@@ -236,13 +236,15 @@ func (m *standbyModel) normalizeState(s *standbyState) {
 		h := &s.hosts[index]
 		switch isRunning := s.isRunning && int(s.lastHost) == index; {
 		case h.store.blocksEpoch || h.store.firstUnfencedSlot == m.slotCount:
-			if *h = (host{store: blockedHostStore}); isRunning {
+			*h = (host{store: blockedHostStore})
+			if isRunning {
 				s.takeoverRemainder = 0
 			}
 		case !h.hasMarker:
 			*h = host{store: h.store}
 		case !isRunning && s.tick-h.stoppedAt >= takeoverTicks:
-			if h.isInterrupted = false; h.stoppedAt < 0 {
+			h.isInterrupted = false
+			if h.stoppedAt < 0 {
 				h.stoppedAt = min(h.stoppedAt, standbyFirstTick)
 			}
 		}
@@ -330,7 +332,8 @@ func fetchSet(s standbyState, root int8) standbyState {
 
 func stopHost(s standbyState) standbyState {
 	h := &s.hosts[s.lastHost]
-	if h.stoppedAt, h.isInterrupted = s.tick, s.takeoverRemainder > 0; h.isInterrupted {
+	h.stoppedAt, h.isInterrupted = s.tick, s.takeoverRemainder > 0
+	if h.isInterrupted {
 		h.stoppedAt -= takeoverTicks - s.takeoverRemainder
 	}
 	s.isRunning, s.takeoverRemainder, s.waitsForVerifiedRoot = false, 0, false
@@ -357,7 +360,8 @@ func (m *standbyModel) visitRunningSteps(s standbyState, visit standbyVisitor) {
 	}
 	if s.tick >= 0 && store.lockedSlot == noSlot {
 		next := s
-		if next.hosts[s.lastHost].store.lockedSlot = slot; m.locksOnlyAtStop {
+		next.hosts[s.lastHost].store.lockedSlot = slot
+		if m.locksOnlyAtStop {
 			visit(stopHost(next), "%[1]s stops and locks slot %[2]d", s.lastHost, slot)
 			if m.takesBackups && !s.hasBackup {
 				next.hasBackup, next.backup = true, next.hosts[s.lastHost].store

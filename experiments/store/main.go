@@ -95,7 +95,8 @@ func openCandidates(directory string, s settings) (measurements []*measurement, 
 			if err != nil {
 				return nil, err
 			}
-			if m.engines[index], err = c.open(storeDirectory, s.commitSize, s.warmupCount+s.commitCount); err != nil {
+			m.engines[index], err = c.open(storeDirectory, s.commitSize, s.warmupCount+s.commitCount)
+			if err != nil {
 				return nil, fmt.Errorf("open %s: %w", c.name, err)
 			}
 		}

@@ -132,7 +132,8 @@ func TestInterruptedTakeoverAtAnEpochStartGivesNoRightToAttest(t *testing.T) {
 		standby.stopProcess()
 		standby.handOver(primary, 0)
 		primary.advanceTo(2 * slotDuration)
-		if standby.now = primary.now; isRebooted {
+		standby.now = primary.now
+		if isRebooted {
 			standby.rebootHost()
 		}
 		primary.handOver(standby, +1)
@@ -198,7 +199,8 @@ func runRandomHandovers(t *testing.T, retainsMarkers bool) {
 				active.handOver(idle, clockErrorTicks)
 				active, idle = idle, active
 			case 2:
-				if idle.now = active.now; random.IntN(2) == 0 {
+				idle.now = active.now
+				if random.IntN(2) == 0 {
 					idle.rebootHost()
 				} else if random.IntN(2) == 0 {
 					idle.restoreBackup(active.takeBackup())

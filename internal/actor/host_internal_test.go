@@ -228,7 +228,8 @@ func (h *host) wakeProcess() {
 // advanceTo moves true time forward, with a step at each expiry of the timer.
 func (h *host) advanceTo(target time.Duration) {
 	for h.runTasks(); h.now < target; h.runTasks() {
-		if h.now = min(h.wakeAt, target); h.actor == nil {
+		h.now = min(h.wakeAt, target)
+		if h.actor == nil {
 			h.now = target
 		}
 	}

@@ -83,7 +83,8 @@ func (a *Actor) SetInitialValidators(validators []duty.Validator) (duty.Validato
 }
 
 func (a *Actor) enqueueReload(reload Reload) {
-	if a.reloads = append(a.reloads, reload); len(a.reloads) == 1 {
+	a.reloads = append(a.reloads, reload)
+	if len(a.reloads) == 1 {
 		a.buildListChange()
 	}
 }
@@ -175,7 +176,8 @@ func (a *Actor) installList(list stored.List, change firing.ListChange) error {
 func (a *Actor) finishReload(changes duty.ValidatorChanges, err error) {
 	a.reloads[0].Done(changes, err)
 	a.reloads[0] = Reload{}
-	if a.reloads = a.reloads[1:]; len(a.reloads) > 0 {
+	a.reloads = a.reloads[1:]
+	if len(a.reloads) > 0 {
 		a.buildListChange()
 	}
 }

@@ -74,11 +74,13 @@ func (s *search) moveValidator() {
 	case s.actor != nil && len(s.actor.reloads) > 0:
 		return
 	case s.peerState == peerIdle:
-		if s.script.retainsSets = true; s.actor == nil { // The manual's step for a node that is down.
+		s.script.retainsSets = true
+		if s.actor == nil { // The manual's step for a node that is down.
 			s.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
 		}
 		s.reloadValidators(otherValidator)
-		if s.peerState = peerFenced; s.now < 0 {
+		s.peerState = peerFenced
+		if s.now < 0 {
 			s.peerState = peerCanAttest
 		}
 		return

@@ -21,7 +21,8 @@ import (
 func (a *Actor) Open(ctx context.Context) (err error) {
 	a.ctx = ctx
 	openedUptime := time.Duration(a.config.Clock.Now().Counter)
-	if a.store, err = store.Open(ctx, a.config.Store); err != nil {
+	a.store, err = store.Open(ctx, a.config.Store)
+	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
 	// Cancellation does not interrupt Config.LoadValidators or the parsing of its list, and the next process needs the
@@ -91,7 +92,8 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 	validators := a.config.Validators
 	a.config.Validators = nil
 	if load := a.config.LoadValidators; load != nil {
-		if validators, list.SourceDigest, err = load(start.List.SourceDigest); err != nil {
+		validators, list.SourceDigest, err = load(start.List.SourceDigest)
+		if err != nil {
 			return list, err
 		}
 		if list.SourceDigest == start.List.SourceDigest && list.SourceDigest != ([32]byte{}) {
@@ -106,7 +108,8 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 		}
 		list.Registry, a.firstChange.Added, removed = change.registry, change.added, change.removed
 	} else if list.Registry = a.GetSnapshot().Registry; a.config.LoadValidators != nil {
-		if list.Registry, err = dutyset.NewRegistry(validators); err != nil {
+		list.Registry, err = dutyset.NewRegistry(validators)
+		if err != nil {
 			return list, fmt.Errorf("validators: %w", err)
 		}
 	}
@@ -117,7 +120,8 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 		if len(start.ImportedNames.Intersect(dutyset.NewListDigest(validators))) < len(start.ImportedNames) {
 			removed = &record.Fence{} // That list record has only digests of the names.
 		}
-		if a.firstChange.Added, err = start.ImportedNames.NewFenceOfAdded(a.ctx, list.Registry); err != nil {
+		a.firstChange.Added, err = start.ImportedNames.NewFenceOfAdded(a.ctx, list.Registry)
+		if err != nil {
 			return list, err
 		}
 	}

@@ -84,7 +84,8 @@ func (a *Actor) saveState(now clock.Instant) {
 		result := a.store.SaveState(state)
 		a.logError(&w.errorLog, "duty sets and validator list are not saved; a restart would fetch them again", result.Err)
 		return func() error {
-			if w.isWriting, w.lastError = false, result.Err; result.Err != nil {
+			w.isWriting, w.lastError = false, result.Err
+			if result.Err != nil {
 				w.isDirty, w.retryAt = true, a.reading.Load().Elapsed.Add(stateRetryDelay)
 			} else {
 				w.durableSets = state.Sets

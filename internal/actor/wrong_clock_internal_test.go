@@ -112,7 +112,8 @@ func TestFenceOfASlowClockCoversTheDateHeaders(t *testing.T) {
 		h.rebootHost()
 		h.restoreBackup(nil)
 		h.setTime(-2 * slotDuration)
-		if h.script.attesterSlot = 5; dateDelay > 0 {
+		h.script.attesterSlot = 5
+		if dateDelay > 0 {
 			h.runUntil(h.now + dateDelay)
 		}
 		h.script.dateLead = 3 * slotDuration

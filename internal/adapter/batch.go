@@ -49,7 +49,8 @@ func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error)
 // recordRowResult records and returns the result of validating one row.
 func (a *attempt) recordRowResult(err error) error {
 	a.markStarted()
-	if a.rowCount++; a.rowCount%progressRowCount == 0 && a.onStarted != nil {
+	a.rowCount++
+	if a.rowCount%progressRowCount == 0 && a.onStarted != nil {
 		a.onStarted()
 	}
 	if a.rowErr == nil {

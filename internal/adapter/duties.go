@@ -23,7 +23,8 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 		return a.confirmCommittee(ctx)
 	}
 	if a.canReadCommittees() {
-		if a.response.Set = a.readCommittees(ctx); a.response.Set != nil {
+		a.response.Set = a.readCommittees(ctx)
+		if a.response.Set != nil {
 			return nil
 		}
 	}

@@ -52,7 +52,8 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 		send: func(ids []upstream.ValidatorID) error {
 			rowCount = 0
 			err := a.sendBatch(ctx, len(ids), func() error { return fetchBatchRows(ctx, ids, addRow) })
-			if err == nil && !isQueryTested && rowCount <= 1 && len(ids) > 1 {
+			mayBeTruncated := rowCount <= 1 && len(ids) > 1
+			if err == nil && !isQueryTested && mayBeTruncated {
 				isQueryTested, err = true, a.checkRepeatedIDs(ctx)
 			}
 			if err != nil {

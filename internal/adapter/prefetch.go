@@ -205,7 +205,8 @@ func (p *prefetcher) requestBatch(batch *prefetchedBatch, isHedge bool) {
 		rowErr = p.bufferRow(batch, row)
 		return rowErr
 	})
-	if isWinner.Load() || ((err == nil || !isHedge) && claimBatch()) {
+	canClaim := err == nil || !isHedge
+	if isWinner.Load() || (canClaim && claimBatch()) {
 		batch.err = cmp.Or(err, rowErr)
 		close(batch.done)
 	}

@@ -39,7 +39,8 @@ func (s *batchSender[ID]) sendBatch(ids []ID) error {
 			return err
 		}
 		ids = ids[doneCount:]
-		if search.StepCount++; search.SuspectCount == 0 {
+		search.StepCount++
+		if search.SuspectCount == 0 {
 			*search = exchange.RejectionSearch{}
 		} else if search.StepCount > 1 && s.attempt.onStarted != nil {
 			// The route works. An attempt without progress would count as lost, and its repetition would cancel it.
@@ -90,7 +91,8 @@ func (s *batchSender[ID]) countRejection(
 	if s.canSkip != nil && s.canSkip(ids) {
 		runLength = 1
 	}
-	switch search.RejectionCount++; {
+	search.RejectionCount++
+	switch {
 	case search.RejectionCount == 1, search.RejectionCount == runLength:
 		search.ControlCount = search.RejectionCount // The first control ends the search early in an outage.
 	case search.RejectionCount > runLength:
@@ -115,7 +117,8 @@ func (s *batchSender[ID]) saveSearch(err error) {
 	if statusCode != exchange.StatusTooManyRequests && statusCode != exchange.StatusServiceUnavailable {
 		saved.Search = exchange.RejectionSearch{}
 	}
-	if s.attempt.response.Progress = nil; saved.IDCount > 0 || saved.Search.SuspectCount > 0 {
+	s.attempt.response.Progress = nil
+	if saved.IDCount > 0 || saved.Search.SuspectCount > 0 {
 		s.attempt.response.Progress = &saved
 	}
 }

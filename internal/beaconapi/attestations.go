@@ -114,7 +114,8 @@ func (h *handler) parseAttestations(body []byte, isSSZ bool) (attestations []sig
 	}
 	err = jx.DecodeBytes(body).Arr(func(decoder *jx.Decoder) (err error) {
 		var a signedAttestation
-		if a.encoded, err = decoder.Raw(); err != nil {
+		a.encoded, err = decoder.Raw()
+		if err != nil {
 			return err
 		}
 		if len(a.encoded) < singleAttestationBytes { // This also bounds the number of elements.

@@ -187,7 +187,8 @@ func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (
 	case c.isMerged:
 		maxBytes = maxMergedBytes
 	}
-	if r.body, err = h.readBody(ctx, response.Body, maxBytes); err != nil {
+	r.body, err = h.readBody(ctx, response.Body, maxBytes)
+	if err != nil {
 		return nil, err
 	}
 	switch {

@@ -41,7 +41,8 @@ func NewClient(rawURL string, headers http.Header, httpClient *http.Client) (*Cl
 		return nil, fmt.Errorf("beacon node %s: httpClient is nil", name)
 	}
 	client := &Client{name: name, baseURL: baseURL, httpClient: *httpClient, secrets: listSecrets(baseURL, headers)}
-	if client.headers, err = copyHeaders(headers); err != nil {
+	client.headers, err = copyHeaders(headers)
+	if err != nil {
 		return nil, fmt.Errorf("beacon node %s: %w", name, err)
 	}
 	// A timeout would end event streams, and a redirect would forward custom headers to another host.

@@ -95,7 +95,8 @@ func newTextMember(name string, target encoding.TextUnmarshaler) member {
 
 func newIntegerMember(name string, target *uint64) member {
 	return newScalarMember(name, func(text []byte) (err error) {
-		if *target, err = strconv.ParseUint(string(text), 10, 64); err != nil {
+		*target, err = strconv.ParseUint(string(text), 10, 64)
+		if err != nil {
 			return fmt.Errorf("%.40q is not an unsigned 64-bit decimal integer", string(text))
 		}
 		return nil
@@ -105,7 +106,8 @@ func newIntegerMember(name string, target *uint64) member {
 // newFlagMember returns an optional boolean. Older servers omit the newer flags.
 func newFlagMember(name string, target *bool) member {
 	return makeOptional(newScalarMember(name, func(text []byte) (err error) {
-		if *target, err = strconv.ParseBool(string(text)); err != nil {
+		*target, err = strconv.ParseBool(string(text))
+		if err != nil {
 			return fmt.Errorf("%.40q is not a boolean", string(text))
 		}
 		return nil

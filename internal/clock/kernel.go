@@ -36,7 +36,8 @@ func (s *sourceSet) observeKernel(sample Sample, wallOffset time.Duration) {
 		return
 	}
 	member := &s.members[index]
-	if member.lastError = sample.Kernel.Err; member.lastError != nil {
+	member.lastError = sample.Kernel.Err
+	if member.lastError != nil {
 		member.combined, member.update = timedBounds{}, Sample{}
 		return
 	}

@@ -129,7 +129,8 @@ func (s *sourceSet) observeStep(step time.Duration, now Counter) {
 	s.steppedAt = now
 	for index := range s.members {
 		member := &s.members[index]
-		if member.history = member.history[:0]; !member.combined.isEmpty() {
+		member.history = member.history[:0]
+		if !member.combined.isEmpty() {
 			member.beforeStep = member.combined
 		}
 		if step < -minLeapStep {
@@ -140,7 +141,8 @@ func (s *sourceSet) observeStep(step time.Duration, now Counter) {
 
 func (s *sourceSet) addMeasurement(measurement Measurement) {
 	member, measuredAt := &s.members[measurement.Source], measurement.Sample.Counter
-	if member.lastError = measurement.Err; measurement.Err == nil && measuredAt > s.steppedAt {
+	member.lastError = measurement.Err
+	if measurement.Err == nil && measuredAt > s.steppedAt {
 		bounds := interval{computeOffset(measurement.Earliest, measuredAt), computeOffset(measurement.Latest, measuredAt)}
 		member.addBounds(timedBounds{bounds.widen(scaleDuration(measurement.Duration, maxRateError)), measuredAt})
 		member.measuredSlew = measurement.Sample.getSlew()

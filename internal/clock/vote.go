@@ -248,7 +248,8 @@ func (e *Estimator) coversDateHeaders() bool {
 // tie only beside a timely upstream.
 func (e *Estimator) acceptWallClock(t voteTally) {
 	margin := t.votesFor + t.fittingDateCount - t.votesAgainst - t.counts[votePending]
-	hasWon := margin > 0 || margin == 0 && (!e.isInHoldover || t.hasTimelyUpstream)
+	winsTie := !e.isInHoldover || t.hasTimelyUpstream
+	hasWon := margin > 0 || margin == 0 && winsTie
 	if e.isWallAccepted() || t.votesFor == 0 || !hasWon {
 		return
 	}

@@ -104,7 +104,8 @@ func runUntilCancelled(ctx context.Context, step func() error) error {
 }
 
 func (d *daemon) openAPI() (err error) {
-	if d.listener, err = d.reloader.openListener(); err != nil {
+	d.listener, err = d.reloader.openListener()
+	if err != nil {
 		return err
 	}
 	d.api = httpapi.Options{
@@ -119,7 +120,8 @@ func (d *daemon) openAPI() (err error) {
 func (d *daemon) createScheduler() (err error) {
 	config := d.options.Scheduler
 	config.Logger, config.Registerer = d.logger, d.registry
-	if config.BeaconHeaders, err = settings.ReadHeaders(d.options.BeaconHeadersFile, config.BeaconNodes); err != nil {
+	config.BeaconHeaders, err = settings.ReadHeaders(d.options.BeaconHeadersFile, config.BeaconNodes)
+	if err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
 	logKernelSourceHint(d.logger, &config, "/proc/self/status", host.ReadKernelState)
@@ -155,8 +157,8 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	case <-current.Started():
 	default:
 		// No upstream has been asked yet, so a wrong chain is a conflict between --network and --data-dir.
-		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) ||
-			(err != nil && d.options.checkDirectories() != nil) {
+		isInvalidInput := errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain)
+		if isInvalidInput || (err != nil && d.options.checkDirectories() != nil) {
 			return err
 		}
 	}

@@ -84,7 +84,8 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 }
 
 func (d *gatewayDaemon) openGateway() (err error) {
-	if d.gateway, err = gateway.New(d.options.Gateway); err != nil {
+	d.gateway, err = gateway.New(d.options.Gateway)
+	if err != nil {
 		return err
 	}
 	if err := d.loadReplicaCredentials(); err != nil {

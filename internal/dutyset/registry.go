@@ -264,8 +264,11 @@ func (r *Registry) HasCluster(cluster record.ClusterKey) bool {
 
 // HasSameLookups reports whether other certainly has the same lookup results.
 func (r *Registry) HasSameLookups(other *Registry) bool {
-	return r == other ||
-		r.members == other.members && slices.Equal(r.lifetimes, other.lifetimes) && slices.Equal(r.notFound, other.notFound)
+	if r == other {
+		return true
+	}
+	return r.members == other.members && slices.Equal(r.lifetimes, other.lifetimes) &&
+		slices.Equal(r.notFound, other.notFound)
 }
 
 // HasSameMembers reports whether other certainly has the same confirmed validators.

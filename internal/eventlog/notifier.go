@@ -149,7 +149,8 @@ func (n *notifier) wakeNoticeCursors() {
 // cursors follow in enqueuePendingRows, because finding 10,000 of them takes a millisecond.
 func (n *notifier) enqueueEvents() {
 	current, start := n.snapshot.Load(), n.dispatched
-	if n.dispatched = current.getEnd(); n.dispatched == start || current == nil {
+	n.dispatched = current.getEnd()
+	if n.dispatched == start || current == nil {
 		return
 	}
 	n.enqueueCluster(allClusters)
@@ -215,7 +216,8 @@ func (n *notifier) dequeueCursor() *Cursor {
 		return n.cursors[n.broadcastCount]
 	}
 	for n.noticeCount > 0 {
-		if n.noticeCount--; len(n.cursors[n.noticeCount].filter.notices) > 0 {
+		n.noticeCount--
+		if len(n.cursors[n.noticeCount].filter.notices) > 0 {
 			return n.cursors[n.noticeCount]
 		}
 	}

@@ -56,7 +56,8 @@ func newQueueModel(t *rapid.T) *queueModel {
 	model.options.FromSlot = new(duty.Slot(rapid.IntRange(0, 2*firstSlot).Draw(t, "fromSlot")))
 	model.options.Types = rapid.SliceOfN(rapid.Custom(drawType), 0, 2).Draw(t, "types")
 	model.options.OmitDefinitions = rapid.Bool().Draw(t, "omitDefinitions")
-	if model.clusterIndex = rapid.IntRange(-1, modelClusterCount-1).Draw(t, "clusterIndex"); model.clusterIndex >= 0 {
+	model.clusterIndex = rapid.IntRange(-1, modelClusterCount-1).Draw(t, "clusterIndex")
+	if model.clusterIndex >= 0 {
 		model.options.Cluster = eventlogtest.GetClusterID(model.clusterIndex)
 	}
 	model.enqueueSlots(0, firstSlot)

@@ -144,7 +144,8 @@ func (b *batch) loadSlot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if b.events = events; b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
+		b.events = events
+		if b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
 			b.events.err = errNotStored
 		}
 		if b.log.isPerValidator && b.events.err == nil {

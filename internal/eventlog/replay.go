@@ -136,7 +136,8 @@ func (q *replayQueue) releaseLock(owner *Cursor) {
 	defer q.mutex.Unlock()
 	owner.replay.lockedQueue = nil
 	group := q.selectGroup()
-	if q.isBlocked = group != nil; !q.isBlocked {
+	q.isBlocked = group != nil
+	if !q.isBlocked {
 		return
 	}
 	next := group.Front().Value.(*Cursor)

@@ -95,7 +95,8 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	request.IsFallback = request.IsFallback || (request.Kind == FetchHead && n.headerErrorCount >= maxHeaderErrorCount)
 	request.IsLimitTentative = request.MaxIDCount > 0 && now >= n.variants[key.route].limitConfirmedUntil
 	request.IsRouteFailing = now < n.failingUntil[request.Kind][request.Endpoint] || n.waitsForRecheck(request)
-	if request.Progress, request.StartedAt = n.findProgress(request), now; request.Progress != nil {
+	request.Progress, request.StartedAt = n.findProgress(request), now
+	if request.Progress != nil {
 		request.StartedAt = n.progressByKey[key].request.StartedAt
 	}
 }
@@ -128,7 +129,8 @@ func (n *Negotiation) ObserveResponse(request *Request, response *Response, now 
 		n.isRefusingAll, n.failingUntil[request.Kind][request.Endpoint] = false, 0
 	}
 	if request.Kind == FetchHead {
-		if n.headerErrorCount++; request.IsFallback || response.StatusCode < StatusInternalError {
+		n.headerErrorCount++
+		if request.IsFallback || response.StatusCode < StatusInternalError {
 			n.headerErrorCount = 0
 		}
 	}

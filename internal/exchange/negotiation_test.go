@@ -42,7 +42,8 @@ func runSteps(
 		if expected.completedIDCount > 0 {
 			response.Progress = &exchange.Progress{IDCount: expected.completedIDCount}
 		}
-		if actual.advice = negotiation.ObserveResponse(&request, &response, now); actual != expected {
+		actual.advice = negotiation.ObserveResponse(&request, &response, now)
+		if actual != expected {
 			t.Fatalf("%s attempt %d = %+v, expected %+v", request.Kind, position, actual, expected)
 		}
 	}

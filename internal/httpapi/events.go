@@ -16,7 +16,8 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	options.access = streamAccess{token: access.ReadToken(request), followsToken: len(options.Clusters) == 0}
-	if options.Clusters, err = getGrant(request).SelectClusters(options.Clusters); err != nil {
+	options.Clusters, err = getGrant(request).SelectClusters(options.Clusters)
+	if err != nil {
 		return err
 	}
 	subscription, err := s.Scheduler.Subscribe(options.SubscribeOptions)

@@ -56,7 +56,8 @@ type refusedConnections struct {
 func (r *refusedConnections) addConnection(added *connection, maxCount int64) (oldest *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.connections = append(r.connections, added); int64(len(r.connections)) > maxCount {
+	r.connections = append(r.connections, added)
+	if int64(len(r.connections)) > maxCount {
 		return r.connections[0]
 	}
 	return nil

@@ -96,7 +96,8 @@ func (c *pageCache) readPage(key pageKey, read func([]byte)) {
 
 // releaseReference requires the cache's mutex.
 func (p *page) releaseReference() {
-	if p.referenceCount--; p.referenceCount == 0 {
+	p.referenceCount--
+	if p.referenceCount == 0 {
 		p.pool.Put(p)
 	}
 }

@@ -38,7 +38,8 @@ func (b *pagedBody) computeLength() (length int) {
 func (b *pagedBody) consumePage(consume func([]byte) int) (count int) {
 	b.readPage(b.next, func(page []byte) {
 		count = consume(page[b.offset:])
-		if b.offset += count; b.offset == len(page) {
+		b.offset += count
+		if b.offset == len(page) {
 			b.next.index, b.offset = b.next.index+1, 0
 		}
 	})

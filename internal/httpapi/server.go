@@ -160,7 +160,8 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 		return fmt.Errorf("watch event streams: %w", err)
 	}
 	s.Guard.SetChangeFunc(s.applyPolicyToStreams)
-	if s.tlsConfig = s.Guard.NewTLSConfig(); s.tlsConfig != nil {
+	s.tlsConfig = s.Guard.NewTLSConfig()
+	if s.tlsConfig != nil {
 		s.tlsConfig.GetConfigForClient = s.delayHandshake
 	}
 	ctx, cancel := context.WithCancel(ctx)

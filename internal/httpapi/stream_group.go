@@ -30,7 +30,8 @@ type streamGroup struct {
 
 // startWatcher closes each stream whose subscriber disconnects, at a low priority: thousands can do so at once.
 func (g *streamGroup) startWatcher() (err error) {
-	if g.disconnects, err = openDisconnectPoller(); g.disconnects == nil {
+	g.disconnects, err = openDisconnectPoller()
+	if g.disconnects == nil {
 		return err
 	}
 	queue := lowpriority.NewQueue(1, lowpriority.TimeSlice)

@@ -43,7 +43,8 @@ func (c *chain) fetchBody(target string) ([]byte, error) {
 	entry, isRequested := c.responses.LoadOrStore(target, &response{done: make(chan struct{})})
 	result := entry.(*response)
 	if !isRequested {
-		if result.err = c.requests.Acquire(c.ctx, 1); result.err == nil {
+		result.err = c.requests.Acquire(c.ctx, 1)
+		if result.err == nil {
 			result.body, result.err = c.fetch(c.ctx, target)
 			c.requests.Release(1)
 		}

@@ -30,7 +30,8 @@ func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeS
 		node.ReadyTypes = listReadyTypes(&duty.NodeStatus{Ready: node.Ready})
 		node.setSubscribers(duty.SubscriberStatus{})
 		node.hasValidators = node.Up && state != '+'
-		if node.hasEvents = node.hasValidators; node.hasValidators {
+		node.hasEvents = node.hasValidators
+		if node.hasValidators {
 			node.setValidator(duty.ValidatorStatus{Index: new(duty.ValidatorIndex(7)), Cluster: "alpha", State: validatorState})
 		}
 		if state >= 'a' {

@@ -107,7 +107,8 @@ func (n *nodeState) recheckStatus(ctx context.Context) error {
 		return nil
 	}
 	status, err := n.fetchStatus(ctx)
-	if n.Up = err == nil; !n.Up || !status.Ready {
+	n.Up = err == nil
+	if !n.Up || !status.Ready {
 		n.Ready, n.NotReadyReasons = false, status.NotReadyReasons
 	}
 	readyTypes := listReadyTypes(&status)
@@ -167,7 +168,8 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 		return nil
 	}
 	if clusterIDs, isEmpty := n.selectClusters(options.Clusters); !isEmpty {
-		if n.validators, err = n.fetchValidators(ctx, clusterIDs); err != nil {
+		n.validators, err = n.fetchValidators(ctx, clusterIDs)
+		if err != nil {
 			return fmt.Errorf("read its validators: %w", err)
 		}
 	}

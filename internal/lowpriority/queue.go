@@ -54,7 +54,8 @@ func (q Queue) YieldProcessor() { q.RunTask(func() {}) }
 
 func (p *pollerPipe) waitForPoll() (err error) {
 	if p.reader == nil {
-		if p.reader, p.writer, err = os.Pipe(); err != nil {
+		p.reader, p.writer, err = os.Pipe()
+		if err != nil {
 			return err
 		}
 	}

@@ -98,7 +98,8 @@ func (p *Planner) fetchNodePlan(ctx context.Context, checked Plan) (plan Plan, e
 	var node nodeState
 	var upcomingErr error
 	node.upcoming, upcomingErr = p.Node.GetUpcoming(ctx, nil)
-	if node.status, err = p.Node.GetStatus(ctx); err != nil {
+	node.status, err = p.Node.GetStatus(ctx)
+	if err != nil {
 		return Plan{}, err
 	} else if upcomingErr != nil && node.status.Chain != nil {
 		return Plan{}, upcomingErr

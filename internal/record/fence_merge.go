@@ -16,9 +16,10 @@ func MergeFences(fences, added []Fence) []Fence {
 
 // coversFence reports whether f bars every duty that other bars, also after another clock has dated both again.
 func (f *Fence) coversFence(other *Fence) bool {
-	isLater := f.Clock.BootID == other.Clock.BootID && f.Clock.Counter >= other.Clock.Counter &&
-		!f.DueBefore.Before(other.DueBefore) && f.LastEpoch >= other.LastEpoch
-	if !isLater || f.IsDueOnly != other.IsDueOnly || f.Exemption != other.Exemption || f.IsHandover != other.IsHandover {
+	isRequestedLater := f.Clock.BootID == other.Clock.BootID && f.Clock.Counter >= other.Clock.Counter
+	isLater := isRequestedLater && !f.DueBefore.Before(other.DueBefore) && f.LastEpoch >= other.LastEpoch
+	isSameKind := f.IsDueOnly == other.IsDueOnly && f.Exemption == other.Exemption && f.IsHandover == other.IsHandover
+	if !isLater || !isSameKind {
 		return false
 	}
 	permitsSameRoots := f.PermittedRoot == other.PermittedRoot && f.PermitsAnyRoot == other.PermitsAnyRoot

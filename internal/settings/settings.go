@@ -105,7 +105,8 @@ func (s *Sources) SetFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if IsEmpty(flag) {
-			if flag.Changed = false; flag.Value.Type() == "string" {
+			flag.Changed = false
+			if flag.Value.Type() == "string" {
 				errs = append(errs, flag.Value.Set(flag.DefValue))
 			}
 		}

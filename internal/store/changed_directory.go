@@ -174,7 +174,8 @@ func (c *catalog) lacksHistoryOf(found *recovery) bool {
 	}
 	return slices.ContainsFunc(found.catalog.segments, func(s *segment) bool {
 		hasLocks := s == found.checkpointSegment && len(found.state.Locks) > 0
-		return (hasLocks || !s.Slots.IsEmpty()) && s.fileSizes[logFile] > 0 && !knownLogIDs[s.FileID]
+		hasRecords := hasLocks || !s.Slots.IsEmpty()
+		return hasRecords && s.fileSizes[logFile] > 0 && !knownLogIDs[s.FileID]
 	})
 }
 

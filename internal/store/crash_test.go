@@ -97,7 +97,8 @@ func (m *crashModel) runSlot() {
 		m.savedState = newState(m.t, 2+m.random.IntN(3))
 	}
 	result := m.SaveState(m.savedState)
-	if commit.List = result.ListID; commit.List != 0 {
+	commit.List = result.ListID
+	if commit.List != 0 {
 		m.possibleListSizes = append(m.possibleListSizes, result.List.Registry.GetValidatorCount())
 	}
 	for m.Commit(commit) != nil {

@@ -53,12 +53,13 @@ func (f *Filter) getSlots() (frame.SlotRange, error) {
 }
 
 func (f *Filter) matchesKind(dutyType duty.Type, status duty.Status) bool {
-	return (f.Type == nil || *f.Type == dutyType) && (f.Status == nil || *f.Status == status)
+	matchesType := f.Type == nil || *f.Type == dutyType
+	return matchesType && (f.Status == nil || *f.Status == status)
 }
 
 func (f *Filter) matchesHeader(header *duty.Event) bool {
-	return header.Kind == duty.DutyEvent && f.matchesKind(header.Type, header.Status) &&
-		(f.Epoch == nil || *f.Epoch == header.Epoch)
+	matchesEpoch := f.Epoch == nil || *f.Epoch == header.Epoch
+	return header.Kind == duty.DutyEvent && f.matchesKind(header.Type, header.Status) && matchesEpoch
 }
 
 // getEventMask returns the bits of frame.Contents that a matching event can have.

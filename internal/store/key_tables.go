@@ -123,7 +123,8 @@ func (d *dataDirectory) verifyKeys(table *keytable.Table) error {
 func (s *Store) saveKeyTables(registry *dutyset.Registry) (err error) {
 	saver := &s.saver
 	if saver.inheritedTableIDs != nil {
-		if saver.keyTables, err = s.verifyInheritedKeyTables(saver.inheritedTableIDs); err != nil {
+		saver.keyTables, err = s.verifyInheritedKeyTables(saver.inheritedTableIDs)
+		if err != nil {
 			return err
 		}
 		saver.inheritedTableIDs = nil

@@ -53,7 +53,8 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.LaggingBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
 	start.HasRefutedClaim = m.HasRefutedClaim
 	if start.Spec == nil {
-		if start.LastFiring, err = s.catalog.findLastFiring(); err != nil {
+		start.LastFiring, err = s.catalog.findLastFiring()
+		if err != nil {
 			return err
 		}
 	}

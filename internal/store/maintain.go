@@ -95,7 +95,8 @@ func (s *Store) prepareNextLog(pruneBefore duty.Slot) error {
 		sealed, shared.sealedLog = shared.sealedLog, nil
 		active := shared.active
 		shared.isRotationDue = active != nil && active.getUsedFraction(pruneBefore) >= 1
-		if active != nil && shared.nextLog == nil && (shared.isRotationDue || active.isNearlyFull()) {
+		canPrepareLog := active != nil && shared.nextLog == nil
+		if canPrepareLog && (shared.isRotationDue || active.isNearlyFull()) {
 			size = active.getNextLogSize(pruneBefore)
 		}
 	})
@@ -164,8 +165,9 @@ func (s *Store) trimAbandonedLogs() error {
 	abandoned := s.catalog.selectSegments(func(candidate *segment) bool {
 		size := candidate.fileSizes[logFile]
 		isSealed := s.shared.sealedLog != nil && candidate == s.shared.sealedLog.segment
-		return candidate.Number < s.shared.firstRequiredSegment && size%chunkSize == 0 && size > candidate.DurableLength &&
-			!isSealed && !candidate.isTrimChecked
+		hasPreallocatedSpace := size%chunkSize == 0 && size > candidate.DurableLength
+		isAbandoned := candidate.Number < s.shared.firstRequiredSegment && !isSealed
+		return isAbandoned && hasPreallocatedSpace && !candidate.isTrimChecked
 	})
 	for _, trimmed := range abandoned[:min(len(abandoned), maxPruneCount)] {
 		if err := s.trimLog(trimmed); err != nil {
@@ -193,7 +195,8 @@ func (s *Store) trimLog(trimmed *segment) error {
 		}
 	}
 	s.catalog.runLocked(func() {
-		if trimmed.isTrimChecked = true; hasOnlyZeros && err == nil {
+		trimmed.isTrimChecked = true
+		if hasOnlyZeros && err == nil {
 			trimmed.fileSizes[logFile] = length
 		}
 	})

@@ -137,7 +137,8 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	} else if err == nil {
 		err = m.visitFiles(func(file *markerFile) error { return file.writer.WriteBuffers(0, content) })
 	}
-	if m.isFailing = err != nil; m.isFailing {
+	m.isFailing = err != nil
+	if m.isFailing {
 		return fmt.Errorf("%w: %w", record.ErrNotMarked, err)
 	}
 	m.removals.removeObsoleteFile()
@@ -228,7 +229,8 @@ func (f *markerFile) readMarker() (*marker, error) {
 		return nil, nil
 	}
 	var hasUptime bool
-	if m.Uptime, hasUptime = readUptime(content, positionBlockSize); !hasUptime {
+	m.Uptime, hasUptime = readUptime(content, positionBlockSize)
+	if !hasUptime {
 		m.ModifiedAt, err = f.getModifiedTime()
 		return m, err
 	}
@@ -240,7 +242,8 @@ func (f *markerFile) removeMarker() error { return ignoreMissing(f.fileSystem.Re
 // useWriter runs use while f.writer is open.
 func (f *markerFile) useWriter(use func() error) (err error) {
 	if f.writer == nil {
-		if f.writer, err = f.openWriter(); err != nil {
+		f.writer, err = f.openWriter()
+		if err != nil {
 			return err
 		}
 	}

@@ -49,7 +49,8 @@ func (a *Archive) deriveMisses(slot duty.Slot, records []record.Record) (misses 
 	}
 	gapSlot := miss.GapSlot{Timing: a.Timing, Slot: slot, Records: records, FirstCoveredSlot: a.FirstSlot}
 	for endpoint := range dutyset.EndpointCount {
-		if gapSlot.Assignments[endpoint], err = a.catalog.loadAssignment(endpoint, slot, gap); err != nil {
+		gapSlot.Assignments[endpoint], err = a.catalog.loadAssignment(endpoint, slot, gap)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +137,10 @@ func (q *query) visitStoredAndDerived(recovered *recovery, visit func(duty.Event
 	}
 	isDone, err := q.visitEvents(q.slots, q.checkContents, func(located *locatedEvent) (bool, error) {
 		event, isSelected, err := q.selectEvent(located)
-		return err == nil && isSelected && (!visitMissesBefore(event.ID) || !visit(event)), err
+		if err != nil || !isSelected {
+			return false, err
+		}
+		return !visitMissesBefore(event.ID) || !visit(event), nil
 	})
 	if !isDone && err == nil {
 		visitMissesBefore(duty.EventID{Slot: math.MaxUint64})

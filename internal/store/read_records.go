@@ -19,7 +19,8 @@ var errNoStore = errors.New("the directory has no store")
 
 // ReadRecords iterates in ID order over the duty events in dataDir that match filter, with their definitions and with
 // their rows narrowed to the filter. It takes no lock, so it works while a node runs. Errors are the last elements:
-// a corrupt store or a partial copy yields every readable event first. One whose key table is corrupt lacks definitions.
+// a corrupt store or a partial copy yields every readable event first. One whose key table is corrupt lacks
+// definitions.
 func ReadRecords(dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 	return ReadRecordsFrom(vfs.OS{}, dataDir, filter)
 }
@@ -67,7 +68,8 @@ type query struct {
 }
 
 func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
-	if q.slots, err = q.filter.getSlots(); err != nil {
+	q.slots, err = q.filter.getSlots()
+	if err != nil {
 		return err
 	}
 	recovered, err := recoverCatalog(q.catalog)

@@ -234,7 +234,8 @@ func (r *recovery) removeLeftovers(markedNumber uint64) {
 	for _, s := range slices.Clone(r.catalog.segments) {
 		_, isFromCheckpointOn := r.intactLengths[s]
 		hasRecoveredFrames := isFromCheckpointOn && s.FileID != 0
-		isRequired := s.Number == markedNumber || s == r.checkpointSegment || s == r.invalidSegment || hasRecoveredFrames
+		isReferenced := s.Number == markedNumber || s == r.checkpointSegment || s == r.invalidSegment
+		isRequired := isReferenced || hasRecoveredFrames
 		if s.Slots.IsEmpty() && !isRequired && r.catalog.removeSegment(s) != nil {
 			return
 		}

@@ -31,7 +31,8 @@ func (r *removalRecord) readFile() error {
 		return fmt.Errorf("read the record of removed validators: %w", err)
 	}
 	d := codec.NewBlockDecoder(content)
-	if r.fence, r.requiredGeneration = new(frame.ReadFence(d)), 1; d.GetError() != nil {
+	r.fence, r.requiredGeneration = new(frame.ReadFence(d)), 1
+	if d.GetError() != nil {
 		r.fence = &record.Fence{}
 	}
 	return nil

@@ -49,7 +49,8 @@ func decodeFormat1Rows(
 	file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector,
 ) (*record.Rows, error) {
 	rows, err := migration.DecodeFormat1Validators(file.readValidatorBlock(location))
-	if err == nil && detail == withDefinitions && (selectRows == nil || len(selectRows.selectAmong(rows.Validators)) > 0) {
+	needsDefinitions := err == nil && detail == withDefinitions
+	if needsDefinitions && (selectRows == nil || len(selectRows.selectAmong(rows.Validators)) > 0) {
 		rows.Definitions, err = migration.DecodeFormat1Definitions(file.readDetailBlock(location), rows.Validators)
 	}
 	if err != nil {
@@ -163,7 +164,8 @@ func (k *keyReader) readKey(table *keytable.Table, position int) (publicKey duty
 		return *listed.PublicKeys.At(position), nil
 	}
 	if k.table != table {
-		if k.file, err = k.reader.ensureOpen(getKeyTableName(table.ID)); err != nil {
+		k.file, err = k.reader.ensureOpen(getKeyTableName(table.ID))
+		if err != nil {
 			return publicKey, err
 		}
 		k.table = table

@@ -80,7 +80,8 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	for _, set := range state.Sets {
 		var setErr error
 		var hasFile bool
-		if set.Digest, setErr = s.saveSet(set.Duties); setErr == nil {
+		set.Digest, setErr = s.saveSet(set.Duties)
+		if setErr == nil {
 			sets, hasFile = append(sets, set), true
 		} else { // The set from before an addition still serves the other validators.
 			err = errors.Join(err, setErr)

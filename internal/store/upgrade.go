@@ -27,7 +27,8 @@ func (s *Store) importListRecord(start *stored.Start) error {
 	if ignoreMissing(err) != nil {
 		return err
 	}
-	if start.ImportedNames, err = migration.DecodeListRecord(content); err != nil {
+	start.ImportedNames, err = migration.DecodeListRecord(content)
+	if err != nil {
 		start.ListOrigin = stored.ListUnknown
 	}
 	return nil

@@ -46,7 +46,8 @@ func (s *Store) saveOrphanedSets(sets []stored.Set) error {
 // applyOrphanedSets returns the sets of m, with the withdrawn ones as orphaned.
 func (s *Store) applyOrphanedSets(m *manifest) []manifestSet {
 	s.saver.manifest.syncedParity = m.getParity()
-	if s.withdrawalLength, _ = s.withdrawal.readLength(); s.withdrawalLength&1 != m.getParity() {
+	s.withdrawalLength, _ = s.withdrawal.readLength()
+	if s.withdrawalLength&1 != m.getParity() {
 		return m.Sets
 	}
 	sets, mask := slices.Clone(m.Sets), s.withdrawalLength

@@ -44,7 +44,8 @@ func (l *columnLayout) getValidator(fields []string) (duty.Validator, error) {
 		return validator, fmt.Errorf("column %d: %w", l.validatorColumn+1, err)
 	}
 	l.rowCount++
-	switch validator.Cluster = getField(fields, l.clusterColumn); {
+	validator.Cluster = getField(fields, l.clusterColumn)
+	switch {
 	case len(fields) > l.columnCount:
 		return validator, fmt.Errorf(
 			"%d fields, expected at most %d; list one validator per line, or add a header row that names every column",
@@ -163,6 +164,6 @@ func isTitle(fields []string) bool {
 		return true
 	}
 	name := words[0][:digitIndex]
-	return strings.ContainsFunc(name, unicode.IsLetter) && countHexDigits(name) == 0 &&
-		(len(name) > 2 || strings.Contains(fields[0], " "))
+	isText := strings.ContainsFunc(name, unicode.IsLetter) && countHexDigits(name) == 0
+	return isText && (len(name) > 2 || strings.Contains(fields[0], " "))
 }

@@ -200,7 +200,8 @@ func (p *jsonParser) newKeyDecoder(entry *jsonEntry) func() error {
 			return wrapSyntaxError(err)
 		}
 		entry.line = p.input.line
-		if entry.validator, err = ParseValidator(strings.TrimSpace(text)); err != nil || entry.validator.PublicKey.IsZero() {
+		entry.validator, err = ParseValidator(strings.TrimSpace(text))
+		if err != nil || entry.validator.PublicKey.IsZero() {
 			return fmt.Errorf("the value is not a non-zero public key of %d hex digits", publicKeyDigitCount)
 		}
 		return nil

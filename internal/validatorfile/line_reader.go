@@ -22,7 +22,8 @@ func (r *lineReader) Read(buffer []byte) (int, error) {
 	}
 	data, _ := r.reader.Peek(min(len(buffer), r.reader.Buffered())) // Peeking at buffered bytes cannot fail.
 	index := bytes.IndexByte(data, '\n')
-	if r.isLineEnd = index >= 0; r.isLineEnd {
+	r.isLineEnd = index >= 0
+	if r.isLineEnd {
 		data = data[:index+1]
 	}
 	return r.reader.Discard(copy(buffer, data))

@@ -44,7 +44,8 @@ func (w *lineWindow) extendText(unparsed string) (string, error) {
 	}
 	text.WriteString(unparsed)
 	for text.Len() < windowBytes {
-		if w.isAtEnd = !w.scanner.Scan(); w.isAtEnd {
+		w.isAtEnd = !w.scanner.Scan()
+		if w.isAtEnd {
 			return text.String(), describeScanError(w.scanner.Err())
 		}
 		if bytes.IndexByte(w.scanner.Bytes(), 0) >= 0 {

@@ -99,7 +99,8 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 	start, isQuoted := strings.CutPrefix(strings.TrimLeftFunc(line, isPadding), `"`)
 	hasCommentPrefix := strings.HasPrefix(start, "#") || strings.HasPrefix(start, "//")
 	// A spreadsheet quotes a comment that contains a delimiter, and a user can quote a cell in order to keep its row.
-	if line == "" || (hasCommentPrefix && (!isQuoted || !p.hasHeader) && !p.canBeRecord(start)) {
+	mayBeComment := hasCommentPrefix && (!isQuoted || !p.hasHeader)
+	if line == "" || (mayBeComment && !p.canBeRecord(start)) {
 		return len(line) + 1, nil
 	}
 	delimiter := p.delimiter
@@ -173,7 +174,8 @@ func (p *textParser) checkFirstCell(cell string) error {
 	if !p.hasValidator {
 		p.hasRowNumbers = isRowNumber
 	}
-	if isRowNumber != p.hasRowNumbers || (!isRowNumber && strings.HasPrefix(cell, "#")) || strings.HasPrefix(cell, "//") {
+	hasCommentPrefix := (!isRowNumber && strings.HasPrefix(cell, "#")) || strings.HasPrefix(cell, "//")
+	if isRowNumber != p.hasRowNumbers || hasCommentPrefix {
 		return errAmbiguousComment
 	}
 	return nil
@@ -202,7 +204,8 @@ func (p *textParser) parseHeading(text, line string, hasCommentPrefix bool, rowE
 	case p.hasRow() || !isTitle(fields):
 		return 0, rowErr
 	}
-	if p.titleCount++; p.titleCount > maxTitleLines {
+	p.titleCount++
+	if p.titleCount > maxTitleLines {
 		return 0, fmt.Errorf("no validator or header in the first %d rows: %w", p.titleCount, rowErr)
 	}
 	p.layout.hasUnnamedCluster = len(fields) > 1

@@ -108,7 +108,8 @@ func (n *node) runDaemon(path string, flags ...string) (events []duty.Event) {
 			(event.ID.Compare(n.cursor) <= 0 || event.Kind == duty.SlotEvent && event.Slot != n.cursor.Slot+1) {
 			n.t.Fatalf("event %s follows cursor %s", event.ID, n.cursor)
 		}
-		if n.cursor = event.ID; event.Kind == duty.DutyEvent {
+		n.cursor = event.ID
+		if event.Kind == duty.DutyEvent {
 			n.countFirings(&event)
 			if events = append(events, event); event.Type == duty.Attester {
 				attesterSlots[event.Slot] = true
@@ -127,7 +128,8 @@ func (n *node) countFirings(event *duty.Event) {
 	for _, validator := range event.Validators {
 		key := fmt.Sprint(event.Type, " of validator ", validator, " in slot ", event.Slot)
 		if event.Status == duty.Fired || event.Status == duty.Expired {
-			if n.firingCounts[key]++; n.firingCounts[key] > 1 {
+			n.firingCounts[key]++
+			if n.firingCounts[key] > 1 {
 				n.t.Errorf("%s fired twice", key)
 			}
 		}

@@ -44,7 +44,8 @@ type ntpClient struct {
 
 func (c *ntpClient) measure(ctx context.Context, hostClock *host.Clock) (measurement clock.Measurement, err error) {
 	if !c.address.IsValid() {
-		if c.address, err = c.selectAddress(ctx); err != nil {
+		c.address, err = c.selectAddress(ctx)
+		if err != nil {
 			return clock.Measurement{}, fmt.Errorf("%w: %w", errNoServer, err)
 		}
 	}

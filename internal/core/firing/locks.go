@@ -92,8 +92,8 @@ func (f *fencer) applySavedSets(sets []stored.Set) {
 // previous one, a wiped successor is not fenced for it. The stored list must be current: a validator that has left
 // for another node before the epoch may attest there.
 func (f *fencer) canWriteLock(epoch duty.Epoch) bool {
-	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch)) && f.list.isCurrent() &&
-		f.getTakeoverDelay() <= 0
+	hasEpochStarted := f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch))
+	return hasEpochStarted && f.list.isCurrent() && f.getTakeoverDelay() <= 0
 }
 
 func (f *fencer) hasUnsavedLock() bool {

@@ -126,8 +126,9 @@ func (f *fencer) fenceMovedAttestations() {
 		}
 		for _, set := range f.schedule.ListKnownSets() {
 			standby := &f.fences[index]
-			if set.Endpoint != dutyset.AttesterEndpoint || set.Epoch != standby.LastEpoch || set.Epoch < f.getEpoch() ||
-				!f.isReplaced(set) || slices.Contains(standby.checkedSets, set.Duties) {
+			isOfFencedEpoch := set.Endpoint == dutyset.AttesterEndpoint && set.Epoch == standby.LastEpoch &&
+				set.Epoch >= f.getEpoch()
+			if !isOfFencedEpoch || !f.isReplaced(set) || slices.Contains(standby.checkedSets, set.Duties) {
 				continue
 			}
 			standby.checkedSets = append(standby.checkedSets, set.Duties)
@@ -181,7 +182,8 @@ func (f *fencer) blocksMovedAttestations(inUse *dutyset.Set) bool {
 	}
 	return slices.ContainsFunc(f.fences, func(moved fence) bool {
 		isBlocked := func(index duty.ValidatorIndex) bool { return moved.CoversValidator(index, duty.PublicKey{}) }
-		return moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && !moved.IsHandover && moved.LastEpoch == epoch &&
+		isOfMovedAttestations := moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && !moved.IsHandover
+		return isOfMovedAttestations && moved.LastEpoch == epoch &&
 			slices.ContainsFunc(inUse.ListValidators(f.cursor.slot, f.spec.FirstSlot(epoch+1)), isBlocked)
 	})
 }

@@ -118,7 +118,8 @@ func (f *Firer) needsCommit() bool {
 	hasUnsavedAbort := slices.ContainsFunc(f.storage.outcomes.records, func(r record.Record) bool {
 		return r.Header.Voided
 	})
-	return hasUnsavedRecord || hasUnsavedAbort || (f.hasUnsavedState() && !f.isCommitImminent())
+	hasUnsavedOutcome := hasUnsavedRecord || hasUnsavedAbort
+	return hasUnsavedOutcome || (f.hasUnsavedState() && !f.isCommitImminent())
 }
 
 // hasUnsavedState reports whether anything but a record waits for a commit.

@@ -106,7 +106,8 @@ func New(config Config, startedAt clock.Instant) *Tracker {
 		possibleGloasEpoch: duty.FarFutureEpoch,
 	}
 	if config.StoredSpec != nil {
-		if t.err = t.adoptSpec(config.StoredSpec); t.err == nil {
+		t.err = t.adoptSpec(config.StoredSpec)
+		if t.err == nil {
 			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot
 			t.newestForkSlot = config.StoredHeadSlot
 			t.isBound = t.isConfirmed || config.IsStoreBound

@@ -71,7 +71,8 @@ type election struct {
 func (t *Tracker) electChain(now *clock.Reading) (e election) {
 	getGenesis := func(spec *duty.ChainSpec) Chain { return NewChain(spec).getGenesis() }
 	votes := t.listSpecs(func(n *node) bool { return t.config.permitsSpec(n.spec) })
-	if e.leader, e.genesisCount = findPlurality(votes, getGenesis); e.leader == nil {
+	e.leader, e.genesisCount = findPlurality(votes, getGenesis)
+	if e.leader == nil {
 		return e
 	}
 	genesis := getGenesis(e.leader)

@@ -68,7 +68,8 @@ func (s *Schedule) getEntry(duties *epochDuties) Entry {
 	}
 	switch {
 	case duties.activeSet != nil:
-		if entry.Set, entry.LeaseEnd = duties.activeSet.Set, s.getLeaseEnd(duties); entry.LeaseEnd == 0 {
+		entry.Set, entry.LeaseEnd = duties.activeSet.Set, s.getLeaseEnd(duties)
+		if entry.LeaseEnd == 0 {
 			entry.Reason = duty.ReasonUnverified
 		}
 	case duties.epoch < s.epoch:

@@ -175,7 +175,8 @@ func (s *Schedule) ElectSyncCommittees(
 			nextDeadline = nextDeadline.GetNext(now, timeoutAt)
 			continue
 		}
-		if v.votedAt = 0; winner != nil {
+		v.votedAt = 0
+		if winner != nil {
 			// An upstream that has not answered may serve an exited member that the winners reject.
 			winner = s.completeWinner(v, winner, winners)
 			canBeCompleted := s.mayLackExitedMember(winner) && slices.Contains(v.sets, nil)

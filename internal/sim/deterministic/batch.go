@@ -49,7 +49,8 @@ func RunBatch(
 	for index := 0; index < count && !isStopped.Load(); index++ {
 		group.Go(func() error {
 			var outcome Outcome
-			if outcome.Scenario, outcome.Err = getScenario(index); outcome.Err == nil {
+			outcome.Scenario, outcome.Err = getScenario(index)
+			if outcome.Err == nil {
 				outcome.Report, outcome.Err = Run(outcome.Scenario, Options{})
 			}
 			mutex.Lock()

@@ -60,7 +60,8 @@ func (c *component) readEvents(log *eventlog.Log, s *subscriber) (err error) {
 		if s.Cluster != plan.AllClusters {
 			options.Cluster = c.plan.Clusters[s.Cluster].Name
 		}
-		if s.cursor, err = log.Subscribe(options); err != nil {
+		s.cursor, err = log.Subscribe(options)
+		if err != nil {
 			return err
 		}
 	}
@@ -82,7 +83,8 @@ func (c *component) readEvents(log *eventlog.Log, s *subscriber) (err error) {
 }
 
 func (c *component) delayReading(s *subscriber, resumeAt time.Duration, disconnects bool) {
-	if s.resumeAt, s.pauseAt = resumeAt, resumeAt+s.Period; disconnects && s.cursor != nil {
+	s.resumeAt, s.pauseAt = resumeAt, resumeAt+s.Period
+	if disconnects && s.cursor != nil {
 		s.cursor.Close()
 		s.cursor = nil
 	}

@@ -54,7 +54,9 @@ func (o *operator) scheduleLinkFault(fault plan.Fault) {
 
 // findServer returns the replica's process if it answers the gateway now, and otherwise nil.
 func (l *link) findServer() *process {
-	if p := l.replica.process; p != nil && p.ctx.Err() == nil && !l.isSilent() && len(l.replica.linkFaults) == 0 {
+	p := l.replica.process
+	isRunning := p != nil && p.ctx.Err() == nil
+	if isRunning && !l.isSilent() && len(l.replica.linkFaults) == 0 {
 		return p
 	}
 	return nil

@@ -141,8 +141,8 @@ func (p *process) reloadValidators() {
 
 // superviseProcess starts a process if none exists and no fault prevents it. A start on a stalled disk would block.
 func (o *operator) superviseProcess() {
-	if o.process == nil && o.now >= o.restartAt && !o.activeFaults.IsProcessDown() && !o.isPaused() &&
-		!o.hasFault(plan.FaultStalledDisk) {
+	isRestartDue := o.process == nil && o.now >= o.restartAt && !o.activeFaults.IsProcessDown()
+	if isRestartDue && !o.isPaused() && !o.hasFault(plan.FaultStalledDisk) {
 		o.startProcess()
 	}
 }

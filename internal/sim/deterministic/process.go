@@ -57,7 +57,8 @@ func (o *operator) startProcess() {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.recordAction(history.ProcessStarted, 0)
 	var err error
-	if p.actor, err = actor.New(o.newActorConfig()); err == nil {
+	p.actor, err = actor.New(o.newActorConfig())
+	if err == nil {
 		err = p.actor.Start(p.ctx, p)
 	}
 	if err != nil {
@@ -198,7 +199,8 @@ func (p *process) scheduleTimerCheck(remaining time.Duration) {
 
 // RunTask implements actor.Driver.
 func (p *process) RunTask(task actor.Task) {
-	if p.taskQueues[task.Queue] = append(p.taskQueues[task.Queue], task); len(p.taskQueues[task.Queue]) == 1 {
+	p.taskQueues[task.Queue] = append(p.taskQueues[task.Queue], task)
+	if len(p.taskQueues[task.Queue]) == 1 {
 		p.startTask(task.Queue)
 	}
 }
@@ -220,7 +222,8 @@ func (p *process) completeTask(queue actor.Queue) {
 	if input := task.Run(); input != nil {
 		p.sendInput(p.now, input)
 	}
-	if p.taskQueues[queue] = slices.Delete(p.taskQueues[queue], 0, 1); len(p.taskQueues[queue]) > 0 {
+	p.taskQueues[queue] = slices.Delete(p.taskQueues[queue], 0, 1)
+	if len(p.taskQueues[queue]) > 0 {
 		p.startTask(queue)
 	} else if p.ctx.Err() != nil && len(slices.Concat(p.taskQueues[:]...)) == 0 {
 		p.exitProcess(p.exitCode)

@@ -113,7 +113,8 @@ func listSimplerScenarios(scenario *plan.Scenario) (candidates []*plan.Scenario)
 	})
 	addCandidate(daemon.CommitLead > 0, func(s *plan.Scenario) { s.Daemon.CommitLead = 0 })
 	for index, node := range scenario.Upstreams.Nodes {
-		hasTraits := node.ClockOffset != 0 || node.ImportDelay != 0 || node.V1Only || len(node.MissingEndpoints) > 0
+		hasTimingTraits := node.ClockOffset != 0 || node.ImportDelay != 0
+		hasTraits := hasTimingTraits || node.V1Only || len(node.MissingEndpoints) > 0
 		addCandidate(hasTraits, func(s *plan.Scenario) {
 			s.Upstreams.Nodes[index] = beacontest.NodeConfig{MaxLatency: node.MaxLatency}
 		})

@@ -87,13 +87,15 @@ func (s *simulation) runAndCheck(options ...checker.Option) (*report.Report, err
 func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err error) {
 	s = &simulation{genesisTime: time.Unix(genesisUnixTime, 0).UTC(), trace: trace, requestCounts: map[requestKey]int{}}
 	s.eventQueue = &eventQueue{}
-	if s.plan, err = plan.Expand(scenario); err != nil {
+	s.plan, err = plan.Expand(scenario)
+	if err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(s.plan.Faults, func(fault plan.Fault) bool { return fault.External }) {
 		return nil, errors.New("the deterministic driver cannot apply an external fault")
 	}
-	if s.nodes, err = s.plan.NewNodes(s.genesisTime); err != nil {
+	s.nodes, err = s.plan.NewNodes(s.genesisTime)
+	if err != nil {
 		return nil, err
 	}
 	s.now, s.chain = scenario.GetLaunchTime(), s.nodes[0].GetChain()

@@ -76,7 +76,8 @@ func (b *block) appendRecord(record Record) {
 		return reflect.TypeOf(other) == reflect.TypeOf(record)
 	})
 	fields := appendFields(make([]reflect.Value, 0, 16), reflect.ValueOf(record).Elem())
-	if b.Kinds = append(b.Kinds, byte(kind)); b.Columns[kind] == nil {
+	b.Kinds = append(b.Kinds, byte(kind))
+	if b.Columns[kind] == nil {
 		b.Columns[kind] = make([]column, len(fields))
 	}
 	for index, field := range fields {

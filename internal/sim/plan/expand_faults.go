@@ -171,7 +171,8 @@ func (p *Plan) drawFault(
 			fault.Targets = []int{target}
 		}
 		fault.Start = p.findTriggerTime(random, config.Trigger, fault)
-		if fault.End = fault.Start; !kind.GetTraits().IsInstant {
+		fault.End = fault.Start
+		if !kind.GetTraits().IsInstant {
 			fault.End += duration
 		}
 		if !p.hasAdjacentFault(fault, target) {

@@ -228,7 +228,8 @@ func (g *episodeGenerator) addFaultGroup(fault Fault) {
 			g.addDrawnFault(&Fault{Kind: FaultRevert, Start: fault.End})
 		}
 	default:
-		if fault.Targets = g.drawTargets(class); fault.Kind == FaultUpstream {
+		fault.Targets = g.drawTargets(class)
+		if fault.Kind == FaultUpstream {
 			fault.Mode = drawElement(g.random, drawElement(g.random, g.modes...)...)
 		}
 		if drawBool(g.random, 0.05) {
@@ -282,8 +283,9 @@ func (g *episodeGenerator) addWrongClockCompanion(step Fault) {
 // time.
 func (g *episodeGenerator) addDrawnFault(fault *Fault) bool {
 	s := g.Scenario
-	if fault.Start >= s.GetEndTime() || fault.Kind == FaultRestore && fault.Start < s.GetLaunchTime()+time.Millisecond ||
-		fault.Kind == FaultReorg && s.GetSlotAt(fault.Start) < 2 {
+	isEarlyRestore := fault.Kind == FaultRestore && fault.Start < s.GetLaunchTime()+time.Millisecond
+	isEarlyReorg := fault.Kind == FaultReorg && s.GetSlotAt(fault.Start) < 2
+	if fault.Start >= s.GetEndTime() || isEarlyRestore || isEarlyReorg {
 		return false
 	}
 	if fault.Kind.GetTraits().IsInstant {

@@ -83,8 +83,8 @@ func validateSubscriberGroups(listKey string, groups []SubscriberGroup) error {
 	var errs []error
 	for index, group := range groups {
 		key := fmt.Sprintf("%s[%d].", listKey, index)
-		isPeriodic := group.Behavior == BehaviorStalling || group.Behavior == BehaviorReconnecting ||
-			group.Behavior == BehaviorPerCluster && group.Period+group.Delay != 0
+		isPeriodicPerCluster := group.Behavior == BehaviorPerCluster && group.Period+group.Delay != 0
+		isPeriodic := group.Behavior == BehaviorStalling || group.Behavior == BehaviorReconnecting || isPeriodicPerCluster
 		errs = append(errs, checkPresence(key+"period", group.Period != 0, isPeriodic, group.Behavior),
 			checkPresence(key+"delay", group.Delay != 0, isPeriodic || group.Behavior == BehaviorSlow, group.Behavior))
 	}

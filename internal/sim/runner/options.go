@@ -77,7 +77,8 @@ func (r *runner) resolvePaths() (err error) {
 	r.StateDirectory = filepath.Join(cmp.Or(r.StateDirectory, filepath.Join(r.options.OutputDirectory, "state")),
 		r.options.getShardName())
 	besideSimulator, _ := exec.LookPath(filepath.Join(filepath.Dir(r.SimulatorPath), "dutyd"))
-	if r.DaemonPath, err = exec.LookPath(cmp.Or(r.DaemonPath, besideSimulator, "dutyd")); err != nil {
+	r.DaemonPath, err = exec.LookPath(cmp.Or(r.DaemonPath, besideSimulator, "dutyd"))
+	if err != nil {
 		return fmt.Errorf("%w; run `make build` or pass --dutyd", err)
 	}
 	r.PreviousDaemonPath, err = exec.LookPath(cmp.Or(r.PreviousDaemonPath, r.DaemonPath))
@@ -93,12 +94,14 @@ func (r *runner) resolvePaths() (err error) {
 func (r *runner) placeShard() (reservation placement.Reservation, err error) {
 	sharding := r.options.Sharding
 	if sharding == nil {
-		if r.Placement, reservation, err = placement.NewLocal(r.Plan); err == nil {
+		r.Placement, reservation, err = placement.NewLocal(r.Plan)
+		if err == nil {
 			r.Address = r.Placement.Reference
 		}
 		return reservation, err
 	}
-	if r.Placement, err = placement.New(r.Plan, sharding.Shards); err != nil {
+	r.Placement, err = placement.New(r.Plan, sharding.Shards)
+	if err != nil {
 		return nil, err
 	}
 	r.Address = sharding.Local

@@ -70,11 +70,13 @@ func Run(ctx context.Context, options *Options) error {
 	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("output directory %s is in use by another run: %w", options.OutputDirectory, err)
 	}
-	if r.RuntimeDirectory, err = os.MkdirTemp("", "dutysim-"); err != nil {
+	r.RuntimeDirectory, err = os.MkdirTemp("", "dutysim-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(r.RuntimeDirectory)
-	if r.Processes, err = process.NewGroup(); err != nil {
+	r.Processes, err = process.NewGroup()
+	if err != nil {
 		return err
 	}
 	defer r.Processes.Close()
@@ -131,7 +133,8 @@ func (r *runner) recordRun(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.Chain, err = beacontest.NewChain(r.Plan.NewChainConfig(genesisTime)); err != nil {
+	r.Chain, err = beacontest.NewChain(r.Plan.NewChainConfig(genesisTime))
+	if err != nil {
 		return err
 	}
 	manifest := history.Manifest{

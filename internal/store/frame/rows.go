@@ -118,7 +118,8 @@ func DecodeDetails(block []byte, rowCount int) (*Details, error) {
 	d := codec.NewBlockDecoder(block)
 	details := &Details{KeyTables: readContents(d).KeyTables, inlineRows: codec.ReadDeltas[uint64](d)}
 	details.inlineClusters = d.ReadColumn(len(details.inlineRows))
-	if details.HasDefinitions = !d.IsAtEnd(); details.HasDefinitions {
+	details.HasDefinitions = !d.IsAtEnd()
+	if details.HasDefinitions {
 		details.inlineKeys = readPublicKeys(d)
 		d.RequireCondition(len(details.inlineKeys) == len(details.inlineRows))
 		for column := range details.columns {

@@ -103,6 +103,6 @@ func (s *Search) FindValidator(index duty.ValidatorIndex) (*Table, int) {
 // HasName reports whether the stack gives a validator this cluster and, unless it is nil, this public key.
 func (s *Search) HasName(index duty.ValidatorIndex, cluster record.ClusterKey, publicKey *duty.PublicKey) bool {
 	table, position := s.FindValidator(index)
-	return table != nil && table.Clusters[position] == cluster &&
-		(publicKey == nil || table.MatchesKey(position, publicKey[:]))
+	isInCluster := table != nil && table.Clusters[position] == cluster
+	return isInCluster && (publicKey == nil || table.MatchesKey(position, publicKey[:]))
 }

@@ -43,7 +43,8 @@ type osDirectory struct {
 }
 
 func (d *osDirectory) acquireLocks() (err error) {
-	if d.info, err = d.root.Stat("."); err != nil {
+	d.info, err = d.root.Stat(".")
+	if err != nil {
 		return err
 	}
 	if err := d.lockFile(".", os.O_RDONLY); err != nil {

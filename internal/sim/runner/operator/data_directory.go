@@ -26,7 +26,8 @@ import (
 func (s *Supervisor) scheduleBackups(ctx context.Context) {
 	for index, fault := range s.shard.Plan.Faults {
 		backupTime := fault.Start - fault.BackupAge
-		if fault.Kind != plan.FaultRestore || fault.External || !fault.HasTarget(s.index) || backupTime < s.shard.StartedAt {
+		isOwnRestore := fault.Kind == plan.FaultRestore && !fault.External && fault.HasTarget(s.index)
+		if !isOwnRestore || backupTime < s.shard.StartedAt {
 			continue
 		}
 		s.tasks.Go(func() {
@@ -110,8 +111,8 @@ func (s *Supervisor) listRecordsPeriodically(ctx context.Context) {
 	for s.shard.Clock.WaitUntil(ctx, s.getNextPeriodicTime(interval)) {
 		if !slices.ContainsFunc(s.faults, func(fault plan.Fault) bool {
 			remaining := fault.Start - s.shard.Clock.Now()
-			return fault.Kind.GetTraits().LosesData && !fault.External && remaining > 0 &&
-				remaining < min(listingMargin, interval/2)
+			isImminent := remaining > 0 && remaining < min(listingMargin, interval/2)
+			return fault.Kind.GetTraits().LosesData && !fault.External && isImminent
 		}) {
 			s.shard.AbortRun(s.ListRecords())
 		}
@@ -141,8 +142,9 @@ func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error
 // starts on an empty disk can be killed before it creates its store, and injected corruption can outlast a start.
 func (s *Supervisor) isListingErrorInjected(message string, readAt time.Duration) bool {
 	faults := s.faults.ListStarted(readAt)
-	return faults.CanLoseStore() && strings.Contains(message, "has no store") ||
-		faults.HasKind(plan.FaultCorrupt) && strings.Contains(message, "corrupt")
+	isExpectedLoss := faults.CanLoseStore() && strings.Contains(message, "has no store")
+	isExpectedCorruption := faults.HasKind(plan.FaultCorrupt) && strings.Contains(message, "corrupt")
+	return isExpectedLoss || isExpectedCorruption
 }
 
 func (s *Supervisor) recordStoredEvents(output io.Reader, listing history.StoreRead) error {

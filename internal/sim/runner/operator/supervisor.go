@@ -137,7 +137,8 @@ func (s *Supervisor) reconcileDaemon(sinceGenesis time.Duration) error {
 // switchHost kills the daemon of another host than next, and drops the disk of a standby.
 func (s *Supervisor) switchHost(next host) error {
 	previous := s.host
-	if s.host = next; previous != next {
+	s.host = next
+	if previous != next {
 		s.killDaemon()
 	}
 	if previous == next || previous == primaryHost {

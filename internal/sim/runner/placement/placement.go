@@ -167,7 +167,8 @@ type Address struct {
 func ParseAddress(text string) (Address, error) {
 	host, portText, splitErr := net.SplitHostPort(text)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || host == "" || strings.Contains(host, "/") || port == 0 {
+	isHostValid := splitErr == nil && host != "" && !strings.Contains(host, "/")
+	if !isHostValid || portErr != nil || port == 0 {
 		return Address{}, fmt.Errorf("shard address is %q, expected HOST:PORT with a port from 1 to 65535", text)
 	}
 	return Address{Host: host, Port: int(port)}, nil
