@@ -32,7 +32,7 @@ func (m *model) visitReleases(s *state, index, ticket int8, visit visitor) {
 	}
 	// A slow clock has not opened the true slot yet.
 	for cursorSlot := s.slot; cursorSlot <= s.slot+1; cursorSlot++ {
-		firstSlot := m.getFirstSlot(n, s.slot, cursorSlot)
+		firstSlot := max(m.getFirstSlot(n, s.slot, cursorSlot), s.slot+m.drainSlotCount)
 		root, endSlot := listEpochSlots(firstSlot)
 		if m.checksProposals {
 			endSlot = root + 1
@@ -43,6 +43,9 @@ func (m *model) visitReleases(s *state, index, ticket int8, visit visitor) {
 			released.memory.isAdopted, released.memory.isListed = false, false
 			released.isInSource, released.memory.isReleased = n.isInSource && m.ignoresSource, m.storesRelease
 			released.hasRemovalFile = true
+			if m.drainSlotCount > 0 {
+				released.drainEndSlot = s.slot + m.drainSlotCount
+			}
 			if m.storesRelease {
 				released.durable = released.memory
 			}

@@ -23,6 +23,8 @@ func listCases() []testCase {
 	faultyChains := bounds{usedNodeCount: 3, maxTickets: 2, maxFaults: 1, startSlot: 1, endSlot: secondEpochSlot}
 	boundary := bounds{usedNodeCount: 3, maxTickets: 2, maxEdits: 1, startSlot: 1, endSlot: slotCount}
 	proposals := bounds{usedNodeCount: 3, maxTickets: 2, maxFaults: 1, maxEdits: 1, endSlot: 3, checksProposals: true}
+	drains := proposals
+	drains.maxEdits = 0 // Only the list of the node that has accepted the validator gains it.
 	manualStep := proposals
 	manualStep.addsDuringHandover = true
 	return []testCase{
@@ -71,6 +73,8 @@ func listCases() []testCase {
 			model{rules{ignoresSource: true, storesRelease: true}, oneMove},
 		},
 		{"rejected: the new node stores the adoption", false, model{rules{storesAdoption: true}, returns}},
+		{"rejected: the old node answers, and fires the next slot", false, model{rules{drainSlotCount: 2}, drains}},
+		{"not built: the old node answers, and finishes its slot", true, model{rules{drainSlotCount: 1}, drains}},
 		{"limit: a manual addition while a receipt is valid", false, model{bounds: manualStep}},
 	}
 }

@@ -56,6 +56,8 @@ type node struct {
 	aheadSlot int8
 	ticket    int8
 	released  receipt
+	// drainEndSlot is the first slot without a proposal of a released validator, under rules.drainSlotCount.
+	drainEndSlot int8
 }
 
 type state struct {
@@ -80,6 +82,8 @@ type rules struct {
 	ignoresSource, storesRelease bool
 	// storesAdoption keeps an accepted validator that the source lacks across restarts.
 	storesAdoption bool
+	// drainSlotCount makes the old node answer at once, and still propose in that many slots from the true one on.
+	drainSlotCount int8
 }
 
 // bounds limits the search. An edit adds the validator to the source of a node that does not have it in use.
@@ -182,6 +186,13 @@ func (m *model) visitProposals(s *state, index int8, visit visitor) {
 		visit(&next, "node %[1]d PROPOSES what it has saved", index, 0)
 	}
 	firstSlot := max(s.slot, content.firstSlot, content.firstProposalSlot)
+	if firstSlot == s.slot && s.slot < n.drainEndSlot {
+		next := *s
+		next.nodes[index].memory.firstProposalSlot = s.slot + 1
+		next.nodes[index].durable = next.nodes[index].memory
+		next.proposalCount++
+		visit(&next, "node %[1]d PROPOSES after its release", index, 0)
+	}
 	for slot := firstSlot; slot <= s.slot+1 && content.isListed; slot++ {
 		next := *s
 		proposer := &next.nodes[index]
