@@ -61,7 +61,7 @@ func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseR
 	return receipt, nil
 }
 
-// waitForRelease repeats ensureRelease while the list names the selection, or a lookup is pending. It holds loadMutex,
+// waitForRelease repeats ensureRelease while the list names the selection, or a lookup is pending. It suspends loads,
 // so that no reload removes the validators in the middle of a slot.
 func (s *Scheduler) waitForRelease(
 	ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec,
@@ -70,14 +70,7 @@ func (s *Scheduler) waitForRelease(
 	if wait > maxListWait {
 		return nil, false, fmt.Errorf("the wait for the list is %s, expected at most %s", wait, maxListWait)
 	}
-	select {
-	case s.handovers.releaseSemaphore <- struct{}{}:
-		defer func() { <-s.handovers.releaseSemaphore }()
-	case <-ctx.Done():
-		return nil, false, ctx.Err()
-	}
-	s.loadMutex.Lock()
-	defer s.loadMutex.Unlock()
+	defer s.suspendLoads()()
 	for start := time.Now(); ; {
 		release, isRepeated, err := s.ensureRelease(ctx, request, spec)
 		waitsForList := errors.Is(err, errStillListed) && time.Since(start) < wait
@@ -95,13 +88,38 @@ func (s *Scheduler) waitForRelease(
 	}
 }
 
+// suspendLoads holds loadMutex until each of the overlapping callers has called resumeLoads.
+func (s *Scheduler) suspendLoads() (resumeLoads func()) {
+	h := &s.handovers
+	h.suspensionMutex.Lock()
+	defer h.suspensionMutex.Unlock()
+	if h.suspensionCount == 0 {
+		s.loadMutex.Lock()
+	}
+	h.suspensionCount++
+	return func() {
+		h.suspensionMutex.Lock()
+		defer h.suspensionMutex.Unlock()
+		h.suspensionCount--
+		if h.suspensionCount == 0 {
+			s.loadMutex.Unlock()
+		}
+	}
+}
+
 // ensureRelease returns the release of the request's ticket, and performs it unless an earlier call has.
 func (s *Scheduler) ensureRelease(
 	ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec,
 ) (_ *finishedRelease, isRepeated bool, _ error) {
+	h := &s.handovers
+	select {
+	case h.releaseSemaphore <- struct{}{}:
+		defer func() { <-h.releaseSemaphore }()
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	h := &s.handovers
 	if index := slices.IndexFunc(h.releases,
 		func(r *finishedRelease) bool { return r.receipt.Ticket == request.Ticket }); index >= 0 {
 		_, err := s.loadListWithout(h.releases[index].receipt.Validators)

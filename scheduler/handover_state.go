@@ -37,6 +37,9 @@ type handoverState struct {
 	acceptedAt time.Time
 	// releaseSemaphore admits one release at a time.
 	releaseSemaphore chan struct{}
+	// suspensionMutex guards suspensionCount, the number of requests for a release that share Scheduler.loadMutex.
+	suspensionMutex sync.Mutex
+	suspensionCount int
 	// unlistedCount counts the validators in use that the list did not name at the last handover. A reload clears it.
 	unlistedCount atomic.Int64
 }

@@ -2,12 +2,15 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,6 +63,7 @@ func newHandoverCommand() *cobra.Command {
   1. Give the new node's signer the keys, and attach it.
   2. Remove the validators from the old node's list. Do not reload.
   3. Run this command. It waits for the end of a slot's duties. If it fails, run it again.
+     After step 2, it completes the move even if it is interrupted.
   4. Add the validators to the new node's list, and reload that node.`,
 		Example: "  dutyd handover --from http://old:3700 --to http://new:3700 --cluster alpha",
 	}
@@ -93,7 +97,7 @@ func newHandoverCommand() *cobra.Command {
 			return err
 		}
 		move.From, move.To, session.output = oldNode, newNode, command.OutOrStdout()
-		result, err := move.Run(command.Context())
+		result, err := runMove(command, &move)
 		if response, isResponse := errors.AsType[*client.Error](
 			err,
 		); isResponse &&
@@ -106,6 +110,32 @@ func newHandoverCommand() *cobra.Command {
 		return printResult(&session, formatHandover, result, err)
 	}
 	return command
+}
+
+// runMove passes the first signal to move, which finishes what it cannot abort without a loss. A second SIGINT or
+// SIGTERM ends the process.
+func runMove(command *cobra.Command, move *handover.Move) (handover.Result, error) {
+	signal.Ignore(syscall.SIGPIPE) // The same signal can have ended the reader of stderr.
+	ctx := command.Context()
+	if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it. A closed terminal can send it twice.
+		var stopHangups func()
+		ctx, stopHangups = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stopHangups()
+	}
+	ctx, stopSignals := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM)
+	defer stopSignals()
+	defer context.AfterFunc(ctx, func() {
+		stopSignals()
+		command.PrintErrln("Interrupted. If the old node's list lacks the validators, the move is completed first. " +
+			"Another signal ends this command at once, which can lose duties.")
+	})()
+	move.ReportStart = func(slotDuration time.Duration) {
+		if move.Wait > 0 {
+			command.PrintErrf("Waiting up to %s for the old node's list to lack the validators.\n", move.Wait)
+		}
+		command.PrintErrf("The old node stops after a slot's last duty, which takes up to %s.\n", slotDuration)
+	}
+	return move.Run(ctx)
 }
 
 func formatHandover(result handover.Result) string {

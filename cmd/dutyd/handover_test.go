@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/internal/handover"
 	"bifrost.internal/dutyd/test/harness"
@@ -71,4 +73,32 @@ func TestHandoverMovesAClusterAndAFileBetweenProcesses(t *testing.T) {
 			t.Errorf("the receipt %s has status %d, expected %d", body, response.Code, expectedCode)
 		}
 	}
+}
+
+func TestSignalAfterTheEditOfAPolledListCompletesTheHandover(t *testing.T) {
+	t.Parallel()
+	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
+	from, to := newNode(t, beaconURL), newNode(t, beaconURL)
+	to.writeFile("validators.txt", "# none yet\n")
+	from.runCommand("init")
+	to.runCommand("init")
+	_, fromURL := from.startDaemon("--validators-poll-interval 100ms")
+	_, toURL := to.startDaemon("")
+	harness.WaitForOK(t, fromURL+"/readyz")
+	harness.WaitForOK(t, toURL+"/readyz")
+	// A reload waits while the old node does, which shows that the command's request has arrived.
+	command := harness.StartProcess(t,
+		from.newCommand("handover --cluster alpha --list-timeout 10m --from "+fromURL+" --to "+toURL))
+	harness.WaitUntil(t, "the old node's wait", func() bool {
+		response, err := (&http.Client{Timeout: 2 * time.Second}).Post(fromURL+"/v1/reload", "",
+			nil) //nolint:noctx // The client has a timeout.
+		if err == nil {
+			response.Body.Close()
+		}
+		return err != nil
+	})
+	from.writeFile("validators.txt", "2,beta\n3,beta\n")
+	command.SendSignal(syscall.SIGHUP)
+	<-command.Done()
+	harness.AssertContains(t, command.ReadOutput(), "Waiting up to 10m0s", "Interrupted.", "Moved 2 validators")
 }

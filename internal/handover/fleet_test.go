@@ -20,6 +20,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/handover"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -74,6 +75,7 @@ func runWithFleet(t *testing.T, options fleetOptions, test func(*testing.T, *fle
 	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		harness.SleepUntilAfterBoot()
 		slotDuration := cmp.Or(options.slotDuration, 12*time.Second)
 		config := beacontest.Config{
 			Chain: beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), validatorCount),
@@ -289,8 +291,12 @@ func (n *node) ReleaseValidators(ctx context.Context, request duty.ReleaseReques
 }
 
 func (n *node) AcceptValidators(ctx context.Context, receipt duty.HandoverReceipt) (duty.HandoverAcceptance, error) {
-	return callNode(n, "accept",
-		func(s *scheduler.Scheduler) (duty.HandoverAcceptance, error) { return s.AcceptValidators(ctx, receipt) })
+	return callNode(n, "accept", func(s *scheduler.Scheduler) (duty.HandoverAcceptance, error) {
+		if err := ctx.Err(); err != nil { // An HTTP client would not send the request.
+			return duty.HandoverAcceptance{}, err
+		}
+		return s.AcceptValidators(ctx, receipt)
+	})
 }
 
 // runCommand is `dutyd handover`.

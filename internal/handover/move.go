@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,9 +21,9 @@ import (
 )
 
 const (
-	// maxAttempts and retryDelay apply to the steps after the checks. The validators can have no node meanwhile.
-	maxAttempts = 8
-	retryDelay  = 250 * time.Millisecond
+	// retryTimeout and retryDelay apply to the steps after the checks. The validators can have no node meanwhile.
+	retryTimeout = 30 * time.Second
+	retryDelay   = 250 * time.Millisecond
 	// ticketCheckInterval is how often the new node is asked for its ticket while the old one waits.
 	ticketCheckInterval = time.Second
 )
@@ -44,6 +45,8 @@ type Move struct {
 	Selection duty.Selection
 	// Wait is how long From waits for its list to stop naming the selection.
 	Wait time.Duration
+	// ReportStart can be nil. It is called after the checks, before the wait for a slot's last duty.
+	ReportStart func(slotDuration time.Duration)
 }
 
 // Result describes a finished move.
@@ -65,6 +68,9 @@ type nodeState struct {
 }
 
 // Run checks both nodes, and moves the validators. It also completes an earlier run with the same arguments.
+//
+// After the checks, the end of ctx stops only the wait for the old node's list. Once that list lacks the validators,
+// the old node can stop them at any time, so only the completed move loses no duty.
 func (m *Move) Run(ctx context.Context) (Result, error) {
 	if err := selection.CheckRequest(m.Selection); err != nil {
 		return Result{}, err
@@ -89,6 +95,9 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 	if err := cmp.Or(checkNewNode(&from.status, &to.status),
 		checkSigners(&from.status, &to.status, selected)); err != nil {
 		return Result{}, fmt.Errorf("new node: %w", err)
+	}
+	if m.ReportStart != nil {
+		m.ReportStart(from.status.Chain.SlotDuration)
 	}
 	key, _ := json.Marshal([]any{from.status.ReplicaID, m.Selection}) // These types always encode.
 	return m.transferValidators(ctx, fmt.Sprintf("%x", sha256.Sum256(key)))
@@ -145,19 +154,23 @@ func (m *Move) transferValidators(ctx context.Context, key string) (Result, erro
 	if err != nil {
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
-	for attempt := 1; ; attempt++ {
+	var failedAt time.Time
+	for {
 		receipt, err := m.releaseValidators(ctx, key, ticket)
-		if attempt == 1 && errors.Is(err, duty.ErrRejected) {
+		if failedAt.IsZero() && errors.Is(err, duty.ErrRejected) {
+			if ctx.Err() != nil {
+				err = fmt.Errorf("interrupted, and nothing was moved: %w", err)
+			}
 			return Result{}, err
 		}
 		if err == nil {
 			var result Result
-			if result, err = m.acceptValidators(ctx, receipt); err == nil {
+			if result, err = m.acceptValidators(context.WithoutCancel(ctx), receipt); err == nil {
 				return result, nil
 			}
 		}
-		if attempt == maxAttempts || errors.Is(err, duty.ErrRejected) || errors.Is(err, errTicketLost) ||
-			ctx.Err() != nil {
+		failedAt = cmp.Or(failedAt, time.Now())
+		if time.Since(failedAt) >= retryTimeout || errors.Is(err, duty.ErrRejected) || errors.Is(err, errTicketLost) {
 			return Result{}, fmt.Errorf(
 				"%w. The old node may have stopped firing the validators: run this command again", err)
 		}
@@ -167,37 +180,53 @@ func (m *Move) transferValidators(ctx context.Context, key string) (Result, erro
 
 var errTicketLost = errors.New("its ticket is lost, so it has stopped or restarted")
 
-// releaseValidators cancels the old node's wait once the new node could no longer accept its answer.
+// releaseValidators cancels the old node's wait once the new node could no longer accept its answer. At the end of
+// interruption, a second request without a wait decides. It overlaps the first, because a poll between the two would
+// remove the validators without a receipt.
 func (m *Move) releaseValidators(
-	ctx context.Context, key string, ticket duty.HandoverTicket,
-) (receipt duty.HandoverReceipt, err error) {
-	group, ctx := errgroup.WithContext(ctx)
-	watchContext, stopWatching := context.WithCancel(ctx)
-	group.Go(func() (err error) {
-		defer stopWatching()
-		request := duty.ReleaseRequest{
-			Ticket:      ticket,
-			Selection:   m.Selection,
-			WaitSeconds: uint32((m.Wait + time.Second - 1) / time.Second),
+	interruption context.Context, key string, ticket duty.HandoverTicket,
+) (duty.HandoverReceipt, error) {
+	type outcome struct {
+		receipt duty.HandoverReceipt
+		err     error
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(interruption))
+	defer cancel()
+	outcomes := make(chan outcome, 3)
+	sendRequest := func(wait time.Duration) {
+		waitSeconds := uint32((wait + time.Second - 1) / time.Second)
+		request := duty.ReleaseRequest{Ticket: ticket, Selection: m.Selection, WaitSeconds: waitSeconds}
+		receipt, err := m.From.ReleaseValidators(ctx, request)
+		outcomes <- outcome{receipt, wrapError("old node", err)}
+	}
+	group.Go(func() { sendRequest(m.Wait) })
+	group.Go(func() { outcomes <- outcome{err: m.watchTicket(ctx, key, ticket)} })
+	select {
+	case first := <-outcomes:
+		return first.receipt, first.err
+	case <-interruption.Done():
+	}
+	if m.Wait > 0 {
+		group.Go(func() { sendRequest(0) })
+	}
+	first := <-outcomes
+	return first.receipt, first.err
+}
+
+// watchTicket returns an error once the new node does not confirm ticket, or ctx has ended.
+func (m *Move) watchTicket(ctx context.Context, key string, ticket duty.HandoverTicket) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(ticketCheckInterval):
 		}
-		receipt, err = m.From.ReleaseValidators(ctx, request)
-		return wrapError("old node", err)
-	})
-	group.Go(func() error {
-		for {
-			select {
-			case <-watchContext.Done():
-				return nil
-			case <-time.After(ticketCheckInterval):
-			}
-			if current, err := m.To.IssueHandoverTicket(watchContext, key); current != ticket &&
-				watchContext.Err() == nil {
-				return fmt.Errorf("new node: %w: %w", errTicketLost, cmp.Or(err, errors.New("it has issued another")))
-			}
+		if current, err := m.To.IssueHandoverTicket(ctx, key); current != ticket {
+			return fmt.Errorf("new node: %w: %w", errTicketLost, cmp.Or(err, errors.New("it has issued another")))
 		}
-	})
-	err = group.Wait()
-	return receipt, err
+	}
 }
 
 func (m *Move) acceptValidators(ctx context.Context, receipt duty.HandoverReceipt) (Result, error) {

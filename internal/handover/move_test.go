@@ -250,6 +250,69 @@ func TestLostRequestOrResponseCostsNoDuty(t *testing.T) {
 	}
 }
 
+func TestInterruptionAtAnyStepAfterTheChecksCostsNoDuty(t *testing.T) {
+	for _, step := range []string{"after ticket", "before release", "after release", "before accept"} {
+		for _, wait := range []time.Duration{0, time.Minute} {
+			t.Run(fmt.Sprint(step, " with a wait of ", wait), func(t *testing.T) {
+				runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
+					a, b := f.nodes[0], f.nodes[1]
+					ctx, interrupt := context.WithCancel(t.Context())
+					defer interrupt()
+					a.intercept = func(current string) error {
+						if current == step {
+							interrupt()
+						}
+						return nil
+					}
+					b.intercept = a.intercept
+					a.removeFromSource("cluster-1")
+					move := handover.Move{From: a, To: b, Wait: wait}
+					move.Selection.Clusters = []string{"cluster-1"}
+					_, err := move.Run(ctx)
+					require.NoError(t, err)
+					f.sleepUntil(firstCheckedSlot+4, 0)
+					f.assertComplete(firstCheckedSlot)
+				})
+			})
+		}
+	}
+}
+
+func TestInterruptionBeforeTheEditEndsTheWaitForTheList(t *testing.T) {
+	runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
+		const timeout = 2500 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		move, start := handover.Move{From: f.nodes[0], To: f.nodes[1], Wait: time.Hour}, time.Now()
+		move.Selection.Clusters = []string{"cluster-1"}
+		_, err := move.Run(ctx)
+		assertErrorContains(t, err, "interrupted, and nothing was moved")
+		if duration := time.Since(start); duration != timeout {
+			t.Errorf("the command has ended after %s, expected %s", duration, timeout)
+		}
+		f.nodes[0].reloadList()
+		f.sleepUntil(firstCheckedSlot+4, 0)
+		f.assertComplete(firstCheckedSlot)
+	})
+}
+
+func TestOutageOfTheNewNodeAfterTheReleaseCostsOnlyItsSlots(t *testing.T) {
+	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+		f.nodes[1].intercept = func(step string) error {
+			if step == "before accept" && f.getSlot() < firstCheckedSlot+2 {
+				return errConnection
+			}
+			return nil
+		}
+		result := f.moveCluster(f.nodes[0], f.nodes[1], "cluster-1")
+		if result.LostSlotCount != 2 || result.FencedCount != 0 {
+			t.Errorf("the result is %+v, expected 2 lost slots and no fence", result)
+		}
+		f.sleepUntil(nextEpochSlot+1, 0)
+		f.assertComplete(result.FirstSlot)
+	})
+}
+
 func TestInterruptedCommandIsCompletedByTheNextRun(t *testing.T) {
 	for name, test := range map[string]struct {
 		rerunSlot           duty.Slot

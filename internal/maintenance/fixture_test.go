@@ -15,6 +15,7 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -25,10 +26,6 @@ const (
 	firstSlot           duty.Slot = 320
 	chainValidatorCount int       = 1280
 )
-
-// fixtureStart follows the host's boot. Virtual time begins in 2000, when the host's uptime is negative. The marker
-// stores no such uptime, so a restart would see no downtime and have no fence.
-var fixtureStart = time.Now().Truncate(time.Hour).Add(time.Hour)
 
 type dutyKey struct {
 	dutyType  duty.Type
@@ -49,7 +46,7 @@ type fixture struct {
 
 // newFixture lists one in listedShare of the chain's validators. It does not start the scheduler.
 func newFixture(t *testing.T, seed uint64, listedShare int, configure func(*beacontest.Config)) *fixture {
-	time.Sleep(time.Until(fixtureStart))
+	harness.SleepUntilAfterBoot()
 	genesis := time.Now().Add(-time.Duration(firstSlot) * slotDuration)
 	config := beacontest.Config{Chain: beacontest.NewChainConfig(seed, genesis, uint64(chainValidatorCount))}
 	config.LatencyP50 = 50 * time.Millisecond
