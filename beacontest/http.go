@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxRequestBytes admits a lookup of 1,000,000 public keys.
+	// maxRequestBytes permits a lookup of 1,000,000 public keys.
 	maxRequestBytes    = 128 << 20
 	oversizedBodyBytes = 1 << 30
 )

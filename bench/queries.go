@@ -47,7 +47,8 @@ type queryLoad struct {
 	*worker
 	queryCounts
 	address string
-	// queriesPerSecond makes the load open-loop: latency counts from the scheduled send time. Zero saturates the server.
+	// queriesPerSecond makes the load open-loop: latency counts from the scheduled send time. Zero saturates the
+	// server.
 	queriesPerSecond int
 	// isFloor is true if the server's answer is a constant.
 	isFloor bool

@@ -8,6 +8,7 @@ var (
 	ErrStoreLocked = errors.New("locked by another dutyd process")
 	// ErrStoreExists means that InitStore found a store or its rollback marker, so this is not a first start.
 	ErrStoreExists = errors.New("already has a store")
-	// ErrWrongChain means that the data directory belongs to another chain than the upstreams or the configured network.
+	// ErrWrongChain means that the data directory belongs to another chain than the upstreams or the configured
+	// network.
 	ErrWrongChain = errors.New("belongs to another chain")
 )

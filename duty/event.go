@@ -49,7 +49,7 @@ type Event struct {
 	// For a record that was saved ahead it is the time of the delivery.
 	FiredAt time.Time `json:"fired_at"`
 	// SyncDuration is the time from submitting the record until it was durable. It is set only in an event that was
-	// saved ahead or voided, because any other is stored before it is known.
+	// saved ahead or aborted, because any other is stored before it is known.
 	SyncDuration time.Duration `json:"sync_duration_ns"`
 	// ClockEarliest and ClockLatest bound true time at the moment when the outcome was decided.
 	ClockEarliest time.Time `json:"clock_earliest"`

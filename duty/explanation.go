@@ -7,8 +7,8 @@ type ExplainOptions struct {
 	Clusters []string
 	// Validator selects one validator within Clusters. Its own Cluster is ignored.
 	Validator *Validator
-	// RenameSubscriber lets a server hide the name of a subscriber, given its clusters, which are empty if it reads all.
-	// It can be nil. Package client does not use it.
+	// RenameSubscriber lets a server hide the name of a subscriber, given its clusters, which are empty if it reads
+	// all. It can be nil. Package client does not use it.
 	RenameSubscriber func(name string, clusterIDs []string) string
 }
 
@@ -48,7 +48,8 @@ const (
 
 	// InTime marks a firing that was handed to a subscriber before its deadline. After it, the status is Late.
 	InTime Status = "in_time"
-	// Released means that the gate has passed a request for the duty's type and slot. No such request names a validator.
+	// Released means that the gate has passed a request for the duty's type and slot. No such request names a
+	// validator.
 	Released Status = "released"
 	// NotDelivered marks a firing that no subscriber has received.
 	NotDelivered Status = "not_delivered"
@@ -59,7 +60,8 @@ const (
 	Orphaned Status = "orphaned"
 	// NeverSeen marks a duty whose message is in no block that the node or its upstreams have seen.
 	NeverSeen Status = "never_seen"
-	// NotIncluded marks a duty whose message is not in the canonical chain, and is not known to be Orphaned or NeverSeen.
+	// NotIncluded marks a duty whose message is not in the canonical chain, and is not known to be Orphaned or
+	// NeverSeen.
 	NotIncluded Status = "not_included"
 	// Reassigned marks a duty that the canonical chain does not give to the validator in this slot.
 	Reassigned Status = "reassigned"

@@ -103,7 +103,7 @@ type UpstreamStatus struct {
 	HeadSlot   Slot          `json:"head_slot"`
 	// OnWinningBranch is true if it holds the roots in use, and its head is on the branch of NodeStatus.Head.
 	OnWinningBranch bool `json:"on_winning_branch"`
-	// DependentRoot is the root on which the current epoch's attestations depend, as this upstream last held it.
+	// DependentRoot is the root on which the current epoch's attestations depend, as this upstream last reported it.
 	DependentRoot Root   `json:"dependent_root,omitzero"`
 	LastError     string `json:"last_error,omitempty"`
 }

@@ -12,7 +12,8 @@ import (
 // and after each change, but only while no slot or duty event is pending, so a slow subscriber skips intermediate
 // states. Over HTTP, socket buffers can still hold earlier epoch and head notices, which the present ones follow.
 const (
-	// EpochNotice says whether the duties of Type in Epoch are Resolved, with DependentRoot, or Unresolved, with Reason.
+	// EpochNotice says whether the duties of Type in Epoch are Resolved, with DependentRoot, or Unresolved, with
+	// Reason.
 	EpochNotice EventKind = "epoch"
 	// UpcomingNotice lists the duties of Type in Slot, with status Assigned, from a second before that slot starts, or
 	// a quarter of a slot if that is less. They can still change, or be missed.

@@ -26,7 +26,8 @@ type ReplicaStatus struct {
 	State ReplicaState `json:"state"`
 	// Problem explains every state but ReplicaVoting.
 	Problem string `json:"problem,omitempty"`
-	// LagSlots is the gateway's slot minus that of the replica's last slot event. It is negative if the replica is ahead.
+	// LagSlots is the gateway's slot minus that of the replica's last slot event. It is negative if the replica is
+	// ahead.
 	LagSlots int64 `json:"lag_slots"`
 	// VoteLagSeconds is how long after the first equal vote the replica's last vote arrived.
 	VoteLagSeconds float64 `json:"vote_lag_seconds"`

@@ -37,7 +37,7 @@ const (
 	ReasonReorg            Reason = "reorg"             // A reorg orphaned the duties. Also used in events.
 	ReasonUnverified       Reason = "unverified"        // The upstreams do not confirm the dependent root.
 	ReasonBeyondLookahead  Reason = "beyond_lookahead"  // The chain has not determined the duties yet.
-	ReasonPruned           Reason = "pruned"            // The epoch is no longer held.
+	ReasonPruned           Reason = "pruned"            // The epoch is no longer in memory.
 	ReasonUnknownValidator Reason = "unknown_validator" // This node does not manage the validator.
 	ReasonNoQuorum         Reason = "no_quorum"         // No two replicas of a gateway agree. Also used in events.
 	ReasonInvalidType      Reason = "invalid_type"      // The library was asked for a Type that does not exist.

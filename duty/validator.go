@@ -26,7 +26,7 @@ type ValidatorChanges struct {
 	Pending []Validator
 	// RestartRequired names the changed settings that a daemon's reload has not applied. The library leaves it empty.
 	RestartRequired []string `json:"restart_required"`
-	// UnlistedClusters names the clusters that a daemon's tokens have, but none of its validators. The library leaves it
-	// empty.
+	// UnlistedClusters names the clusters that a daemon's tokens have, but none of its validators. The library leaves
+	// it empty.
 	UnlistedClusters []string `json:"unlisted_clusters"`
 }

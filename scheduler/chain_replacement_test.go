@@ -42,7 +42,7 @@ func TestMajorityReplacesAnUnconfirmedChainAndKeepsItsRecords(t *testing.T) {
 				f.stopScheduler()
 				for slot := returnSlot + 4; slot < boundarySlot+3; slot++ {
 					for _, dutyType := range defaultTypes {
-						// The fence bars the attestations of the replacement's epoch, and survives the restart.
+						// The fence blocks the attestations of the replacement's epoch, and survives the restart.
 						expected := f.listAssigned(dutyType, slot, f.getElapsed())
 						if dutyType == duty.Attester && slot < boundarySlot {
 							expected = nil

@@ -28,8 +28,8 @@ const maxBeaconNodeCount = 16
 type Config struct {
 	// BeaconNodes holds the upstreams' base URLs, in order of preference.
 	BeaconNodes []string
-	// Upstreams holds the host's own clients. They precede BeaconNodes in the order of preference. Each has one vote, so
-	// no two may lead to the same node.
+	// Upstreams holds the host's own clients. They precede BeaconNodes in the order of preference. Each has one vote,
+	// so no two may lead to the same node.
 	Upstreams []Upstream
 	// BeaconHeaders holds request headers, keyed by an element of BeaconNodes.
 	BeaconHeaders map[string]http.Header

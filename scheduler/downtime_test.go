@@ -369,7 +369,8 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 						reasons[index] = append(reasons[index], event.Reason)
 					}
 				}
-				// Only a stored root of the next epoch that no reorg has replaced proves the set of an ended epoch canonical.
+				// Only a stored root of the next epoch that no reorg has replaced proves the set of an ended epoch
+				// canonical.
 				if restartSlot >= boundarySlot+32 && (!isPrefetched || reorgSlot > boundarySlot+10) {
 					for slot := boundarySlot + 10; slot < boundarySlot+32; slot++ {
 						f.assertStoredDuties(duty.Attester, slot, true)

@@ -43,7 +43,8 @@ func TestClockThatIsHoursFastMovesNeitherTheCursorNorTheStore(t *testing.T) {
 							t.Fatalf("an event of slot %d arrived before that slot", delivery.Slot)
 						}
 					}
-					// The next process has only the store, in which a later commit, fence or head would bar these duties.
+					// The next process has only the store, in which a later commit, fence or head would block these
+					// duties.
 					f.stopScheduler()
 					f.setFaults(`{}`)
 					f.rebootHost()

@@ -66,7 +66,8 @@ func (f *fixture) assertSafety() {
 	var stream history.Memory
 	stream.Append(&history.Subscription{FirstSlot: deliveries[0].Slot, LastSlot: f.getChain().GetSlot(f.getElapsed()) - 1})
 	for _, received := range deliveries {
-		// The checker does not judge times while a wall clock is wrong, but these tests expect the earlier clock to be kept.
+		// The checker does not judge times while a wall clock is wrong, but these tests expect the earlier clock to be
+		// kept.
 		elapsed := f.getChain().GetElapsed(received.receivedAt)
 		if received.Kind == duty.SlotEvent && received.receivedAt.Before(received.SlotStart) ||
 			received.Status == duty.Fired && f.getChain().GetSlot(elapsed) != received.Slot {

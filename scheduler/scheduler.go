@@ -54,7 +54,7 @@ type Scheduler struct {
 	viewChange   changeSignal
 	// beaconClients is shared by all handlers of the Beacon API.
 	beaconClients *beaconapi.ClientTable
-	// fences is nil while no fence bars a duty.
+	// fences is nil while no fence blocks a duty.
 	fences atomic.Pointer[[]firing.FenceStatus]
 
 	handovers handoverState

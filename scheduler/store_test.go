@@ -31,7 +31,7 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
-				f.lossBudget = dutiesPerSlot + 9*attestersPerSlot // The fence bars them.
+				f.lossBudget = dutiesPerSlot + 9*attestersPerSlot // The fence blocks them.
 				f.startScheduler()
 				f.sleepUntil(startSlot+2, 0)
 				f.stopScheduler()

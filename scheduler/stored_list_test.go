@@ -12,7 +12,7 @@ import (
 
 func TestRestartLooksUpValidatorsOnlyWithoutAnIntactList(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-		f.lossBudget = dutiesPerSlot + 3*attestersPerSlot // The fence bars them.
+		f.lossBudget = dutiesPerSlot + 3*attestersPerSlot // The fence blocks them.
 		for run, expectedCount := range []uint64{1, 1, 2, 2} {
 			if run == 2 {
 				paths, err := filepath.Glob(filepath.Join(f.config.DataDir, "*.list"))

@@ -84,7 +84,7 @@ func rejectRequests(part string, statusCode int) proxyFunc {
 	}
 }
 
-// limitRate admits one request per 50 ms, without burst.
+// limitRate permits one request per 50 ms, without burst.
 func limitRate(statusCode int) proxyFunc {
 	limiter := rate.NewLimiter(20, 1)
 	return func(*http.Request, []byte) *http.Response {

@@ -26,7 +26,8 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 					f.startScheduler()
 					repeatFor(3*slotDuration+50*time.Millisecond, func() { f.queryAttesters(boundarySlot) })
 					if kind == beacontest.FaultMinorityFork && faultSlot > startSlot {
-						// Until the others have a block of a later slot, the fork looks like a reorg that they have yet to see.
+						// Until the others have a block of a later slot, the fork looks like a reorg that they have yet
+						// to see.
 						f.sleepUntil(faultSlot, 390*time.Millisecond)
 						f.assertQueryReason(boundarySlot, duty.ReasonUnverified)
 						f.sleepUntil(faultSlot+1, latestBlockDelay)

@@ -66,7 +66,8 @@ type Client interface {
 	// FollowEvents is GET /events. It calls onOpen when the node has accepted the subscription, then onEvent for
 	// each event of topics. It returns a non-nil error when the connection ends, and must not reconnect or skip an
 	// event: the scheduler has to know that it can have missed a reorg. If a library below it may have reconnected, it
-	// calls onOpen again before the next event. A node that does not know one of topics usually answers with status 400.
+	// calls onOpen again before the next event. A node that does not know one of topics usually answers with status
+	// 400.
 	FollowEvents(ctx context.Context, topics []Topic, onOpen func(), onEvent func(Event)) error
 }
 

@@ -21,7 +21,7 @@ type dutyIdentity struct {
 	validator duty.ValidatorIndex
 }
 
-// outcomes compares the signers' actions with the chain. Unlike the checker, it excuses nothing.
+// outcomes compares the signers' actions with the chain. Unlike the checker, it has no exemptions.
 type outcomes struct {
 	*recordedRun
 	// performed is indexed by operator. It holds the root under which each duty was performed.

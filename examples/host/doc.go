@@ -11,7 +11,8 @@
 //     Event.Definitions by PublicKey. Omit SyncMessage, which Charon's validator client starts.
 //   - GetDutyDefinition: [DutyStore.WaitForDefinitions].
 //   - HandleChainReorgEvent: not needed.
-//   - HandleHeadEvent and RegisterFetcherFetchOnly: at HeadNotice, the host's early fetch with definitions from a query.
+//   - HandleHeadEvent and RegisterFetcherFetchOnly: at HeadNotice, the host's early fetch with definitions from a
+//     query.
 //   - BuilderRegistrationProvider: the host submits registrations on slot events.
 //   - The lock's validators: Config.Validators, by distributed public key and not by key share.
 //

@@ -53,7 +53,7 @@ func (m *standbyModel) getRevocationRule() revocationRule {
 	return m.revocation
 }
 
-// isBlockedByFork reports whether the running process still awaits the forked upstream's answer, or has revoked its
+// isBlockedByFork reports whether the running process still waits for the forked upstream's answer, or has revoked its
 // permitted root in memory.
 func (m *standbyModel) isBlockedByFork(s *standbyState) bool {
 	if s.hasSeenFork {

@@ -23,7 +23,8 @@ type hostStore struct {
 	rootInUse, lockedSlot int8
 	// knownRoots has a bit per stored root, and downtimeSlots a bit per slot of a downtime that no lock exempts.
 	knownRoots, downtimeSlots uint8
-	// blockedRoots has a bit per root under which the fence of a downtime across the epoch's start permits no attestation.
+	// blockedRoots has a bit per root under which the fence of a downtime across the epoch's start permits no
+	// attestation.
 	blockedRoots      uint8
 	firstUnfencedSlot int8
 	// blocksEpoch is true after an attestation or a fence of the epoch.
@@ -73,15 +74,15 @@ type standbyState struct {
 // downtimeRules lists deviations from the rules of release 0.3.0.
 type downtimeRules struct {
 	locksOnlyAtStop bool
-	// fencesByDueInstant bars the duties that are due by 2 x max-drift after the start, instead of whole slots.
+	// fencesByDueInstant blocks the duties that are due by 2 x max-drift after the start, instead of whole slots.
 	fencesByDueInstant bool
-	// trustsStoredSet bars no epoch whose attester set is stored.
+	// trustsStoredSet blocks no epoch whose attester set is stored.
 	trustsStoredSet bool
-	// blocksEpochWithoutSet bars an epoch without a stored set after any downtime, also one inside that epoch.
+	// blocksEpochWithoutSet blocks an epoch without a stored set after any downtime, also one inside that epoch.
 	blocksEpochWithoutSet bool
 	// skipsFirstStartFence sets no fence at the first start after init. trustsRecentInit omits only its epoch part.
 	skipsFirstStartFence, trustsRecentInit bool
-	// blocksEpochOnRootChange bars the epoch if the node was down at its start, and knows two roots.
+	// blocksEpochOnRootChange blocks the epoch if the node was down at its start, and knows two roots.
 	blocksEpochOnRootChange bool
 	// requiresVerifiedRoot lets such a node attest only once an upstream has confirmed its root to this process.
 	requiresVerifiedRoot bool
@@ -312,7 +313,7 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 	return s
 }
 
-// applyRootChange bars the validator if a known root that is not in use assigns it to a downtime.
+// applyRootChange blocks the validator if a known root that is not in use assigns it to a downtime.
 func (store *hostStore) applyRootChange() {
 	if store.rootInUse != noSlot {
 		replacedRoots := store.knownRoots &^ (1 << store.rootInUse)

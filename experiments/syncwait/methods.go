@@ -24,7 +24,8 @@ type method struct {
 func listMethods(cleanDescriptor int, defaultCPUs unix.CPUSet, interruptCPU int) []method {
 	var pinned unix.CPUSet
 	pinned.Set(interruptCPU)
-	// writeBackAndFlush skips the inode's block. It is not durable on a file system that copies on write or journals data.
+	// writeBackAndFlush skips the inode's block. It is not durable on a file system that copies on write or journals
+	// data.
 	writeBackAndFlush := func(descriptor int) error {
 		return cmp.Or(unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT),
 			unix.Fdatasync(cleanDescriptor))

@@ -11,7 +11,7 @@ import (
 // TokenDigest identifies a token. Looking up digests makes the time independent of a common prefix and of the length.
 type TokenDigest [sha256.Size]byte
 
-// Policy holds the valid tokens. A nil Policy has none and admits every local request; an empty one admits nothing.
+// Policy holds the valid tokens. A nil Policy has none and permits every local request; an empty one permits nothing.
 type Policy map[TokenDigest]*Grant
 
 // localGrant is the grant of a request under a nil Policy.

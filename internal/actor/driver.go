@@ -28,7 +28,8 @@ type Driver interface {
 	OpenStream(subscription exchange.Subscription)
 	// CloseStream ends the connection of OpenStream.
 	CloseStream(upstreamIndex int)
-	// RunTask appends task to its queue. Each queue runs one task at a time, in order, and holds at most MaxQueueLength.
+	// RunTask appends task to its queue. Each queue runs one task at a time, in order, and holds at most
+	// MaxQueueLength.
 	RunTask(task Task)
 	// ObserveStep follows each step of the machine, once its effects are applied. They are valid until it returns.
 	ObserveStep(input core.Input, effects *core.Effects)

@@ -2,5 +2,5 @@ package actor
 
 import "bifrost.internal/dutyd/internal/core/firing"
 
-// ListFences returns the fences that still bar a duty as of the last step.
+// ListFences returns the fences that still block a duty as of the last step.
 func (a *Actor) ListFences() []firing.FenceStatus { return a.machine.GetFiringStatus().Fences }

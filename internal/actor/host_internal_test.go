@@ -250,7 +250,7 @@ func (h *host) killProcess() {
 	h.actor, h.queues, h.isBlocked = nil, [QueueCount][]Task{}, [QueueCount]bool{}
 }
 
-// stopProcess cancels the process, which runs its remaining tasks unless their queue is held.
+// stopProcess cancels the process, which runs its remaining tasks unless their queue is blocked.
 func (h *host) stopProcess() {
 	h.actor.Stop()
 	for task, ok := h.takeTask(); ok; task, ok = h.takeTask() {

@@ -36,7 +36,7 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 			reading := a.reading.Load()
 			lead := reading.Accepted.DateLead
 			if lead > 0 {
-				lead += time.Second // The reboot's fence is dated by one Date, which is truncated to seconds.
+				lead += time.Second // The reboot's fence is timestamped by one Date, which is truncated to seconds.
 			}
 			status.Store.RebootSafeUntil = reading.GetDeadline(epochEnd.Add(-lead))
 		}

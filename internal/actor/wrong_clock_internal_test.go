@@ -313,7 +313,7 @@ func TestRestartDuringTheVoteOfAnAdditionReactivatesNoOtherFence(t *testing.T) {
 }
 
 // newHostInDateVote attests in slot 0, loses the store, and restarts on a clock that shows slot -2. At the epoch's
-// start on that clock, the fence awaits the vote on a lead for 3 s more, and the attestation has moved to slot 5.
+// start on that clock, the fence waits for the vote on a lead for 3 s more, and the attestation has moved to slot 5.
 func newHostInDateVote(t *testing.T) *host {
 	h := newHost(t)
 	h.runUntil(slotDuration)

@@ -38,7 +38,8 @@ type prefetcher struct {
 	// latency is the shortest wait for the first row of a full batch, or zero.
 	latency      time.Duration
 	latencyMutex sync.Mutex
-	// queue holds the requested batches that listBatches has not yielded, and current the last one until it is replayed.
+	// queue holds the requested batches that listBatches has not yielded, and current the last one until it is
+	// replayed.
 	queue   []*prefetchedBatch
 	current *prefetchedBatch
 	// progress receives as rows of any batch arrive.
@@ -49,8 +50,8 @@ type prefetcher struct {
 type prefetchedBatch struct {
 	ids      []upstream.ValidatorID
 	isHedged bool
-	// isAnswered is set by the first request that has a row or a result. That one closes answered, and writes rows and err
-	// before it closes done.
+	// isAnswered is set by the first request that has a row or a result. That one closes answered, and writes rows and
+	// err before it closes done.
 	isAnswered     atomic.Bool
 	answered, done chan struct{}
 	rows           []upstream.Validator

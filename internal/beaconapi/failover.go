@@ -16,7 +16,7 @@ import (
 const (
 	// prefetchBytes is how much of a response is read before it is used. Up to there, a broken one fails over.
 	prefetchBytes = 16 << 20
-	// maxMergedBytes admits the attestation duties of 1,000,000 validators.
+	// maxMergedBytes permits the attestation duties of 1,000,000 validators.
 	maxMergedBytes = 256 << 20
 	maxErrorBytes  = 256 << 10
 	// forwardsPerSecond bounds forwarding to about half a processor. Much of its work is on net/http's own goroutines,

@@ -9,7 +9,7 @@ import (
 
 const maxTargetBytes = 32 << 10
 
-// pathPattern admits no dot, escape or empty segment, so that no upstream's normalization can lead to another route.
+// pathPattern permits no dot, escape or empty segment, so that no upstream's normalization can lead to another route.
 var pathPattern = regexp.MustCompile(`^/eth/v[0-9]{1,3}(/[0-9A-Za-z_-]+)+$`)
 
 // route is a validated path and query.

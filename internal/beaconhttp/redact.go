@@ -14,7 +14,8 @@ const (
 	// the values that they quote, so matching whole secrets is not enough.
 	secretFragmentBytes = 6
 	maxMessageBytes     = 400
-	// minURLSecretBytes is the length from which a path segment or a query value can be a credential, unlike "v1" or "0".
+	// minURLSecretBytes is the length from which a path segment or a query value can be a credential, unlike "v1" or
+	// "0".
 	minURLSecretBytes = 3
 )
 

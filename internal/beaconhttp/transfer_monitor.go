@@ -16,7 +16,8 @@ const (
 	transferSampleInterval = time.Second
 	// A part is about 512 validators of a lookup, as when its rows are counted: their keys, or their rows.
 	uploadPartBytes, downloadPartBytes = 48 << 10, 256 << 10
-	// maxBodyReadBytes is what HTTP/1.1 reads at a time. HTTP/2 would read 512 KiB, which a slow link sends for minutes.
+	// maxBodyReadBytes is what HTTP/1.1 reads at a time. HTTP/2 would read 512 KiB, which a slow link sends for
+	// minutes.
 	maxBodyReadBytes = 32 << 10
 )
 

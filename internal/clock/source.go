@@ -11,8 +11,8 @@ const MaxSourceCount = 16
 const (
 	// maxRateWander bounds the change of an oscillator's rate between measurements (PHI in RFC 5905).
 	maxRateWander = 15e-6
-	// maxContradictedRate exceeds the error of any oscillator. At 1, Earliest would stand still, and a timer for it would
-	// spin.
+	// maxContradictedRate exceeds the error of any oscillator. At 1, Earliest would stand still, and a timer for it
+	// would spin.
 	maxContradictedRate = 0.5
 	// minLeapStep is a second, less what a time daemon can slew between two readings.
 	minLeapStep = 900 * time.Millisecond

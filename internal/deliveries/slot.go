@@ -17,7 +17,7 @@ var statusOrder = []duty.Status{duty.InTime, duty.Released, duty.Unknown, duty.L
 
 // Process describes the process that a History belongs to.
 type Process struct {
-	// FirstSlot is the slot in which it started, and Incarnation is that of its event IDs.
+	// FirstSlot is the slot in which it started, and Process generation is that of its event IDs.
 	FirstSlot   duty.Slot
 	Incarnation uint64
 	// HasUnorderedIDs is true in a gateway, where the IDs of a slot's duty events do not give their order.

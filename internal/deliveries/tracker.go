@@ -19,7 +19,8 @@ type Tracker struct {
 	// isReplay is true if the subscription has a last slot. It reads expired events on purpose, so they are not late.
 	isReplay bool
 
-	// The next write has the firings of expired, and then those of fired. The latter are in a slot that ends at slotEnd.
+	// The next write has the firings of expired, and then those of fired. The latter are in a slot that ends at
+	// slotEnd.
 	expired, fired run
 	slotEnd        time.Time
 	// slotEvent is the last staged slot event, unless a firing has followed it.

@@ -17,7 +17,8 @@ type CommitteeBuilder struct {
 	builder *Builder
 	// positions holds each validator index's position plus 1, or 0.
 	positions []uint32
-	// rows and slotOffsets are parallel to the registry's columns. A validator without a duty has a committeeLength of 0.
+	// rows and slotOffsets are parallel to the registry's columns. A validator without a duty has a committeeLength of
+	// 0.
 	rows        []row
 	slotOffsets []uint16
 	// committees holds the indices of each slot's committees.

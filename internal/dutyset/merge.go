@@ -49,7 +49,7 @@ func (s *Set) Merge(addition *Set, registry *Registry) *Set {
 	}
 	for position := range registry.findPositionsNotIn(s.members) {
 		if _, isAdded := slices.BinarySearch(addition.members.indices, registry.indices[position]); !isAdded {
-			merged.omitted = append(merged.omitted, registry.indices[position]) // It awaits its activation.
+			merged.omitted = append(merged.omitted, registry.indices[position]) // It waits for its activation.
 		}
 	}
 	slices.Sort(merged.omitted)

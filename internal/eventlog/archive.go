@@ -20,8 +20,8 @@ const (
 // Archive reads the stored duty events.
 type Archive interface {
 	// ReadSlot returns a slot's records sorted by ID, without definitions. It is safe for concurrent use.
-	// If the slot is damaged, it returns the readable records and codec.ErrCorrupt. If a read fails, it returns no record.
-	// If records are pruned or deleted, it returns the others and record.ErrNoRecord.
+	// If the slot is damaged, it returns the readable records and codec.ErrCorrupt. If a read fails, it returns no
+	// record. If records are pruned or deleted, it returns the others and record.ErrNoRecord.
 	ReadSlot(duty.Slot) ([]record.Record, error)
 	// NeedsDisk is false if ReadSlot would read no file for the slot. It performs no I/O.
 	NeedsDisk(duty.Slot) bool

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// stalledReadTimeout is how long a read of the archive can hold its replay queue. A read that takes longer waits for
-	// the disk, and needs no processor.
+	// stalledReadTimeout is how long a read of the archive can hold its replay queue. A read that takes longer waits
+	// for the disk, and needs no processor.
 	stalledReadTimeout = 500 * time.Millisecond
 	// maxReadCount bounds the threads that the stalled reads of one replay queue and log occupy.
 	maxReadCount = 16

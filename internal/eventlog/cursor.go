@@ -33,7 +33,7 @@ type Cursor struct {
 	filter              filter
 	lastSlot            duty.Slot
 	position, requested position
-	// isHistorical is true if lastSlot had begun at Subscribe. Such a cursor awaits no later slot, so it has no lag.
+	// isHistorical is true if lastSlot had begun at Subscribe. Such a cursor waits for no later slot, so it has no lag.
 	isHistorical bool
 	// retryAt is zero unless the last read has failed and will be repeated.
 	retryAt time.Time

@@ -164,8 +164,8 @@ func TestDefaultCursorStartsWithSlotInProgress(t *testing.T) {
 	expectEvent(t, cursor, duty.SlotEvent, 8, duty.OnTime, "")
 }
 
-// The subscriber received the events of incarnations 1 and 3. Incarnation 2 runs last, on a backup of 1 and with a
-// clock that is behind.
+// The subscriber received the events of process generations 1 and 3. Process generation 2 runs last, on a backup of 1
+// and with a clock that is behind.
 func TestRestoredBackupRepeatsNoFiredEvent(t *testing.T) {
 	backup := &eventlogtest.Archive{}
 	publishSlots(eventlogtest.NewNode(1, backup), 7, 7)

@@ -37,7 +37,7 @@ func getJSONSuffix(rows *record.Rows) []byte {
 }
 
 // setDeliveryStatus sets the event's Deadline and Status as of reading. A slot event arrives with status Missed.
-// A slot before the head slot has ended whatever the clock says, so a backward step cannot revive its duties.
+// A slot before the head slot has ended whatever the clock says, so a backward step cannot make its duties valid again.
 func setDeliveryStatus(event *duty.Event, reading *clock.Reading, isHeadSlot bool) {
 	event.Deadline = reading.GetDeadline(event.SlotEnd)
 	isOpen := isHeadSlot && reading.Latest.Before(event.SlotEnd)

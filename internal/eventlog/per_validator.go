@@ -25,7 +25,7 @@ func NewPerValidator(readClock func() clock.Reading) *Log {
 }
 
 // NewDutyID returns the ID that every gateway process gives to one validator's duty. It adds 1 to both numbers,
-// because no ID has incarnation 0, and sequence 0 is the slot event.
+// because no ID has process generation 0, and sequence 0 is the slot event.
 func NewDutyID(slot duty.Slot, dutyType duty.Type, validator duty.ValidatorIndex) duty.EventID {
 	return duty.EventID{Slot: slot, Incarnation: uint64(validator) + 1, Sequence: uint32(dutyType) + 1}
 }

@@ -23,11 +23,14 @@ type position struct {
 	// rebuilt is nil unless a per-validator log has read the slot from the archive. Another read can have other
 	// records before lastID, which the cursor would skip.
 	rebuilt *slotEvents
-	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's records.
+	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's
+	// records.
 	isRequested bool
-	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered, whatever their sequence.
+	// lastMissID is zero, or that cursor if it is a miss. The misses up to it are not delivered, whatever their
+	// sequence.
 	lastMissID duty.EventID
-	// retryUntilSlot is the head slot from which a failed read of this slot is not repeated. It is 0 if none has failed.
+	// retryUntilSlot is the head slot from which a failed read of this slot is not repeated. It is 0 if none has
+	// failed.
 	retryUntilSlot duty.Slot
 	// isLossReported is true once the subscriber has been told that the slot is incomplete.
 	isLossReported bool
@@ -79,7 +82,8 @@ func (p *position) checkRequestedID(records []record.Record, isHeadSlot bool) {
 }
 
 // precedesEvent reports whether the duty event id, of the same slot, is still to be delivered. An ID from another
-// process never hides this process's events: a lost disk and a wrong clock can make an earlier incarnation higher.
+// process never hides this process's events: a lost disk and a wrong clock can make an earlier process generation
+// higher.
 func (p *position) precedesEvent(id duty.EventID, ownProcessGeneration uint64) bool {
 	if miss.IsDerivedID(id) && id.Incarnation <= p.lastMissID.Incarnation {
 		return false

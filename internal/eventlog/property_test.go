@@ -14,7 +14,7 @@ import (
 
 const modelClusterCount = 3
 
-// modelEvent omits the incarnation of a slot event, which differs between processes.
+// modelEvent omits the process generation of a slot event, which differs between processes.
 type modelEvent struct {
 	id         duty.EventID
 	validators string
@@ -151,8 +151,8 @@ func (m *queueModel) startNode(t *rapid.T, firstSlot duty.Slot) {
 }
 
 func (m *queueModel) restartNode(t *rapid.T) {
-	// An earlier process's event follows a higher ID only once its slot has ended. In the head slot, a lost disk cannot be
-	// told from the case in TestRestoredBackupRepeatsNoFiredEvent.
+	// An earlier process's event follows a higher ID only once its slot has ended. In the head slot, a lost disk cannot
+	// be told from the case in TestRestoredBackupRepeatsNoFiredEvent.
 	for index := range m.queue {
 		m.queue[index].isOptional = m.queue[index].id.Compare(m.options.Cursor) < 0
 	}
@@ -161,7 +161,7 @@ func (m *queueModel) restartNode(t *rapid.T) {
 	m.startNode(t, firstSlot)
 }
 
-// loseDisk restarts with an empty archive and a lower incarnation, as after a clock that was far ahead.
+// loseDisk restarts with an empty archive and a lower process generation, as after a clock that was far ahead.
 func (m *queueModel) loseDisk(t *rapid.T) {
 	m.archive = &eventlogtest.Archive{}
 	m.processGeneration -= 1 << 20

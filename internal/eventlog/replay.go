@@ -14,7 +14,8 @@ const (
 	// groupSlotCount is the length of the aligned slot ranges by which waiting cursors are grouped.
 	groupSlotCount = 32
 	// resumeSlotCount is the lag up to which a cursor uses a queue of its own. After a restart every subscriber
-	// resumes in the archive, and still needs the duties of the slot in progress, even if the read of an older slot hangs.
+	// resumes in the archive, and still needs the duties of the slot in progress, even if the read of an older slot
+	// hangs.
 	resumeSlotCount = 8
 	// resumeGroup is the key of those cursors' group.
 	resumeGroup duty.Slot = math.MaxUint64
@@ -34,8 +35,8 @@ type replayQueue struct {
 	// activeGroup is being served. It accepts only its own cursors, which return for the rest of its range while that
 	// is cached. So a large cluster causes no further read, and one range cannot starve the others.
 	activeGroup *list.List
-	// readSemaphores is indexed by the log. It has an element for each read in progress. There are several only if one is
-	// stalled or cancelled.
+	// readSemaphores is indexed by the log. It has an element for each read in progress. There are several only if one
+	// is stalled or cancelled.
 	readSemaphores [readSemaphoreCount]chan struct{}
 }
 

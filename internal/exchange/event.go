@@ -9,8 +9,8 @@ import (
 // Subscription is one connection attempt to an upstream's event stream.
 type Subscription struct {
 	Upstream int
-	// IsFallback selects the topic head_v2 instead of head. Both are never listed together: Prysm rejects a subscription
-	// with one unknown topic.
+	// IsFallback selects the topic head_v2 instead of head. Both are never listed together: Prysm rejects a
+	// subscription with one unknown topic.
 	IsFallback bool
 	// JoinsTopics names the topics in one parameter, for a server that reads only the first.
 	JoinsTopics bool

@@ -53,7 +53,8 @@ type Negotiation struct {
 	failingUntil [RequestKindCount][dutyset.EndpointCount]time.Duration
 	// isRefusingAll is true from a refusal that no variant avoids until the next success of any request.
 	isRefusingAll bool
-	// headerErrorCount is the number of server errors of the header since its last other outcome or the last sync status.
+	// headerErrorCount is the number of server errors of the header since its last other outcome or the last sync
+	// status.
 	headerErrorCount int
 }
 

@@ -78,8 +78,9 @@ type Request struct {
 	// StateRoot is the state of LookUpInState.
 	StateRoot duty.Root
 
-	// MayReadCommittees lets FetchDuties take a long list's attesters from the committees, which have no public keys. It
-	// holds only for the first attempt at a set that is needed at once. The first set and each prefetch check every key.
+	// MayReadCommittees lets FetchDuties take a long list's attesters from the committees, which have no public keys.
+	// It holds only for the first attempt at a set that is needed at once. The first set and each prefetch check every
+	// key.
 	MayReadCommittees bool
 
 	// Negotiation.PrepareRequest sets the remaining fields.
@@ -97,7 +98,8 @@ type Request struct {
 	IsRouteFailing bool
 	// MaxIDCount limits the validators in one batch. Zero selects the adapter's limit.
 	MaxIDCount int
-	// IsLimitTentative ends MaxIDCount with the first accepted batch, because the refusal of larger ones can have ended.
+	// IsLimitTentative ends MaxIDCount with the first accepted batch, because the refusal of larger ones can have
+	// ended.
 	IsLimitTentative bool
 	// Progress resumes an earlier attempt with the same arguments. It can be nil.
 	Progress *Progress

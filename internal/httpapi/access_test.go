@@ -44,7 +44,7 @@ func TestEveryRouteChecksRoleAndScope(t *testing.T) {
 		}
 		isScoped := slices.Contains(scopedPatterns, route.pattern)
 		isRead := isScoped || slices.Contains(unscopedReadPatterns, route.pattern)
-		// The unknown parameter makes an admitted request fail before it opens a stream or changes anything.
+		// The unknown parameter makes an authorized request fail before it opens a stream or changes anything.
 		target := route.pattern + "?unknown=1"
 		for token, isAuthorized := range map[string]bool{
 			"admin": true, "reader": isRead, "tenant": isScoped, "tenant-admin": isScoped,

@@ -35,7 +35,7 @@ func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
 	}
 }
 
-// Each response exceeds the socket buffers, and there are more clients than the bulk queue admits.
+// Each response exceeds the socket buffers, and there are more clients than the bulk queue accepts.
 func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 	f := newFixture(t)
 	f.node.rowCount, f.bulkWork = 2*largeRowCount, lowpriority.NewQueue(2, lowpriority.TimeSlice)

@@ -25,7 +25,7 @@ type route struct {
 	isPublic bool
 	// role is the lowest that can use the route. It is access.Admin unless it is set.
 	role access.Role
-	// appliesScope admits tokens that have only some clusters. The response must then depend on no other cluster: see
+	// appliesScope permits tokens that have only some clusters. The response must then depend on no other cluster: see
 	// parseClusters. Such a route also takes its parameters in the body of a POST, because a list of IDs can be long.
 	appliesScope bool
 	// hasParameters is true if handle parses the query. Otherwise any parameter is an error.

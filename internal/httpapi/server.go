@@ -93,7 +93,7 @@ type server struct {
 	chunks       chunkPool
 	// resultBuffers holds *[resultBytes]byte.
 	resultBuffers sync.Pool
-	// policySemaphore admits one call of ReadNextPolicy.
+	// policySemaphore permits one call of ReadNextPolicy.
 	policySemaphore chan struct{}
 	// policyMutex keeps an older policy from being applied to a stream after a newer one.
 	policyMutex sync.Mutex

@@ -14,7 +14,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// readNodeWithAMiss returns a node that has read a slot of the process with incarnation, which ends in a miss.
+// readNodeWithAMiss returns a node that has read a slot of the process of processGeneration, which ends in a miss.
 func readNodeWithAMiss(t *testing.T, processGeneration uint64) *nodeState {
 	slotEvent := duty.Event{
 		ID: duty.EventID{Slot: 5, Incarnation: processGeneration}, Kind: duty.SlotEvent, Slot: 5, Status: duty.Missed,

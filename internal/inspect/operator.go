@@ -28,8 +28,8 @@ type Operator struct {
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
 	// ReadyTypes lists the duty types for which the operator counts in a margin.
 	ReadyTypes []duty.Type `json:"ready_types,omitempty"`
-	// SignerCount counts the subscribers that can perform duties. ClustersWithoutSigner counts the clusters that have the
-	// operator in Cluster.WithoutSigner.
+	// SignerCount counts the subscribers that can perform duties. ClustersWithoutSigner counts the clusters that have
+	// the operator in Cluster.WithoutSigner.
 	SignerCount           int `json:"signer_count"`
 	ClustersWithoutSigner int `json:"clusters_without_signer"`
 	// TokenClusterCount is the number of clusters to which the token is limited, or 0 if it has all.
@@ -38,7 +38,7 @@ type Operator struct {
 	IsStopping bool `json:"-"`
 	// IsReplica is true if a gateway reads the node, so that the operator's signers are those of the gateway.
 	IsReplica bool `json:"replica,omitempty"`
-	// Fenced is true while the node bars duties of any validator, such as one that has just been added.
+	// Fenced is true while the node blocks duties of any validator, such as one that has just been added.
 	Fenced      bool      `json:"fenced"`
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
 	// DependentRoot is that of the attestations of the report's epoch. It is zero if the node lacks them.

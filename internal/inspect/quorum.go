@@ -75,8 +75,8 @@ type Cluster struct {
 	// Operators holds the URLs of the nodes that are up and list a validator of the cluster. A node that is down cannot
 	// say which clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
-	// Available holds those of Operators that are on the most common chain and root, and are ready and have a signer for
-	// the duty type and active validator for which the fewest do. A type that all disable does not count.
+	// Available holds those of Operators that are on the most common chain and root, and are ready and have a signer
+	// for the duty type and active validator for which the fewest do. A type that all disable does not count.
 	Available []string `json:"available"`
 	// WithoutSigner holds those of Operators at which no signer receives some duty that counts.
 	WithoutSigner []string `json:"without_signer,omitempty"`

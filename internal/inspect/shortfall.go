@@ -42,8 +42,8 @@ func compareAssignments(a, b nodeEvent) int {
 // dutyTally counts the firings of one validator's duty. It is small, because each access is to another cache line. The
 // zero value means that no event names the duty.
 type dutyTally struct {
-	// assignment and best number events from 1. assignment starts the one whose firings currentCount counts, and best the
-	// one that most operators, firedCount, have fired.
+	// assignment and best number events from 1. assignment starts the one whose firings currentCount counts, and best
+	// the one that most operators, firedCount, have fired.
 	assignment, best         int32
 	currentCount, firedCount int16
 }
@@ -79,7 +79,8 @@ func (f *fleet) listShortfalls(threshold int) []Shortfall {
 			finder.downCount++
 		}
 	}
-	// Each batch has one slot and type. Sorting those instead of millions of rows saves seconds once a whole fleet fails.
+	// Each batch has one slot and type. Sorting those instead of millions of rows saves seconds once a whole fleet
+	// fails.
 	batches := slices.Collect(slices.Chunk(listUnresolvedBatches(finder.unresolved, f.clusters), 1))
 	for group, events := range groupEvents(f.nodes) {
 		batches = append(batches, finder.listBatches(group.dutyType, events)...)
@@ -99,7 +100,7 @@ func groupEvents(nodes []*nodeState) map[dutyGroup][]nodeEvent {
 	for _, node := range nodes {
 		for index := range node.events {
 			event := &node.events[index]
-			// An attestation that a reorg has voided exists on every branch, and its record bars the new one.
+			// An attestation that a reorg has aborted exists on every branch, and its record blocks the new one.
 			if event.Reason == duty.ReasonAlreadyFired || event.Reason == duty.ReasonReorg && event.Type != duty.Attester {
 				continue // The duty belongs to another slot, or no longer exists.
 			}

@@ -6,7 +6,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// maxSignerLagSlots admits a subscriber that is about to receive the slot which has just started.
+// maxSignerLagSlots permits a subscriber that is about to receive the slot which has just started.
 const maxSignerLagSlots = 1
 
 // typeMask has bit 1 << t for each duty.Type t.

@@ -12,8 +12,8 @@ type Totals struct {
 	WithoutSignerCount int `json:"operators_without_signer"`
 	// UnknownOperatorCount counts the operators with Operator.IsUnknown.
 	UnknownOperatorCount int `json:"operators_unknown"`
-	// LostDutyCount and UnknownDutyCount count the duties of DutiesWithoutQuorum by Certain. UnknownBatchCount counts its
-	// entries without validators.
+	// LostDutyCount and UnknownDutyCount count the duties of DutiesWithoutQuorum by Certain. UnknownBatchCount counts
+	// its entries without validators.
 	LostDutyCount     int `json:"duties_lost"`
 	UnknownDutyCount  int `json:"duties_unknown"`
 	UnknownBatchCount int `json:"batches_unknown"`

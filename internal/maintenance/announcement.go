@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// announcementDelay is how long a command announces its stop before it can return. Two commands then see each other,
-	// also if their hosts' clocks, which order them, differ by 1 s.
+	// announcementDelay is how long a command announces its stop before it can return. Two commands then see each
+	// other, also if their hosts' clocks, which order them, differ by 1 s.
 	announcementDelay = 2 * time.Second
-	// announcementHold is how long a node counts as stopping after its announcement has ended. The caller of that command
-	// must stop it within this time.
+	// announcementHold is how long a node counts as stopping after its announcement has ended. The caller of that
+	// command must stop it within this time.
 	announcementHold = 30 * time.Second
 	// announcementLayout has a fixed width, so that names sort by time.
 	announcementLayout = "2006-01-02T15:04:05.000000000Z"

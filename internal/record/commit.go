@@ -30,14 +30,14 @@ type Commit struct {
 	Rebinds bool
 	// Earliest is the clock's lower bound. The zero value keeps the previous commit's.
 	Earliest time.Time
-	// UnreportedSince is the start of the first slot that can have a duty without a record or an outcome, in this commit
-	// or an earlier one. The zero value keeps the previous commit's.
+	// UnreportedSince is the start of the first slot that can have a duty without a record or an outcome, in this
+	// commit or an earlier one. The zero value keeps the previous commit's.
 	UnreportedSince time.Time
-	// CompleteSince is the start of the slots, up to UnreportedSince, in which each duty has a record or an outcome. The
-	// zero value keeps the previous commit's.
+	// CompleteSince is the start of the slots, up to UnreportedSince, in which each duty has a record or an outcome.
+	// The zero value keeps the previous commit's.
 	CompleteSince time.Time
-	// CompleteRanges holds the earlier such ranges, each up to UnreportedSince. The slots between them can lack records,
-	// and those before the first are of unknown completeness. Nil keeps the previous commit's.
+	// CompleteRanges holds the earlier such ranges, each up to UnreportedSince. The slots between them can lack
+	// records, and those before the first are of unknown completeness. Nil keeps the previous commit's.
 	CompleteRanges []TimeRange
 	// Records holds undecided records, and Outcomes the final state of earlier records and of missed duties.
 	Records, Outcomes []Record
@@ -46,7 +46,8 @@ type Commit struct {
 	// List replaces the store's validator list, unless it is zero. The fence of the validators that it adds must be in
 	// this commit or in an earlier one.
 	List ListID
-	// MarkerGeneration is the highest generation of RecordRemovals whose cause this commit or an earlier one has stored.
+	// MarkerGeneration is the highest generation of RecordRemovals whose cause this commit or an earlier one has
+	// stored.
 	MarkerGeneration uint64
 	// Uptime becomes the marker's refresh time, unless it is zero.
 	Uptime time.Duration

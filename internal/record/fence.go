@@ -8,12 +8,12 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// Fence bars the duties that an earlier process or another node could have fired.
+// Fence blocks the duties that an earlier process or another node could have fired.
 type Fence struct {
-	// DueBefore bars each duty whose slot starts earlier. With IsDueOnly, that holds for attestations, and another duty
-	// of such a slot is blocked only if it is due less than 4 s after DueBefore.
+	// DueBefore blocks each duty whose slot starts earlier. With IsDueOnly, that holds for attestations, and another
+	// duty of such a slot is blocked only if it is due less than 4 s after DueBefore.
 	DueBefore time.Time
-	// LastEpoch bars the attestations of that epoch and of earlier ones. Two epochs later the fence bars nothing.
+	// LastEpoch blocks the attestations of that epoch and of earlier ones. Two epochs later the fence blocks nothing.
 	LastEpoch duty.Epoch
 	// Indices and PublicKeys are sorted and name the fenced validators. If both are empty, the fence is global.
 	Indices    []duty.ValidatorIndex
@@ -24,19 +24,19 @@ type Fence struct {
 	// FirstSlot is, with IsDueOnly, the first slot in which a standby can have fired instead of this node. Otherwise it
 	// is zero, or the slot in which PublicKeys have attested.
 	FirstSlot duty.Slot
-	// Exemption is the lock whose attestations the rule of LastEpoch does not bar. It is zero if there is none.
+	// Exemption is the lock whose attestations the rule of LastEpoch does not block. It is zero if there is none.
 	Exemption LockID
-	// PermittedRoot is, with IsDueOnly, the root of the attester set of LastEpoch that was in use before the downtime, or
-	// zero. The rule of LastEpoch does not apply to that set once an upstream has confirmed the root to the process.
+	// PermittedRoot is, with IsDueOnly, the root of the attester set of LastEpoch that was in use before the downtime,
+	// or zero. The rule of LastEpoch does not apply to that set once an upstream has confirmed the root to the process.
 	PermittedRoot duty.Root
 	// PermitsAnyRoot replaces PermittedRoot at a first start, which has no stored set.
 	PermitsAnyRoot bool
-	// IsHandover marks a fence of validators whose duties before DueBefore, a slot's start, were another node's. It has no
-	// Clock. Its PermittedRoot, unless zero, is the only root under which they attest in LastEpoch.
+	// IsHandover marks a fence of validators whose duties before DueBefore, a slot's start, were another node's. It has
+	// no Clock. Its PermittedRoot, unless zero, is the only root under which they attest in LastEpoch.
 	IsHandover bool
 	// IgnoresDates is true once the upstreams' Date headers can no longer extend the fence.
 	IgnoresDates bool
-	// Clock is the clock that dated the fence. It is zero in a fence of format 1.
+	// Clock is the clock that timestamped the fence. It is zero in a fence of format 1.
 	Clock FenceClock
 }
 
@@ -44,7 +44,7 @@ type Fence struct {
 type FenceClock struct {
 	// BootID identifies the host's boot.
 	BootID uint64
-	// ClockID identifies the accepted clock within that boot. It is zero once the date is final.
+	// ClockID identifies the accepted clock within that boot. It is zero once the timestamp is final.
 	ClockID int64
 	// Counter is the unadjusted counter when the fence was requested.
 	Counter time.Duration
@@ -104,7 +104,7 @@ func (f *Fence) IsGlobal() bool { return len(f.Indices) == 0 && len(f.PublicKeys
 // IsOfHistoryLoss reports whether the fence blocks whole slots for every validator.
 func (f *Fence) IsOfHistoryLoss() bool { return f.IsGlobal() && !f.IsDueOnly }
 
-// IsOfAttestation reports whether the fence bars only validators that have already attested in LastEpoch.
+// IsOfAttestation reports whether the fence blocks only validators that have already attested in LastEpoch.
 func (f *Fence) IsOfAttestation() bool { return !f.IsDueOnly && f.FirstSlot != 0 }
 
 // CoversValidator reports whether the fence names the validator by index or by public key.

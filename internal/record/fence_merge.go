@@ -2,8 +2,8 @@ package record
 
 import "slices"
 
-// MergeFences appends added to fences, and drops each fence that another one covers. A fence that is dated again thus
-// replaces its earlier version, and a restart loop keeps a bounded number. It modifies the elements of fences.
+// MergeFences appends added to fences, and drops each fence that another one covers. A fence that is timestamped again
+// thus replaces its earlier version, and a restart loop keeps a bounded number. It modifies the elements of fences.
 func MergeFences(fences, added []Fence) []Fence {
 	for _, fence := range added {
 		fences = slices.DeleteFunc(fences, func(other Fence) bool { return fence.coversFence(&other) })
@@ -14,7 +14,8 @@ func MergeFences(fences, added []Fence) []Fence {
 	return fences
 }
 
-// coversFence reports whether f bars every duty that other bars, also after another clock has dated both again.
+// coversFence reports whether f blocks every duty that other blocks, also after another clock has timestamped both
+// again.
 func (f *Fence) coversFence(other *Fence) bool {
 	isRequestedLater := f.Clock.BootID == other.Clock.BootID && f.Clock.Counter >= other.Clock.Counter
 	isLater := isRequestedLater && !f.DueBefore.Before(other.DueBefore) && f.LastEpoch >= other.LastEpoch

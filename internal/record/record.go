@@ -18,12 +18,13 @@ type Record struct {
 	Header duty.Event
 	// Rows is nil in slot events and if the validators are unknown.
 	Rows *Rows
-	// UnresolvedClusters is sorted, and holds the clusters that a record without Rows concerns. If it is empty, that can
-	// be any.
+	// UnresolvedClusters is sorted, and holds the clusters that a record without Rows concerns. If it is empty, that
+	// can be any.
 	UnresolvedClusters []ClusterKey
 	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
 	IsAhead bool
-	// SavedAs is set in an outcome that has another ID than its record. It is the committed ID, which Header.ID replaces.
+	// SavedAs is set in an outcome that has another ID than its record. It is the committed ID, which Header.ID
+	// replaces.
 	SavedAs duty.EventID
 
 	// The remaining fields are not stored.
@@ -37,8 +38,8 @@ type Record struct {
 	IsOrderUnknown bool
 	// IsExpired is true in a Fired record that is delivered as duty.Expired, also before its deadline.
 	IsExpired bool
-	// Lag is the time from Header.DueAt until the publication of a firing, and SyncDuration the part that the commit took.
-	// Header lacks them, because it is stored before they are known.
+	// Lag is the time from Header.DueAt until the publication of a firing, and SyncDuration the part that the commit
+	// took. Header lacks them, because it is stored before they are known.
 	Lag, SyncDuration time.Duration
 }
 

@@ -28,7 +28,8 @@ type Machine struct {
 	processGeneration uint64
 	// firstSlot is the first slot whose window this process can see open. nextSlot is the first that is not published.
 	firstSlot, nextSlot duty.Slot
-	// overdue is the newest slot that has started on this clock or on two replicas, and when a step has first seen that.
+	// overdue is the newest slot that has started on this clock or on two replicas, and when a step has first seen
+	// that.
 	overdue overdueSlot
 	// slots holds the head slot, the next one, and the newest of each replica. That bounds the memory on any clock.
 	slots map[duty.Slot]*slotState

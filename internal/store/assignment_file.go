@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// assignmentFileSlots is the range of the gaps' end slots that share a file. An assignment of one slot has about 150
-	// bytes, so in a crash loop a file for each would occupy 30 times its size.
+	// assignmentFileSlots is the range of the gaps' end slots that share a file. An assignment of one slot has about
+	// 150 bytes, so in a crash loop a file for each would occupy 30 times its size.
 	assignmentFileSlots  = 256
 	assignmentNameFormat = "%d.assignments"
 	// assignmentHeaderSize holds a miss.Key and the length of the block that follows.

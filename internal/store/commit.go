@@ -55,7 +55,8 @@ func (s *Store) Commit(commit record.Commit) error {
 		if isMarked {
 			s.catalog.runLocked(func() { s.shared.firstRequiredSegment = number })
 		}
-		// Another process can lock a directory that replaces this one. Unless the commit fails here, it reads the new marker.
+		// Another process can lock a directory that replaces this one. Unless the commit fails here, it reads the new
+		// marker.
 		if err == nil && s.directory.checkPath() == nil && s.directory.isChanged.Load() {
 			return errDirectoryChanged
 		}

@@ -138,7 +138,8 @@ func (m *crashModel) restartProcess() {
 	if m.neverRestores {
 		require.NoError(m.t, err)
 	}
-	// The fence after a restore can be durable although its commit never returned. It then covers what the backup lacked.
+	// The fence after a restore can be durable although its commit never returned. It then covers what the backup
+	// lacked.
 	count := len(start.Fences)
 	if m.needsFence && !m.neverRestores && count > 0 && start.Fences[count-1].DueBefore.After(getSlotStart(m.fenceSlot)) {
 		m.fenceSlot = newTestSpec().SlotAt(start.Fences[count-1].DueBefore)

@@ -17,11 +17,13 @@
 // the retention, after a failed commit, and with its process. Its first frame has a checkpoint that summarizes the 256
 // segments before it, so a start reads only the newest log and one more per 256. A frame has these blocks:
 //
-//   - The header, of 52 bytes: "DUTY", the version as u32; a random file ID, its own offset, and the first and last slot
-//     as u64; the lengths of the metadata and the rows as u32. Every version keeps it, so that a release refuses later ones.
-//   - The metadata: entries of kind, length and body, which package frame defines. Unknown kinds and trailing fields are skipped.
-//   - For each new set of rows, a sequence of validator indices, and a detail block: the IDs of up to two key tables, the
-//     clusters and keys that they lack, columns of the slot and the committee fields, and sync committee indices.
+//   - The header, of 52 bytes: "DUTY", the version as u32; a random file ID, its own offset, and the first and last
+//     slot as u64; the lengths of the metadata and the rows as u32. Every version keeps it, so that a release refuses
+//     later ones.
+//   - The metadata: entries of kind, length and body, which package frame defines. Unknown kinds and trailing fields
+//     are skipped.
+//   - For each new set of rows, a sequence of validator indices, and a detail block: the IDs of up to two key tables,
+//     the clusters and keys that they lack, columns of the slot and the committee fields, and sync committee indices.
 //
 // A record is stored as fired, or as unconfirmed if it is saved ahead. An outcome in a later frame, which aborts it or
 // decides it, replaces it and keeps its rows if it has none. A cluster key is the first

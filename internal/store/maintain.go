@@ -17,8 +17,8 @@ const (
 	minSegmentSlots      = 8
 	// maxPruneCount bounds the duration of one Maintain call after long downtime or a reduced retention.
 	maxPruneCount = 8
-	// maxAbortSlotDistance bounds how long a segment delays the pruning of later ones, since a fast clock can give it any
-	// slot.
+	// maxAbortSlotDistance bounds how long a segment delays the pruning of later ones, since a fast clock can give it
+	// any slot.
 	maxAbortSlotDistance = 1024
 
 	// getNextLogSize explains these.

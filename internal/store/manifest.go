@@ -50,7 +50,7 @@ type manifest struct {
 	Sets            []manifestSet   `json:"sets"`
 	Lookup          manifestLookup  `json:"lookup,omitzero"`
 	MaxDrift        time.Duration   `json:"max_drift,omitzero"`
-	// InvertsParity is set if a withdrawal that could not be cleared has the parity of sequence.
+	// InvertsParity is set if an orphaned-sets file that could not be cleared has the parity of sequence.
 	InvertsParity bool `json:"inverts_parity,omitempty"`
 
 	StalledBranches []stored.LaggingBranch `json:"stalled_branches,omitempty"`
@@ -79,7 +79,8 @@ type manifestWriter struct {
 	// syncedSequence names the copy that must not be overwritten.
 	syncedSequence uint64
 	syncedParity   int64
-	// syncedBody is nil until this process has synced a manifest, and after a failed write, which a start can still read.
+	// syncedBody is nil until this process has synced a manifest, and after a failed write, which a start can still
+	// read.
 	syncedBody     []byte
 	syncedHeadSlot duty.Slot
 	// syncedSets is that of the copy that must not be overwritten. Their files must stay.

@@ -100,7 +100,8 @@ func TestFiltersReadOnlyTheSegmentsThatCanMatch(t *testing.T) {
 			return nil
 		})
 		events, _ := collectEvents(ReadRecordsFrom(n.disk, testDataDir, test.filter))
-		// The newest log has the checkpoint. The slots of the logs around a match overlap, because each repeats an outcome.
+		// The newest log has the checkpoint. The slots of the logs around a match overlap, because each repeats an
+		// outcome.
 		if len(events) != test.expectedCount || len(readLogs) > 1+4*test.expectedCount {
 			t.Errorf("%+v: %d events from the logs %v, expected %d", test.filter, len(events), readLogs, test.expectedCount)
 		}

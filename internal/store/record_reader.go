@@ -23,7 +23,8 @@ type recordReader struct {
 	corruptions []corruption
 	// skippedErr names the last corrupt file in which an event of the requested slots may have been skipped.
 	skippedErr error
-	// lacksRecords is true if a segment of the requested slots has no log, or a partial copy lacks one of their records.
+	// lacksRecords is true if a segment of the requested slots has no log, or a partial copy lacks one of their
+	// records.
 	lacksRecords bool
 
 	openFiles map[string]*fileReader

@@ -64,7 +64,7 @@ func refuseAllWrites(operation memfs.Operation, _ string) error {
 
 func TestSetThatAFailedSaveOrphansIsLoadedAsOrphaned(t *testing.T) {
 	for name, test := range map[string]struct {
-		// roots holds the root in use in epoch 1 at each save. Zero stands for a suspended one.
+		// roots holds the root in use in epoch 1 at each save. Zero stands for one with an evidence conflict.
 		roots      []byte
 		recovers   bool
 		isOrphaned bool

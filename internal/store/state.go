@@ -11,10 +11,10 @@ import (
 )
 
 // fenceLifetimeEpochs is how long after its epoch a fence or a lock is kept: recovery starts one epoch back, and a
-// fence can bar duties in the epoch after its LastEpoch.
+// fence can block duties in the epoch after its LastEpoch.
 const fenceLifetimeEpochs = 2
 
-// coversHistoryLoss reports whether one of fences bars everything that a lost suffix of the history could have
+// coversHistoryLoss reports whether one of fences blocks everything that a lost suffix of the history could have
 // reserved.
 func coversHistoryLoss(fences []record.Fence) bool {
 	return slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.IsOfHistoryLoss() })
@@ -45,8 +45,8 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 	var newestEpoch duty.Epoch
 	for index := range metadata.Events {
 		newestEpoch = max(newestEpoch, metadata.Events[index].Header.Epoch)
-		// A duty has fired for a list that the store does not have yet, so the next start cannot tell which validators are
-		// new.
+		// A duty has fired for a list that the store does not have yet, so the next start cannot tell which validators
+		// are new.
 		if !metadata.Events[index].IsOutcome && state.ListOrigin == stored.ListNeverUsed {
 			state.ListOrigin = stored.ListUnknown
 		}

@@ -47,7 +47,8 @@ type Store struct {
 	state frame.State
 	// active is nil before the first commit and after a failure.
 	active *logWriter
-	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
+	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported
+	// it.
 	hasOtherWriter bool
 	// unsyncedLogs holds the logs of earlier processes whose last frame may not be durable.
 	unsyncedLogs []unsyncedLog
@@ -179,7 +180,8 @@ func (s *Store) recoverState() error {
 	if recovered.checkpointSegment != nil {
 		s.state, s.shared.firstRequiredSegment = recovered.state, recovered.checkpointSegment.Number
 	}
-	// The last frame may be unsynced, so a power loss can bring back the list before it until this process has committed.
+	// The last frame may be unsynced, so a power loss can bring back the list before it until this process has
+	// committed.
 	s.shared.committedFiles = recovered.referencedFiles
 	if lastMarker != nil && (lastMarker.IsOfThisBoot || lastMarker.IsEmptied) {
 		s.lastMarker, s.markers.uptime = lastMarker.Marker, lastMarker.Uptime

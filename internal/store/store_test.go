@@ -64,7 +64,8 @@ func TestCommitDoesNotWaitForAnotherWriter(t *testing.T) {
 		"Maintain":  func(n *testNode) error { return n.Maintain(0) },
 		"SaveState": func(n *testNode) error { return n.SaveState(newState(n.t, 4)).Err },
 	} {
-		// The commit runs inside the hook of each call of the other writer, so it deadlocks if it needs that writer's lock.
+		// The commit runs inside the hook of each call of the other writer, so it deadlocks if it needs that writer's
+		// lock.
 		t.Run(name, func(t *testing.T) {
 			n := newMemoryNode(t, 1)
 			expected, isNested := n.fireSlots(1, 1), false

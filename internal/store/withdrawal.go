@@ -12,7 +12,7 @@ import (
 // save that replaces the manifest can fail or hang, and a start in an outage would then fire the orphan's duties.
 const withdrawalExtension = ".withdrawn"
 
-// getParity returns bit 0 of the withdrawals that refer to m.
+// getParity returns bit 0 of the length of an orphaned-sets file that refers to m.
 func (m *manifest) getParity() int64 {
 	if m.InvertsParity {
 		return int64(^m.sequence & 1)
@@ -43,7 +43,7 @@ func (s *Store) saveOrphanedSets(sets []stored.Set) error {
 	return nil
 }
 
-// applyOrphanedSets returns the sets of m, with the withdrawn ones as orphaned.
+// applyOrphanedSets returns the sets of m, and marks those as orphaned that the orphaned-sets file names.
 func (s *Store) applyOrphanedSets(m *manifest) []manifestSet {
 	s.saver.manifest.syncedParity = m.getParity()
 	s.withdrawalLength, _ = s.withdrawal.readLength()

@@ -12,8 +12,8 @@ import (
 // and most of them belong to other stakers.
 type lostProposals struct {
 	unresolvedSlots map[duty.Slot]struct{}
-	// nextUnreportedSlot follows the last slot whose proposer an event has named. That slot also has an unresolved event
-	// if another validator's lookup was pending.
+	// nextUnreportedSlot follows the last slot whose proposer an event has named. That slot also has an unresolved
+	// event if another validator's lookup was pending.
 	nextUnreportedSlot duty.Slot
 }
 

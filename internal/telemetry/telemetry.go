@@ -81,8 +81,8 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 	if t.lostProposals.hasUnknownProposer(&event) {
 		t.ObserveUnknownSlots(1)
 	}
-	// Added validators whose duties are still unknown probably have none in this slot. ReportLostProposals finds out, also
-	// for the events that an earlier process has counted.
+	// Added validators whose duties are still unknown probably have none in this slot. ReportLostProposals finds out,
+	// also for the events that an earlier process has counted.
 	if event.Rows == nil && (event.Header.Reason == duty.ReasonHistoryUnknown || event.IsRepublished) {
 		return
 	}

@@ -17,9 +17,11 @@ const noColumn = -1
 // columnLayout says which fields of a row are read.
 type columnLayout struct {
 	validatorColumn, clusterColumn, columnCount int
-	// alternateIndexColumn has a name that fits an index as well as that of validatorColumn does, as in "Validator,Index".
+	// alternateIndexColumn has a name that fits an index as well as that of validatorColumn does, as in
+	// "Validator,Index".
 	alternateIndexColumn int
-	// hasUnnamedCluster is true after a line that can be a header but does not say which of two columns is the validator.
+	// hasUnnamedCluster is true after a line that can be a header but does not say which of two columns is the
+	// validator.
 	hasUnnamedCluster bool
 	rowCount          uint64
 }

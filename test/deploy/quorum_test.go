@@ -65,7 +65,8 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 		stageLoss      func(*testing.T, []*operator)
 		expectedAlert  string
 		expectedMargin int
-		// isAffected describes the last operator in the report. cause is a query that has a sample while the loss lasts.
+		// isAffected describes the last operator in the report. cause is a query that has a sample while the loss
+		// lasts.
 		isAffected func(last, first inspect.Operator) bool
 		cause      string
 	}{
@@ -193,7 +194,7 @@ func TestQuorumAlertFollowsAListChangeWithinTwoSlots(t *testing.T) {
 
 func TestHealthyRunWithAReloadAndAPendingDepositRaisesNoAlert(t *testing.T) {
 	pendingDeposit := "0x" + strings.Repeat("ab", 48) + ",beta\n"
-	// The fifth node serves only the cluster that awaits its deposit, and has no subscriber yet.
+	// The fifth node serves only the cluster that waits for its deposit, and has no subscriber yet.
 	c := startCluster(t, buildDaemon(t), pendingDeposit)
 	startedAt := time.Now()
 	// The reloads come 200 ms before a slot's deadline, so that it passes while the added validators are unresolved.

@@ -22,7 +22,8 @@ func listVoteMutants() []mutant {
 		newMutant("buffered response ends no lease", scriptsTest, chainData,
 			"m.views.ApplyBufferedRoot(upstream, boundary, root, sentAt)", ""),
 		{
-			// Either change alone serves nothing stale: the hedge overrides its probe, and a single probe changes no final root.
+			// Either change alone serves nothing stale: the hedge overrides its probe, and a single probe changes no
+			// final root.
 			name:           "probe is served although its hedge names another root",
 			simulationTest: scriptsTest + "/evidence/hedge_that_answers_during_the_proof_of_the_chain_overrides_its_probe",
 			replacements: []replacement{{servedRoots, "isCandidate := isFinal &&", "isCandidate := false &&"}, {

@@ -99,7 +99,8 @@ func checkFirstUploadSurvives(t *testing.T, usesHTTP2 bool) {
 		lookups.newHandler(readSlowly)(writer, request)
 	})
 	if !usesHTTP2 {
-		// The server would notice a cancellation only after the kernel's buffers have drained. Proxy sees the request first.
+		// The server would notice a cancellation only after the kernel's buffers have drained. Proxy sees the request
+		// first.
 		config.HTTPClient = &http.Client{
 			Transport: &http.Transport{Proxy: func(request *http.Request) (proxyURL *url.URL, err error) {
 				watchFirstLookup(request)

@@ -92,7 +92,7 @@ func (f *fencer) isLaterThanFence(fence *fence, latest time.Time) bool {
 }
 
 // isRecentRequest is true for a head's greatest age after a request, which counts from the first confirmed reading if
-// this process made it. An upstream's clock that jumps ahead later must not revive the fence.
+// this process made it. An upstream's clock that jumps ahead later must not reactivate the fence.
 func (f *fencer) isRecentRequest(requestedAt clock.Counter) bool {
 	if requestedAt >= f.startedAt {
 		requestedAt = max(requestedAt, f.fencesLoadedAt)

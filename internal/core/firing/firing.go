@@ -30,7 +30,7 @@ type Schedule interface {
 	// wait. It returns clock.Never while the root has a pending conflict or an evidence conflict, because only the end
 	// of the vote ends that wait.
 	GetWaitingSince(dutyType duty.Type, slot duty.Slot) clock.Instant
-	// GetRootState judges the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
+	// GetRootState classifies the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
 	GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) RootState
 	// HasConflictingRoot reports whether an upstream holds a final root other than root for the attesters of epoch.
 	// An upstream of another chain does, because a new store can bind to it.

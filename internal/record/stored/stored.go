@@ -29,7 +29,7 @@ type State struct {
 	MaxDrift time.Duration
 }
 
-// LaggingBranch is a root that the vote has replaced, or that a stalled upstream has held.
+// LaggingBranch is a root that the vote has replaced, or that a lagging upstream has reported.
 type LaggingBranch struct {
 	Boundary duty.Epoch `json:"boundary"`
 	Root     duty.Root  `json:"root"`
@@ -50,7 +50,8 @@ type Set struct {
 	Epoch    duty.Epoch
 	Root     duty.Root
 	// IsFinal is true if a head has passed the epoch boundary of Root, and IsOrphaned if the vote has replaced Root.
-	// A sync committee has no root, and is final if the upstreams that have not served it cannot outvote those that have.
+	// A sync committee has no root, and is final if the upstreams that have not served it cannot outvote those that
+	// have.
 	IsFinal, IsOrphaned bool
 	// IsOfDowntime is true if the set has come into use at a time that the next start would count as downtime.
 	IsOfDowntime bool
@@ -83,7 +84,8 @@ type ListOrigin uint8
 const (
 	// ListUnknown means that the list is missing or damaged, so every validator counts as added.
 	ListUnknown ListOrigin = iota
-	// ListNeverUsed means that the store was initialized and has no record or list yet, so no validator counts as added.
+	// ListNeverUsed means that the store was initialized and has no record or list yet, so no validator counts as
+	// added.
 	ListNeverUsed
 	// ListLoaded means that Start.List is the list of the last commit that named one.
 	ListLoaded

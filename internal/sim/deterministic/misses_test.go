@@ -123,7 +123,8 @@ func compareOutcomes(batch dutyBatch, assigned, delivered, stored outcomesByBatc
 			}
 		}
 	}
-	// A stored miss with validators was delivered as it is, unless a gap has replaced the live one or was still unknown.
+	// A stored miss with validators was delivered as it is, unless a gap has replaced the live one or was still
+	// unknown.
 	for _, outcome := range stored[batch] {
 		isDelivered := slices.ContainsFunc(delivered[batch], func(other history.Outcome) bool {
 			return other.Reason == outcome.Reason && slices.Equal(other.Validators, outcome.Validators)

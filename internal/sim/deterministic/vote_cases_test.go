@@ -79,7 +79,8 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 		for _, test := range listVoteCases(slotDuration) {
 			t.Run(fmt.Sprint(test.name, "/", slotDuration, "/fulu_epoch_", fuluEpoch), func(t *testing.T) {
 				t.Parallel()
-				// The proposals are fetched inside the first one's window, which a 2 s slot leaves too short for retries.
+				// The proposals are fetched inside the first one's window, which a 2 s slot leaves too short for
+				// retries.
 				if strings.HasPrefix(test.name, "balancer_") && slotDuration == 2*time.Second && fuluEpoch > 0 {
 					// The backends are drawn, so any change of the requests decides anew. No other failure matches.
 					knownbug.ExpectIntermittentFailure(t, "first-proposal-before-fulu",

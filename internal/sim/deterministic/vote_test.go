@@ -64,7 +64,7 @@ func retainUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *p
 }
 
 // compareFirings returns an error unless scenario fires all that is required in reference, and breaks no promise. So
-// it has no stale answer, and the checker's model of the vote cannot excuse a loss. Only the slots from firstSlot on
+// it has no stale answer, and the checker's model of the vote cannot exempt a loss. Only the slots from firstSlot on
 // are compared, and the attestations of the epochs that start then or later.
 func compareFirings(t *testing.T, reference, scenario *plan.Scenario, firstSlot duty.Slot) error {
 	missing := map[checker.Firing]bool{}

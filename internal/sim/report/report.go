@@ -16,8 +16,8 @@ type Report struct {
 	AvoidableLoss       map[string]int `json:"avoidable_loss"`
 	RequiredFiringCount int            `json:"required_firing_count"`
 	Totals              Totals         `json:"totals"`
-	// KnownBugs counts, by the name of an open bug, the lost firings or the exits that it has caused. They are avoidable,
-	// but are expected failures and so no violations.
+	// KnownBugs counts, by the name of an open bug, the lost firings or the exits that it has caused. They are
+	// avoidable, but are expected failures and so no violations.
 	KnownBugs map[string]int `json:"known_bugs"`
 	// UnannouncedStandbyRepeatCount counts the attestations that a primary repeated after a standby that it could not
 	// detect. They are no violations, because the manual's step for a standby was not taken.
@@ -172,8 +172,8 @@ type Fault struct {
 	StartS      float64 `json:"start_s"`
 	EndS        float64 `json:"end_s"`
 	// MissedFiringCount counts the misses of the operators that the fault affects, from its start until the next fault
-	// after its end. FullFiringMS runs from its end to the first firing after the last of them, on the slowest operator.
-	// It is zero without a miss, and nil if the run ended first.
+	// after its end. FullFiringMS runs from its end to the first firing after the last of them, on the slowest
+	// operator. It is zero without a miss, and nil if the run ended first.
 	MissedFiringCount int      `json:"missed_firing_count"`
 	FullFiringMS      *float64 `json:"full_firing_ms,omitempty"`
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// Version is the format that this release writes. Version 2 has the same encoding, and package migration reads version
-	// 1.
+	// Version is the format that this release writes. Version 2 has the same encoding, and package migration reads
+	// version 1.
 	Version = 3
 	// Magic starts each header.
 	Magic = "DUTY"

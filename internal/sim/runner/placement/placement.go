@@ -43,8 +43,8 @@ type Placement struct {
 	// ClockSources maps every other shard to the shard whose clock it measures: the first observer of its
 	// site, which in turn measures Reference. An operator and its observer so differ by one local measurement.
 	ClockSources map[Address]Address
-	// Gateways locates the plan's Gateways and their clients, each on the observer of its first replica. Links[i] is where
-	// they reach node i: at a proxy if that link has a fault, and otherwise at Operators[i].
+	// Gateways locates the plan's Gateways and their clients, each on the observer of its first replica. Links[i] is
+	// where they reach node i: at a proxy if that link has a fault, and otherwise at Operators[i].
 	Gateways *Placement
 	Links    []Service
 
