@@ -103,14 +103,14 @@ func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
 
 // runResumeBeforeFulu restarts the scheduler after an epoch's start, and checks the proposals that its subscriber
 // receives. Each request for proposers takes proposerLatency after the restart.
-func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration, losesMarker bool) {
+func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration, losesMarker bool, expectedReason duty.Reason) {
 	configure := func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot-2, 0)
 		f.stopScheduler()
 		if markerPaths, _ := filepath.Glob(filepath.Join(f.config.RuntimeDir, "*.marker")); losesMarker {
-			require.NoError(t, os.Remove(markerPaths[0])) // In virtual time, only a lost marker sets a fence.
+			require.NoError(t, os.Remove(markerPaths[0]))
 		}
 		transport := f.config.HTTPClient.Transport
 		f.config.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
@@ -126,7 +126,7 @@ func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration, losesMarke
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+7, 0)
 		for slot := boundarySlot; slot < boundarySlot+3; slot++ {
-			f.assertMissed(duty.Proposer, slot, duty.ReasonNoRecord, false)
+			f.assertMissed(duty.Proposer, slot, expectedReason, false)
 			f.assertStoredDuties(duty.Proposer, slot, losesMarker)
 		}
 		events := f.listDutyEvents(duty.SyncContribution, boundarySlot+5)
@@ -137,11 +137,11 @@ func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration, losesMarke
 }
 
 func TestResumedStreamReportsProposalsThatResolveLateAsUnknown(t *testing.T) {
-	// After a lost marker, the first slot event comes after 1 s, and its deadline after 1.5 s.
-	for _, proposerLatency := range []time.Duration{1200 * time.Millisecond, 1700 * time.Millisecond} {
-		runResumeBeforeFulu(t, proposerLatency, true)
-		runResumeBeforeFulu(t, proposerLatency, false)
-	}
+	// The first slot event comes after 1 s, and its deadline after 1.5 s. A lost marker makes the outcome unknown.
+	runResumeBeforeFulu(t, 1200*time.Millisecond, true, duty.ReasonNoRecord)
+	runResumeBeforeFulu(t, 1200*time.Millisecond, false, duty.ReasonDowntime)
+	runResumeBeforeFulu(t, 1700*time.Millisecond, true, duty.ReasonNoRecord)
+	runResumeBeforeFulu(t, 1700*time.Millisecond, false, duty.ReasonNoRecord)
 }
 
 func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyInAGap(t *testing.T) {
@@ -203,7 +203,12 @@ func TestEarlierEpochIsNeverRequested(t *testing.T) {
 			f.config.HTTPClient = &http.Client{Transport: refuser}
 			f.startScheduler()
 			f.sleepUntil(boundarySlot+6, 0)
-			f.assertFired(boundarySlot+3, boundarySlot+5, defaultTypes...)
+			f.assertFired(boundarySlot+3, boundarySlot+5, duty.Proposer, duty.SyncMessage, duty.SyncContribution)
+			if reorgCount == 0 {
+				f.assertFired(boundarySlot+3, boundarySlot+5, duty.Attester, duty.Aggregator)
+			} else { // The epoch began in the downtime, and the reorg has replaced its stored set.
+				f.assertMissed(duty.Attester, boundarySlot+3, duty.ReasonHistoryUnknown, false)
+			}
 			f.assertStoredDuties(duty.Attester, startSlot+4, reorgCount > 0)
 			if count := refuser.refusalCount.Load(); count != 0 {
 				t.Errorf("%d requests were refused, expected none", count)

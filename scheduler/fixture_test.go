@@ -18,6 +18,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -65,6 +66,7 @@ func runWithFixture(
 ) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
+		harness.SleepUntilAfterBoot()
 		nodeConfig := beacontest.Config{
 			Chain: beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), 640),
 		}

@@ -40,14 +40,25 @@ func TestRestartFiresStoredDutiesWhileTheUpstreamIsUnusable(t *testing.T) {
 	}
 }
 
+// restartAfterReorg stops the scheduler at stopOffset of an epoch's last slot, and runs the next slot from 700 ms on.
+func (f *fixture) restartAfterReorg(stopOffset time.Duration) {
+	f.startScheduler()
+	f.sleepUntil(boundarySlot-1, stopOffset)
+	f.stopScheduler()
+	f.sleepUntil(boundarySlot, 700*time.Millisecond)
+	f.injectReorg()
+	f.runUntilStop(boundarySlot)
+}
+
 func TestSetThatWasOrphanedDuringTheDowntimeDoesNotFire(t *testing.T) {
+	// A downtime of 1.1 s has a fence, so neither set fires.
+	runWithFixture(t, 1, nil, func(_ *testing.T, f *fixture) {
+		f.restartAfterReorg(1600 * time.Millisecond)
+		f.assertMissed(duty.Attester, boundarySlot, duty.ReasonHistoryUnknown, false)
+	})
+	// One of 0.8 s has none, so the new set fires.
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-		f.startScheduler()
-		f.sleepUntil(boundarySlot-1, 1600*time.Millisecond)
-		f.stopScheduler()
-		f.sleepUntil(boundarySlot, 700*time.Millisecond)
-		f.injectReorg()
-		f.runUntilStop(boundarySlot)
+		f.restartAfterReorg(1900 * time.Millisecond)
 		var fired []duty.ValidatorIndex
 		for _, event := range f.listDutyEvents(duty.Attester, boundarySlot) {
 			if event.Status == duty.Fired {

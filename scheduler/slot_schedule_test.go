@@ -93,8 +93,7 @@ func TestStoredSlotScheduleAppliesWithoutAnUpstream(t *testing.T) {
 	})
 }
 
-// The store has a spec without the change, and the node is down during the fork. It reboots, because a downtime in
-// virtual time does not age the marker and so has no fence.
+// The store has a spec without the change, and the node is down during the fork. It then reboots.
 func TestChangeOfTheSlotDurationIsLearnedAfterItsEpoch(t *testing.T) {
 	for _, returnSlot := range []duty.Slot{boundarySlot + 2, boundarySlot + 20, boundarySlot + 640} {
 		runWithFixture(t, 1, configureLateUpgrade, func(t *testing.T, f *fixture) {
