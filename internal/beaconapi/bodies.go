@@ -41,7 +41,11 @@ func (h *handler) readBody(ctx context.Context, reader io.Reader, maxBytes int) 
 
 func (h *handler) readRequestBody(request *http.Request) (body []byte, err error) {
 	if request.ContentLength != 0 && request.ContentLength <= maxRequestBytes {
-		body, err = h.readBody(request.Context(), request.Body, maxRequestBytes)
+		maxBytes := maxRequestBytes
+		if request.ContentLength > 0 { // A body of a few bytes then needs no buffer of firstBufferBytes.
+			maxBytes = int(request.ContentLength)
+		}
+		body, err = h.readBody(request.Context(), request.Body, maxBytes)
 	}
 	switch {
 	case errors.Is(err, errMemoryLimit), errors.Is(context.Cause(request.Context()), errMemoryLimit):

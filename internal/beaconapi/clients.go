@@ -75,18 +75,22 @@ func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequ
 	}
 }
 
-// recordAttesters takes up to 150 ns per index, so it follows the response, at a lower priority.
+// recordAttesters takes up to 150 ns per index. For a batch or more, it follows the response, at a lower priority.
 func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
 	view, host := h.Node.GetView(), getHost(request)
 	if query.dutyType != duty.Attester || query.epoch > view.GetEpoch()+1 {
 		return
 	}
+	registry, seen := view.Registry, map[duty.ClusterKey]struct{}{}
+	if len(query.indices) < dutyset.BatchLength {
+		h.Clients.addClusters(host, registry.AppendClusterIDs(nil, query.indices, seen), query.epoch)
+		return
+	}
 	go func() {
 		var ids []string
-		seen := map[duty.ClusterKey]struct{}{}
 		for batch := range slices.Chunk(query.indices, dutyset.BatchLength) {
 			h.work.RunTask(func() {
-				ids = view.Registry.AppendClusterIDs(ids[:0], batch, seen)
+				ids = registry.AppendClusterIDs(ids[:0], batch, seen)
 				h.Clients.addClusters(host, ids, query.epoch)
 			})
 		}

@@ -80,7 +80,7 @@ func (h *handler) writeEvents(
 	writer http.ResponseWriter, request *http.Request, events subscriber, clusterIDs []string,
 ) {
 	controller, keepAlive := http.NewResponseController(writer), time.Tick(keepAliveInterval)
-	for event, isOpen := []byte(nil), true; isOpen; h.work.YieldProcessor() {
+	for event, isOpen := []byte(nil), true; isOpen; h.eventWork.YieldProcessor() {
 		if current, _, err := h.CheckAccess(request); err != nil || isNarrowed(clusterIDs, current) {
 			return
 		}

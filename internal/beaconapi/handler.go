@@ -53,6 +53,8 @@ type handler struct {
 	// work runs whatever takes time in proportion to the number or the size of the requests. A small request passes it
 	// only once, because in a burst each pass waits for all others.
 	work lowpriority.Queue
+	// eventWork paces the writes to event streams. In work, each request would wait for all streams of an event.
+	eventWork lowpriority.Queue
 	// memory counts the bytes of the buffered bodies.
 	memory *memoryBudget
 	// interimRequests admits the forwarded requests for duties that the scheduler is fetching too.
@@ -81,6 +83,7 @@ func newHandler(options Options) *handler {
 		streamTransport:  cmp.Or(options.Transport, newTransport(maxFeedCount)),
 		// One processor stays free for the actor, unless there is no other.
 		work:            lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
+		eventWork:       lowpriority.NewQueue(1, lowpriority.TimeSlice),
 		forwardLimiter:  rate.NewLimiter(forwardsPerSecond, 2*forwardsPerSecond),
 		memory:          newMemoryBudget(maxBufferedBytes),
 		interimRequests: semaphore.NewWeighted(maxInterimRequests),
