@@ -70,11 +70,11 @@ func expandTokens(tokens []string) ([]string, error) {
 	return nil, fmt.Errorf("the replicas have %d tokens, expected 1 or %d", len(tokens), replicas.Count)
 }
 
-// normalizeURL requires a URL that client.New has accepted.
-func normalizeURL(text string) string {
+// parseURL requires a URL that client.New has accepted. Equal addresses have equal results.
+func parseURL(text string) *url.URL {
 	parsed, _ := url.Parse(strings.TrimRight(text, "/"))
 	parsed.Host = strings.ToLower(parsed.Host)
-	return parsed.String()
+	return parsed
 }
 
 // newHTTPClient uses no proxy, which would be one machine that all votes depend on. A maxConnectionCount of 0 is

@@ -57,3 +57,98 @@ func TestStatusRequestsDoNotWaitBehindHungQueries(t *testing.T) {
 		t.Errorf("the status requests waited %s, until the queries had timed out", time.Since(start))
 	}
 }
+
+// startQueriedGateway returns a running gateway whose replicas are under /base of servers with handleQuery.
+func startQueriedGateway(t *testing.T, handleQuery func(int, http.ResponseWriter, *http.Request)) *gateway.Gateway {
+	config := gateway.Config{ReplicaTokens: []string{"first"}}
+	for index := range 3 {
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/base/v1/status" {
+				http.NotFound(writer, request)
+			} else {
+				handleQuery(index, writer, request)
+			}
+		})
+		config.Replicas = append(config.Replicas, harness.ServeHandler(t, handler)+"/base/")
+	}
+	g, err := gateway.New(config)
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { require.NoError(t, g.Run(t.Context())) })
+	harness.WaitUntil(t, "the first status request has failed", func() bool {
+		return g.GetStatus().Replicas[0].State == duty.ReplicaUnreachable
+	})
+	return g
+}
+
+// echoRequest answers with the request's target and token as the reason.
+func echoRequest(index int, writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set(duty.ReplicaIDHeader, fmt.Sprint("id-", index))
+	reason := duty.Reason(request.RequestURI + " " + request.Header.Get("Authorization"))
+	_ = json.NewEncoder(writer).Encode(duty.Result{Status: duty.NotAssigned, Reason: reason}) // It can have stopped.
+}
+
+// waitForReason repeats a query while it is unresolved, because a loaded host can exceed the query's timeout.
+func waitForReason(t *testing.T, g *gateway.Gateway, index duty.ValidatorIndex, expected string) {
+	var result duty.Result
+	harness.WaitUntil(t, "two replicas agree", func() bool {
+		var err error
+		result, err = g.ReadFilteredDuty(t.Context(), duty.Attester, 5, duty.Validator{Index: index}, []string{"a b"})
+		require.NoError(t, err)
+		return result.Status != duty.Unresolved
+	})
+	if string(result.Reason) != expected {
+		t.Errorf("the replicas have received %q, expected %q", result.Reason, expected)
+	}
+}
+
+func TestConcurrentQueriesShareAConnectionBesideAHungReplica(t *testing.T) {
+	var addresses sync.Map
+	var connectionCount atomic.Int64
+	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		if index == 0 {
+			<-t.Context().Done()
+			return
+		}
+		if _, isKnown := addresses.LoadOrStore(request.RemoteAddr, true); !isKnown {
+			connectionCount.Add(1)
+		}
+		echoRequest(index, writer, request)
+	})
+	for _, token := range []string{"first", "second"} {
+		require.NoError(t, g.SetReplicaTokens([]string{token}))
+		var queries sync.WaitGroup
+		for index := range duty.ValidatorIndex(50) {
+			expected := fmt.Sprintf("/base/v1/duties/attester/5/%d?cluster=a+b Bearer %s", index, token)
+			queries.Go(func() { waitForReason(t, g, index, expected) })
+		}
+		queries.Wait()
+	}
+	if count := connectionCount.Load(); count > 6 { // A pause of the host replaces a connection.
+		t.Errorf("two replicas have had %d connections, expected about one each", count)
+	}
+}
+
+func TestQueryFollowsARedirect(t *testing.T) {
+	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/moved" {
+			echoRequest(index, writer, request)
+		} else {
+			http.Redirect(writer, request, "/moved", http.StatusTemporaryRedirect)
+		}
+	})
+	waitForReason(t, g, 1, "/moved Bearer first")
+}
+
+func TestPipelinedAnswersOfOneNodeAreNoQuorum(t *testing.T) {
+	var answerCount atomic.Int64
+	g := startQueriedGateway(t, func(_ int, writer http.ResponseWriter, request *http.Request) {
+		echoRequest(0, writer, request)
+		answerCount.Add(1)
+	})
+	harness.WaitUntil(t, "the node has sent 60 answers", func() bool {
+		assertQueryStatus(t, g, duty.Unresolved)
+		return answerCount.Load() >= 60
+	})
+}

@@ -88,11 +88,12 @@ func New(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	for index, baseURL := range config.Replicas {
-		name := normalizeURL(baseURL)
+		name := parseURL(baseURL).String()
 		if slices.Contains(machineConfig.Names[:], name) {
 			return nil, fmt.Errorf("replicas: URL %d repeats %s, expected %d distinct nodes", index+1, name, replicas.Count)
 		}
 		machineConfig.Names[index] = name
+		g.replicas[index].pipeline = g.newPipeline(baseURL)
 	}
 	var err error
 	if g.faults, err = fault.Load(config.FaultFile); err != nil {

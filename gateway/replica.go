@@ -10,6 +10,7 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pipeline"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
@@ -20,6 +21,9 @@ type replica struct {
 	index                   int
 	baseURL                 string
 	voteClient, queryClient atomic.Pointer[client.Client]
+	// pipeline sends the queries for one validator, with the text of requestTemplate.
+	pipeline        *pipeline.Client
+	requestTemplate atomic.Pointer[requestTemplate]
 }
 
 func (g *Gateway) setToken(target *replica, token string) error {
@@ -31,6 +35,7 @@ func (g *Gateway) setToken(target *replica, token string) error {
 	}
 	target.voteClient.Store(voteClient)
 	target.queryClient.Store(queryClient)
+	target.requestTemplate.Store(newRequestTemplate(parseURL(target.baseURL), token))
 	return nil
 }
 

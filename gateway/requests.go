@@ -23,6 +23,8 @@ const (
 type request[T any] struct {
 	timeout time.Duration
 	send    func(context.Context, *client.Client, *replicas.Answer[T]) error
+	// pipelinedPath is empty, or the path that send requests. Its response must be a few kilobytes of T's JSON at most.
+	pipelinedPath string
 	// isSufficient is called after each answer, with all answers so far.
 	isSufficient func([]replicas.Answer[T]) bool
 }
@@ -30,9 +32,7 @@ type request[T any] struct {
 // askReplicas returns once the answers are sufficient, all replicas have answered or failed, or the request times out.
 // The other requests continue until that timeout, because cancelling one closes its connection.
 func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) error {
-	requestContext, cancel := context.WithCancel(g.lifetime)
-	time.AfterFunc(question.timeout, cancel)
-	answers, pendingCount := question.sendToAll(requestContext, g)
+	answers, pendingCount := question.sendToAll(g)
 	var received []replicas.Answer[T]
 	for timeout := time.After(question.timeout); pendingCount > 0; pendingCount-- {
 		select {
@@ -55,15 +55,35 @@ func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) er
 
 // sendToAll returns a channel that receives count answers. That of a failed request has no replica ID, and the
 // replica's state in the status has the cause.
-func (r *request[T]) sendToAll(ctx context.Context, g *Gateway) (answers chan replicas.Answer[T], count int) {
+func (r *request[T]) sendToAll(g *Gateway) (answers chan replicas.Answer[T], count int) {
 	answers = make(chan replicas.Answer[T], replicas.Count)
-	return answers, g.startRequests(replicas.ListVoters(g.status.Load()), func(voter replicas.Voter) {
-		answer := replicas.Answer[T]{Voter: voter}
+	voters, deadline, send := replicas.ListVoters(g.status.Load()), time.Now().Add(r.timeout), r.sendSeparately
+	if r.pipelinedPath != "" && g.canUsePipelines(r.pipelinedPath) {
+		send = r.sendPipelined
+	}
+	for _, voter := range voters {
+		send(g, voter, deadline, answers)
+	}
+	return answers, len(voters)
+}
+
+// sendSeparately never blocks. It sends one answer to answers, at the latest at deadline.
+func (r *request[T]) sendSeparately(
+	g *Gateway, voter replicas.Voter, deadline time.Time, answers chan<- replicas.Answer[T],
+) {
+	answer := replicas.Answer[T]{Voter: replicas.Voter{Index: voter.Index}}
+	startedCount := g.startRequests([]replicas.Voter{voter}, func(replicas.Voter) {
+		ctx, cancel := context.WithDeadline(g.lifetime, deadline)
+		defer cancel()
+		answer.ID = voter.ID
 		if r.send(withReplicaID(ctx, &answer.ID), g.replicas[voter.Index].queryClient.Load(), &answer) != nil {
 			answer.ID = ""
 		}
 		answers <- answer
 	})
+	if startedCount == 0 {
+		answers <- answer
+	}
 }
 
 // startRequests calls send in one goroutine per voter, and returns their count. That is 0 once Run has stopped.
@@ -81,12 +101,12 @@ func (g *Gateway) startRequests(voters []replicas.Voter, send func(replicas.Vote
 
 // mergeAnswers returns the last result of merge, which also reports whether its answers are sufficient.
 func mergeAnswers[T any](
-	ctx context.Context, g *Gateway, timeout time.Duration,
+	ctx context.Context, g *Gateway, timeout time.Duration, pipelinedPath string,
 	send func(context.Context, *client.Client) (T, error), merge func([]replicas.Answer[T]) (T, bool),
 ) (T, error) {
 	merged, _ := merge(nil)
 	err := askReplicas(ctx, g, request[T]{
-		timeout: timeout,
+		timeout: timeout, pipelinedPath: pipelinedPath,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[T]) (err error) {
 			answer.Value, err = send(ctx, replica)
 			return err

@@ -46,9 +46,11 @@ func (g *Gateway) ReadFilteredDuty(
 	if err := dutyType.Check(); err != nil {
 		return duty.Result{}, err
 	}
-	return mergeAnswers(ctx, g, queryTimeout, func(ctx context.Context, replica *client.Client) (duty.Result, error) {
+	send := func(ctx context.Context, replica *client.Client) (duty.Result, error) {
 		return replica.ReadFilteredDuty(ctx, dutyType, slot, validator, clusterIDs)
-	}, replicas.MergeResults)
+	}
+	path := formatDutyPath(dutyType, slot, validator, clusterIDs)
+	return mergeAnswers(ctx, g, queryTimeout, path, send, replicas.MergeResults)
 }
 
 // ReadDuties is ReadDuty for the duties of one cluster, or of all validators if clusterID is empty. A query for all is
@@ -76,7 +78,7 @@ func (g *Gateway) ReadFilteredDuties(
 		defer g.setQueries.Release(1)
 	}
 	timeout := time.Until(deadline)
-	return mergeAnswers(ctx, g, timeout, func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
+	return mergeAnswers(ctx, g, timeout, "", func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
 		return replica.ReadFilteredDuties(ctx, dutyType, slot, clusterIDs)
 	}, replicas.MergeSetResults)
 }
@@ -104,7 +106,7 @@ func (g *Gateway) ListFilteredValidators(ctx context.Context, clusterIDs []strin
 		defer g.listQueries.Release(1)
 	}
 	answerCount := 0
-	validators, err := mergeAnswers(ctx, g, listTimeout,
+	validators, err := mergeAnswers(ctx, g, listTimeout, "",
 		func(ctx context.Context, replica *client.Client) ([]duty.ValidatorStatus, error) {
 			return replica.ListFilteredValidators(ctx, clusterIDs)
 		},
