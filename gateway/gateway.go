@@ -26,6 +26,7 @@ import (
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/explain"
 	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/replicas"
 	"bifrost.internal/dutyd/internal/telemetry"
 )
@@ -63,6 +64,7 @@ type Gateway struct {
 	requestMutex sync.RWMutex
 	// setQueries and listQueries bound the requests for all validators.
 	setQueries, listQueries *semaphore.Weighted
+	listWork                lowpriority.Queue
 	explainWork             explain.Queue
 }
 
@@ -80,6 +82,7 @@ func New(config Config) (*Gateway, error) {
 	g.liveSlot.Store(&liveSlot{replaced: make(chan struct{})})
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)
+	g.listWork = lowpriority.NewQueue(1, 0)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
 		g.replicas[index] = &replica{index: index, baseURL: baseURL}

@@ -17,6 +17,8 @@ const (
 	maxSetQueryWait  = 10 * time.Millisecond
 	// listTimeout bounds the transfer of a validator list, which has 200 MB for 1,000,000 validators.
 	listTimeout = 30 * time.Second
+	// validatorsPerYield elements of a list are decoded in about 0.2 ms.
+	validatorsPerYield = 256
 )
 
 // request is one question to all replicas.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/client"
@@ -108,7 +109,7 @@ func (g *Gateway) ListFilteredValidators(ctx context.Context, clusterIDs []strin
 	answerCount := 0
 	validators, err := mergeAnswers(ctx, g, listTimeout, "",
 		func(ctx context.Context, replica *client.Client) ([]duty.ValidatorStatus, error) {
-			return replica.ListFilteredValidators(ctx, clusterIDs)
+			return g.fetchValidators(ctx, replica, clusterIDs)
 		},
 		func(answers []replicas.Answer[[]duty.ValidatorStatus]) ([]duty.ValidatorStatus, bool) {
 			answerCount = len(answers)
@@ -119,6 +120,26 @@ func (g *Gateway) ListFilteredValidators(ctx context.Context, clusterIDs []strin
 			duty.ErrUnavailable, answerCount, replicas.QuorumSize)
 	}
 	return validators, err
+}
+
+// fetchValidators decodes a replica's list at a lower priority than votes and queries.
+func (g *Gateway) fetchValidators(
+	ctx context.Context, replica *client.Client, clusterIDs []string,
+) ([]duty.ValidatorStatus, error) {
+	var pages [][]duty.ValidatorStatus
+	validators := []duty.ValidatorStatus{}
+	err := replica.VisitValidators(ctx, client.ValidatorQuery{Clusters: clusterIDs}, func(next *duty.ValidatorStatus) {
+		validators = append(validators, next.Clone())
+		if len(validators) == validatorsPerYield {
+			pages = append(pages, validators)
+			validators = make([]duty.ValidatorStatus, 0, validatorsPerYield)
+			g.listWork.YieldProcessor()
+		}
+	})
+	if len(pages) == 0 {
+		return validators, err
+	}
+	return slices.Concat(append(pages, validators)...), err
 }
 
 func (g *Gateway) checkAvailable(ctx context.Context) error {

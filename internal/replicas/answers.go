@@ -92,12 +92,34 @@ func areListsEqual(a, b duty.DefinitionList) bool {
 	return true
 }
 
+type validatorName struct {
+	duty.Validator
+	hasIndex bool
+}
+
+func getValidatorName(status *duty.ValidatorStatus) validatorName {
+	name := validatorName{duty.Validator{PublicKey: status.PublicKey, Cluster: status.Cluster}, status.Index != nil}
+	if name.hasIndex {
+		name.Index = *status.Index
+	}
+	return name
+}
+
+func haveSameNames(a, b []duty.ValidatorStatus) bool {
+	return slices.EqualFunc(a, b, func(first, second duty.ValidatorStatus) bool {
+		return getValidatorName(&first) == getValidatorName(&second)
+	})
+}
+
 // MergeValidators returns the validators that two replicas list in the same cluster, in the order of their first
 // listing. isComplete is true if that is every validator of two or more answers.
 func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []duty.ValidatorStatus, isComplete bool) {
-	type validatorName struct {
-		duty.Validator
-		hasIndex bool
+	if len(answers) < QuorumSize {
+		return nil, false
+	}
+	// Equal lists need no map.
+	if agreed, isAgreed := findAgreement(answers, haveSameNames); isAgreed && len(answers) == QuorumSize {
+		return agreed, true
 	}
 	type listing struct {
 		Voter
@@ -109,10 +131,7 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 	for _, answer := range answers {
 		for rowIndex := range answer.Value {
 			status := &answer.Value[rowIndex]
-			name := validatorName{duty.Validator{PublicKey: status.PublicKey, Cluster: status.Cluster}, status.Index != nil}
-			if name.hasIndex {
-				name.Index = *status.Index
-			}
+			name := getValidatorName(status)
 			if index, found := indices[name]; !found {
 				indices[name] = len(listings)
 				listings = append(listings, listing{Voter: answer.Voter, status: status})
@@ -127,5 +146,5 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 			validators = append(validators, *listed.status)
 		}
 	}
-	return validators, len(answers) >= QuorumSize && len(validators) == len(listings)
+	return validators, len(validators) == len(listings)
 }
