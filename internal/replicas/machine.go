@@ -31,7 +31,8 @@ type Machine struct {
 	// overdue is the newest slot that has started on this clock or on two replicas, and when a step has first seen
 	// that.
 	overdue overdueSlot
-	// slots holds the head slot, the next one, and the newest of each replica. That bounds the memory on any clock.
+	// slots holds the head slot, the next one, those of this clock, and the newest of each replica. That bounds the
+	// memory on any clock.
 	slots map[duty.Slot]*slotState
 	// attesters holds the replicas that have attested in each slot of the current epoch, under each root.
 	attesters map[slotRoot]replicaSet
@@ -211,11 +212,13 @@ func (m *Machine) getSlotState(slot duty.Slot) *slotState {
 	return m.slots[slot]
 }
 
-// isSlotInUse keeps a replica's newest slot, because this clock can be the wrong one, and be corrected.
+// isSlotInUse keeps a replica's newest slot, because this clock can be the wrong one, and be corrected. It also
+// keeps each slot that can be the present one: after a pause, that can start although a replica has already left it.
 func (m *Machine) isSlotInUse(slot duty.Slot) bool {
 	current := m.getCurrentSlot()
 	isNewest := func(sender replica) bool { return sender.isOpen && (slot == sender.slot || slot == sender.slot+1) }
-	return slot >= current && (slot <= current+1 || slices.ContainsFunc(m.replicas[:], isNewest))
+	canBePresent := m.spec.SlotAt(m.now.Earliest) <= slot && slot <= m.spec.SlotAt(m.now.Latest)
+	return slot >= current && (slot <= current+1 || canBePresent || slices.ContainsFunc(m.replicas[:], isNewest))
 }
 
 func (m *Machine) removeUnusedSlots() {
@@ -257,11 +260,15 @@ func (m *Machine) endSlot(slot duty.Slot) {
 	remaining := tallies.listRemaining(m.spec, slot, func(dutyType duty.Type) coverage {
 		known := coverage{isObserved: slot > m.firstSlot}
 		for index := range m.replicas {
-			switch sender := &m.replicas[index]; {
-			case sender.hasSentSlot && sender.slot > slot:
+			sender := &m.replicas[index]
+			if sender.hasSentSlot && sender.slot > slot {
 				known.complete.add(index)
+				continue
+			}
+			// Until it ends the slot, it can still send a vote of its previous process, or report that history as lost.
+			known.unknown.add(index)
+			switch {
 			case !sender.hasReached(slot):
-				known.unknown.add(index)
 			case sender.requestedSlot == slot && !m.isAnnounced(slot): // No other replica has shown the duties.
 			case sender.hasKnownDuties(epochKey{m.spec.EpochOf(slot), dutyType}):
 				known.complete.add(index)
