@@ -1,4 +1,4 @@
-// Package checker judges a recorded run against the five promises, and counts its avoidable loss. Its inputs are what
+// Package checker verifies a recorded run against the five promises, and counts its avoidable loss. Its inputs are what
 // clients observed, the stored records, the plan and the simulated nodes' ground truth. It shares no logic with the
 // scheduler and reads none of its state. docs/checker.md lists the rules.
 package checker
@@ -90,7 +90,7 @@ func WithFiringObserver(observe func(Firing)) Option {
 	return func(c *checker) { c.observeFiring = observe }
 }
 
-// Check judges the history of a run of p. A violation is part of the report, not an error.
+// Check verifies the history of a run of p. A violation is part of the report, not an error.
 func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.Report, error) {
 	c, err := newChecker(p, observed, options)
 	if err != nil {
@@ -169,7 +169,8 @@ func newChecker(p *plan.Plan, observed *history.History, options []Option) (c *c
 	for _, option := range options {
 		option(c)
 	}
-	if c.model, err = newModel(p, observed, c.nodes); err != nil {
+	c.model, err = newModel(p, observed, c.nodes)
+	if err != nil {
 		return nil, err
 	}
 	for _, operator := range p.Operators[:min(len(p.Operators), maxFiringRowCount)] {
@@ -228,7 +229,8 @@ func (c *checker) summarizeSamples() {
 func (c *checker) readSources(visit func(*sourceState, history.Record) error) error {
 	for _, source := range c.sources {
 		err := source.ReadRecords(func(record history.Record) error { return visit(source, record) })
-		if source.truncation = err; err != nil && !errors.Is(err, history.ErrTruncated) {
+		source.truncation = err
+		if err != nil && !errors.Is(err, history.ErrTruncated) {
 			return err
 		}
 	}

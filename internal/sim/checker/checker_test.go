@@ -124,8 +124,8 @@ func TestInvalidInputIsAnError(t *testing.T) {
 }
 
 func TestEveryFaultKindHasARuleAndAnUnknownOneIsAnError(t *testing.T) {
-	if expected := plan.ListFaultKinds(); !slices.Equal(slices.Sorted(slices.Values(judgedFaultKinds)), expected) {
-		t.Errorf("judgedFaultKinds is %v, expected %v", judgedFaultKinds, expected)
+	if expected := plan.ListFaultKinds(); !slices.Equal(slices.Sorted(slices.Values(modeledFaultKinds)), expected) {
+		t.Errorf("modeledFaultKinds is %v, expected %v", modeledFaultKinds, expected)
 	}
 	r := newSyntheticRun(t, baseScenario)
 	r.plan.Faults = []plan.Fault{{Kind: "flood"}}

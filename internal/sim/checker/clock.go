@@ -21,10 +21,10 @@ type timeSourceModel struct {
 	// canBePlain stands for the wall clock ± max-drift, and canBeAligned for true time ± uncertainty.
 	canBePlain, canBeAligned bool
 	uncertainty              time.Duration
-	// During misled, a majority of wrong sources can have moved the interval by up to maxError. No operator can tell
-	// that from correct sources and another wall clock error.
-	misled   intervalSet
-	maxError time.Duration
+	// During wrongSourcePeriods, a majority of wrong sources can have moved the interval by up to maxError. No operator
+	// can tell that from correct sources and another wall clock error.
+	wrongSourcePeriods intervalSet
+	maxError           time.Duration
 	// During silent, an estimate can lack answers, and then drifts at the oscillator's rate.
 	silent intervalSet
 }
@@ -46,7 +46,8 @@ func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 		}
 		for position, end := range edges[1:] {
 			period, state := interval{edges[position], end + maxPollInterval}, p.GetTimeServer(index, edges[position])
-			// A larger error is outside the interval of every wall clock within max-drift, so the operator can reject it.
+			// A larger error is outside the interval of every wall clock within max-drift, so the operator can reject
+			// it.
 			isWrong, isSilent := state.Error.Abs() > sourceUncertainty, state.LossProbability == 1 ||
 				state.Error.Abs() > maxStep+sourceUncertainty
 			sources.silent.addIf(isSilent, period)
@@ -56,14 +57,14 @@ func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 			}
 		}
 	}
-	sources.misled, sources.canBeAligned = findMajority(wrong), 2*correctCount > len(wrong)
+	sources.wrongSourcePeriods, sources.canBeAligned = findMajority(wrong), 2*correctCount > len(wrong)
 	sources.canBePlain = sources.canBePlain || !sources.canBeAligned
 	return sources
 }
 
 // getSourceError returns by how much wrong time sources can advance or delay a due time of slot.
 func (m *model) getSourceError(slot duty.Slot) time.Duration {
-	if !m.timeSources.misled.overlaps(m.getSlotInterval(slot)) {
+	if !m.timeSources.wrongSourcePeriods.overlaps(m.getSlotInterval(slot)) {
 		return 0
 	}
 	return m.timeSources.maxError
@@ -156,7 +157,7 @@ func (m *model) buildClockTimeline(t *timeline) {
 		c.cursorAhead.addIf(lead > 2*maxDrift, interval{start, end + lead + maxDrift})
 	}
 	reachable := t.responsive.subtract(mergeIntervals(t.partitioned, c.beyondDrift, c.stepping))
-	m.addClockRecoveries(t, t.upstreams.punctual.intersect(reachable))
+	m.addClockRecoveries(t, t.upstreams.confirmsClock.intersect(reachable))
 	m.addBoots(t, reachable)
 }
 
@@ -199,19 +200,20 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 	for _, period := range t.upstreams.wrongClock {
 		wrongUpstreamClocks.extend(interval{period.start, period.end + m.longRecoveryTime})
 	}
-	// The disk of each boot has no commit after keptUntil.
-	boots := append([]loss{{at: -infinity, keptUntil: -infinity}}, t.historyLosses...)
+	// The disk of each boot has no commit after retainedUntil.
+	boots := append([]loss{{at: -infinity, retainedUntil: -infinity}}, t.historyLosses...)
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultStandby {
-			boots = append(boots, loss{at: fault.End, keptUntil: fault.Start})
+			boots = append(boots, loss{at: fault.End, retainedUntil: fault.Start})
 		}
 	}
 	slices.SortFunc(boots, func(a, b loss) int { return cmp.Compare(a.at, b.at) })
 	for _, boot := range boots {
 		run, _ := t.responsive.findFirstFit(boot.at, 0)
-		unconfirmed := interval{run.start, m.findRecoveryEnd(t, t.upstreams.punctual.intersect(reachable), run.start)}
+		unconfirmed := interval{run.start, m.findRecoveryEnd(t, t.upstreams.confirmsClock.intersect(reachable), run.start)}
 		c.unconfirmed.addIf(true, unconfirmed)
-		// The head must be seen, which takes an available upstream for the recovery time, and must still be recent then.
+		// The head must be seen, which takes an available upstream for the recovery time, and must still be recent
+		// then.
 		seenAt := infinity
 		for _, period := range recentHeads.intersect(reachable).selectAfter(run.start) {
 			start := max(period.start, run.start)
@@ -222,7 +224,7 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 			}
 		}
 		committing := reachable.subtract(mergeIntervals(t.diskBlocked, c.wrong, unseen, c.contradicted))
-		committedAt := committing.findLastEnd(min(boot.at, boot.keptUntil) - 1)
+		committedAt := committing.findLastEnd(min(boot.at, boot.retainedUntil) - 1)
 		// The lead is counted in whole epochs, from a commit in the last slot.
 		bounded := m.getEpochStart(m.getEpochAt(committedAt-m.scenario.Chain.SlotDuration)+
 			maxCursorLead) - 2*m.scenario.Daemon.MaxDrift
@@ -237,7 +239,7 @@ func (m *model) addBoots(t *timeline, reachable intervalSet) {
 
 // selectSegments includes a segment that ends at the start of period.
 func (c *clockTimeline) selectSegments(period interval) []clockSegment {
-	return selectSpans(c.segments, interval{period.start - 1, period.end})
+	return selectTimedValues(c.segments, interval{period.start - 1, period.end})
 }
 
 // convertWallTime returns bounds on the true time at which the clock showed wallTime, which was read for a duty of
@@ -295,14 +297,16 @@ func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (wi
 		return []intervalSet{plain}
 	}
 	aligned := interval{m.truth.GetDueTime(dutyType, slot), period.end - sources.uncertainty}
-	misled := interval{aligned.start + m.getSourceError(slot), aligned.end}
+	wrongSourcePeriods := interval{aligned.start + m.getSourceError(slot), aligned.end}
 	if len(plain) > 0 {
 		// A clock fault that ends the plain window is no deadline: it interrupts the aligned one.
 		if deadline := plain.getBounds().end; !t.clock.beyondDrift.contains(deadline) {
 			aligned.end = min(aligned.end, deadline)
 		}
-		if misled.end = aligned.end; m.isTooShortForSources(slot) {
-			aligned.start, misled.start = min(aligned.start, plain.getBounds().start), min(misled.start, plain.getBounds().start)
+		wrongSourcePeriods.end = aligned.end
+		if m.isTooShortForSources(slot) {
+			aligned.start, wrongSourcePeriods.start = min(aligned.start, plain.getBounds().start), min(wrongSourcePeriods.start,
+				plain.getBounds().start)
 		}
 	}
 	if sources.canBeAligned {
@@ -314,7 +318,7 @@ func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (wi
 		windows = append(windows, plain)
 	}
 	if m.getSourceError(slot) > 0 {
-		windows = append(windows, mergeIntervals([]interval{misled}))
+		windows = append(windows, mergeIntervals([]interval{wrongSourcePeriods}))
 	}
 	return windows
 }

@@ -42,7 +42,7 @@ func estimateSize(outcome *history.Outcome) int {
 	return observationBytes + validatorBytes*len(outcome.Validators)
 }
 
-// checkEpochs judges the duty events. No duty's identity spans two epochs, so it rereads the sources for one batch of
+// checkEpochs verifies the duty events. No duty's identity spans two epochs, so it rereads the sources for one batch of
 // epochs at a time, and its memory does not grow with the length of the run.
 func (c *checker) checkEpochs() error {
 	for epoch := c.getEpochAt(c.scenario.GetStartTime()); epoch <= c.truth.GetEpoch(c.scenario.GetLastSlot()); epoch++ {
@@ -121,7 +121,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		slot                 duty.Slot
 	}
 	earlierReads := map[readKey][]*observation{}
-	voided := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool {
+	aborted := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool {
 		return !event.Voided || event.subscriber != fromStore
 	})
 	// A listing shows each record once, so at most one of its events repeats an earlier read.
@@ -134,7 +134,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		for _, earlier := range earlierReads[key] {
 			isRepeat := earlier.source != event.source && slices.Equal(earlier.Validators, event.Validators)
 			if event.subscriber == fromStore {
-				isRepeat = !slices.Contains(listingTimes[earlier], event.at) && c.isRelistedRecord(earlier, event, voided)
+				isRepeat = !slices.Contains(listingTimes[earlier], event.at) && c.isRelistedRecord(earlier, event, aborted)
 			}
 			if !isRepeat {
 				continue
@@ -157,12 +157,12 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 }
 
 // isRelistedRecord reports whether later can be the record earlier, as another listing shows it.
-func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observation) bool {
+func (c *checker) isRelistedRecord(earlier, later *observation, aborted []*observation) bool {
 	isOtherListing := earlier.source != later.source || earlier.at != later.at
 	// A record that was saved ahead can get a higher sequence number until it has an outcome.
 	isRenumbered := func(undecided, other *observation) bool {
-		return c.scenario.Daemon.CommitLead > 0 && undecided.Status == duty.Unconfirmed &&
-			undecided.id.Incarnation == other.id.Incarnation && undecided.id.Sequence < other.id.Sequence
+		precedesOther := undecided.id.Incarnation == other.id.Incarnation && undecided.id.Sequence < other.id.Sequence
+		return c.scenario.Daemon.CommitLead > 0 && undecided.Status == duty.Unconfirmed && precedesOther
 	}
 	isSameID := earlier.id == later.id || isRenumbered(earlier, later) || isRenumbered(later, earlier)
 	if !isOtherListing || !isSameID && !c.isInterruptedCommit(earlier) {
@@ -172,8 +172,8 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 	if isOutcomeLost && !c.canLoseOutcome(later.operator, interval{earlier.at, later.at}) {
 		return false
 	}
-	return slices.Equal(earlier.Validators, later.Validators) || isNarrowedOutcome(earlier, later, voided) ||
-		isNarrowedOutcome(later, earlier, voided)
+	return slices.Equal(earlier.Validators, later.Validators) || isNarrowedOutcome(earlier, later, aborted) ||
+		isNarrowedOutcome(later, earlier, aborted)
 }
 
 // isInterruptedCommit reports whether a listing between a kill and a change of the disk, before the end of the record's
@@ -182,10 +182,10 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 func (c *checker) isInterruptedCommit(event *observation) bool {
 	return event.isDurable() && slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
 		replacesDisk := fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby
-		// A fence follows any other loss than that of the interrupted commit, and bars each duty that was due.
+		// A fence follows any other loss than that of the interrupted commit, and blocks each duty that was due.
 		isUnfenced := fault.Kind == plan.FaultRestore || replacesDisk && c.scenario.Daemon.CommitLead > 0
-		return isUnfenced && fault.Start <= event.at && event.at <= fault.endedBy &&
-			fault.Start < c.scenario.GetSlotStart(event.Slot+1)
+		isDuringFault := fault.Start <= event.at && event.at <= fault.endedBy
+		return isUnfenced && isDuringFault && fault.Start < c.scenario.GetSlotStart(event.Slot+1)
 	})
 }
 
@@ -198,15 +198,16 @@ func (c *checker) canLoseOutcome(operator int, period interval) bool {
 }
 
 // isNarrowedOutcome reports whether decided is the outcome of the record undecided, whose other validators the
-// listing of decided has in voided records.
-func isNarrowedOutcome(undecided, decided *observation, voided []*observation) bool {
+// listing of decided has in aborted records.
+func isNarrowedOutcome(undecided, decided *observation, aborted []*observation) bool {
 	if decided.subscriber != fromStore || undecided.Status != duty.Unconfirmed || decided.Status == duty.Unconfirmed {
 		return false
 	}
 	validators := slices.Clone(decided.Validators)
-	for _, part := range voided {
-		if part != decided && part.operator == decided.operator && part.at == decided.at && part.Type == decided.Type &&
-			part.Slot == decided.Slot {
+	for _, part := range aborted {
+		isSameListing := part.operator == decided.operator && part.at == decided.at
+		isSameDuty := part.Type == decided.Type && part.Slot == decided.Slot
+		if part != decided && isSameListing && isSameDuty {
 			validators = append(validators, part.Validators...)
 		}
 	}

@@ -10,14 +10,14 @@ import (
 )
 
 func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
-	newRecord := func(status duty.Status, incarnation uint64, sequence uint32, validators ...duty.ValidatorIndex) observation {
+	newRecord := func(status duty.Status, processGeneration uint64, sequence uint32, validators ...duty.ValidatorIndex) observation {
 		return observation{
 			Outcome:    history.Outcome{Status: status, Voided: status == duty.Missed, Validators: validators},
-			subscriber: fromStore, id: duty.EventID{Incarnation: incarnation, Sequence: sequence},
+			subscriber: fromStore, id: duty.EventID{Incarnation: processGeneration, Sequence: sequence},
 		}
 	}
 	type listing = []observation
-	fired, expired, voided := newRecord(duty.Fired, 1, 5, 1), newRecord(duty.Expired, 1, 5, 1), newRecord(duty.Missed, 1,
+	fired, expired, aborted := newRecord(duty.Fired, 1, 5, 1), newRecord(duty.Expired, 1, 5, 1), newRecord(duty.Missed, 1,
 		6, 2)
 	undecided, wider := newRecord(duty.Unconfirmed, 1, 5, 1), newRecord(duty.Unconfirmed, 1, 5, 1, 2)
 	const interruptedCommit = "interrupted commit"
@@ -47,19 +47,19 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 		{"outcome lost to a corruption", listing{fired}, listing{undecided}, plan.FaultCorrupt, 0, 1},
 		{"outcome lost to a reboot", listing{fired}, listing{undecided}, plan.FaultReboot, 0, 1},
 		{"outcome lost without a data loss", listing{fired}, listing{undecided}, plan.FaultKill, 0, 2},
-		{"narrowed outcome lost", listing{fired, voided}, listing{wider}, plan.FaultCorrupt, 0, 2},
-		{"narrowed outcome lost without a data loss", listing{fired, voided}, listing{wider}, plan.FaultKill, 0, 3},
+		{"narrowed outcome lost", listing{fired, aborted}, listing{wider}, plan.FaultCorrupt, 0, 2},
+		{"narrowed outcome lost without a data loss", listing{fired, aborted}, listing{wider}, plan.FaultKill, 0, 3},
 		{
-			"another validator was voided", listing{fired, newRecord(duty.Missed, 1, 6, 3)}, listing{wider}, plan.FaultCorrupt,
+			"another validator was aborted", listing{fired, newRecord(duty.Missed, 1, 6, 3)}, listing{wider}, plan.FaultCorrupt,
 			0, 3,
 		},
 		{
-			"undecided record with another ID", listing{fired, voided}, listing{newRecord(duty.Unconfirmed, 2, 5, 1, 2)},
+			"undecided record with another ID", listing{fired, aborted}, listing{newRecord(duty.Unconfirmed, 2, 5, 1, 2)},
 			plan.FaultCorrupt, 0, 3,
 		},
-		{"wider record beside its firing", listing{fired, voided}, listing{fired, voided, wider}, plan.FaultCorrupt, 0, 3},
+		{"wider record beside its firing", listing{fired, aborted}, listing{fired, aborted, wider}, plan.FaultCorrupt, 0, 3},
 		{
-			"wider record before its expired firing", listing{expired, voided}, listing{wider, expired, voided},
+			"wider record before its expired firing", listing{expired, aborted}, listing{wider, expired, aborted},
 			plan.FaultCorrupt, 0, 3,
 		},
 		{"same validators beside their firing", listing{fired}, listing{fired, undecided}, plan.FaultCorrupt, 0, 2},
@@ -81,9 +81,9 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 				observations = append(observations, &record)
 			}
 		}
-		if kept := c.removeRepeatedReads(observations); len(kept) != test.expectedCount {
+		if retained := c.removeRepeatedReads(observations); len(retained) != test.expectedCount {
 			t.Errorf("%s, with fault %s: %d observations remain, expected %d",
-				test.name, test.fault, len(kept), test.expectedCount)
+				test.name, test.fault, len(retained), test.expectedCount)
 		}
 	}
 }

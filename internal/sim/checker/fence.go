@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// takeoverDelay is how long a fenced process fires nothing, and so the shortest downtime in which a standby can fire.
+	// takeoverDelay is how long a fenced process fires nothing, and so the shortest downtime in which a standby can
+	// fire.
 	takeoverDelay = time.Second
 	// standbyClockMargin is how long after a downtime's fence a duty of its last slot can be due and still be blocked.
 	standbyClockMargin = 4 * time.Second
@@ -23,9 +24,9 @@ type fence struct {
 	// The period ends when the operator takes over again.
 	interval
 	// isDowntime says that the store and the marker are valid. Any other fence blocks the attestations of its last
-	// epoch, unless they were locked by keptUntil.
-	isDowntime bool
-	keptUntil  time.Duration
+	// epoch, unless they were locked by retainedUntil.
+	isDowntime    bool
+	retainedUntil time.Duration
 	// downSince is the earliest time at which the marker can place the start of a downtime.
 	downSince time.Duration
 	// followsInit says that the downtime began with an init that is under one epoch old.
@@ -50,8 +51,8 @@ func (m *model) addDowntimeFences(t *timeline) {
 	for index, run := range t.runs {
 		state := states[index]
 		for _, fault := range t.faults {
-			if fault.Kind == plan.FaultStandby && findSpan(t.runs, fault.End-1)+1 == index {
-				primary := states[findSpan(t.runs, fault.Start-1)+1]
+			if fault.Kind == plan.FaultStandby && findTimedValue(t.runs, fault.End-1)+1 == index {
+				primary := states[findTimedValue(t.runs, fault.Start-1)+1]
 				state = markerState{min(state.refreshedAt, primary.refreshedAt), state.isTakingOver || primary.isTakingOver}
 			}
 		}
@@ -65,7 +66,8 @@ func (m *model) addDowntimeFences(t *timeline) {
 		}
 		stored, _ := t.getStoringPeriods().findFirstFit(run.start,
 			takeoverDelay+maxMarkerAge+storeSyncCount*t.getSyncLatency(run))
-		if state.isTakingOver = isFenced && stored.start+takeoverDelay+maxMarkerAge >= run.end; !state.isTakingOver {
+		state.isTakingOver = isFenced && stored.start+takeoverDelay+maxMarkerAge >= run.end
+		if !state.isTakingOver {
 			markerAge := maxMarkerAge
 			if m.isEarlierRelease(t, run) {
 				markerAge = m.scenario.Chain.SlotDuration
@@ -85,9 +87,9 @@ func (m *model) buildFences(t *timeline) {
 		}
 		stored, _ := t.getStoringPeriods().findFirstFit(t.runs[first].start,
 			maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
-		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
+		for _, run := range t.runs[first : max(findTimedValue(t.runs, stored.start), first)+1] {
 			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start},
-				keptUntil: min(event.keptUntil, run.start)})
+				retainedUntil: min(event.retainedUntil, run.start)})
 		}
 	}
 	m.addDowntimeFences(t)
@@ -98,10 +100,10 @@ func (m *model) buildFences(t *timeline) {
 		if t.clock.cursorAhead.contains(added.end) {
 			added.end = t.clock.cursorAhead.findNextEdge(added.end)
 		}
-		m.addFence(t, fence{interval: added, keptUntil: -infinity})
+		m.addFence(t, fence{interval: added, retainedUntil: -infinity})
 	}
 	for _, period := range t.otherChain {
-		m.addFence(t, fence{interval: period, keptUntil: -infinity})
+		m.addFence(t, fence{interval: period, retainedUntil: -infinity})
 	}
 }
 
@@ -128,17 +130,18 @@ func (m *model) isMovedFromDowntime(
 	return false
 }
 
-// addFence extends a fence that a wrong clock dates. It is dated again by the corrected clock, and never earlier.
+// addFence extends a fence that a wrong clock timestamps. It is timestamped again by the corrected clock, and never
+// earlier.
 func (m *model) addFence(t *timeline, added fence) {
 	if added.end >= infinity {
 		return
 	}
-	datedEnd := added.end + m.getDateLead(t, added.interval)
+	endWithDateLead := added.end + m.getDateLead(t, added.interval)
 	for _, period := range t.clock.wrong.selectOverlapping(added.interval) {
 		lead := min(m.plan.GetClockError(t.operator, added.end), m.getEpochStart(maxCursorLead))
 		added.end = max(added.end+lead, min(period.end, m.truth.period.end))
 	}
-	added.end = max(added.end, datedEnd)
+	added.end = max(added.end, endWithDateLead)
 	t.fences = append(t.fences, added)
 }
 
@@ -153,7 +156,7 @@ func (m *model) getDateLead(t *timeline, period interval) (lead time.Duration) {
 			continue
 		}
 		rightClocks = append(rightClocks, u.available.subtract(u.wrongClock))
-		for _, state := range selectSpans(u.states, period) {
+		for _, state := range selectTimedValues(u.states, period) {
 			for _, fault := range state.Faults {
 				if fault.Kind == beacontest.FaultWrongClock && fault.Step > 0 {
 					// A Date is truncated to seconds, and is as old as its request.
@@ -201,7 +204,7 @@ func (m *model) getAttestingPeriods(t *timeline, f fence, slot duty.Slot) interv
 	key, end := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end
 	epochStart, boundary := m.getEpochStart(key.epoch), m.truth.getBoundary(key)
 	switch {
-	case !f.isDowntime && attesters.lockedAt <= f.keptUntil, f.isDowntime && f.downSince >= epochStart:
+	case !f.isDowntime && attesters.lockedAt <= f.retainedUntil, f.isDowntime && f.downSince >= epochStart:
 		return always
 	case f.isDowntime && t.upstreams.hasOtherRoot(boundary, m.truth.getRootPeriod(key, end).root, interval{f.start, end}):
 		return nil // A standby can have attested under that root.
@@ -225,7 +228,8 @@ func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, insta
 	settled := m.getSettlement(t, key.dutyType, firstSlot).settled
 	return t.listOtherRoots(boundary, root, interval{m.getEpochStart(key.epoch), instant},
 		func(state *upstreamState, served duty.Root, shown interval) bool {
-			// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
+			// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the
+			// root.
 			return slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
 				return head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary
 			}) &&
@@ -234,7 +238,7 @@ func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, insta
 }
 
 // isPermittedByLock reports whether root assigns the validator's attestation to slot, or to an earlier slot that no
-// fence can bar by the end of slot.
+// fence can block by the end of slot.
 func (m *model) isPermittedByLock(t *timeline, root duty.Root, slot duty.Slot, validator duty.ValidatorIndex) bool {
 	epoch := m.truth.GetEpoch(slot)
 	for lockedSlot := m.truth.GetFirstSlot(epoch); lockedSlot <= slot; lockedSlot++ {
@@ -253,10 +257,11 @@ func (t *timeline) listOtherRoots(
 	boundary duty.Epoch, root duty.Root, period interval, filter func(*upstreamState, duty.Root, interval) bool,
 ) (roots []duty.Root) {
 	for _, u := range t.upstreams.members {
-		for _, state := range selectSpans(u.states, period) {
+		for _, state := range selectTimedValues(u.states, period) {
 			shown := interval{max(state.start, period.start), min(state.end, period.end)}
 			for _, served := range state.listRoots(boundary).served {
-				if served != root && !slices.Contains(roots, served) && t.running.overlaps(shown) && filter(state, served, shown) {
+				isNewRoot := served != root && !slices.Contains(roots, served)
+				if isNewRoot && t.running.overlaps(shown) && filter(state, served, shown) {
 					roots = append(roots, served)
 				}
 			}

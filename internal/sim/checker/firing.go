@@ -12,7 +12,7 @@ import (
 // isFired reports whether the node states that the event's duties fired.
 func (o *observation) isFired() bool { return o.Status == duty.Fired || o.Status == duty.Expired }
 
-// isDurable reports whether the node states that it holds a record that was not voided.
+// isDurable reports whether the node states that it holds a record that was not aborted.
 func (o *observation) isDurable() bool { return o.isFired() || o.Status == duty.Unconfirmed }
 
 // hasRecord reports whether the node states that it wrote a record, which spends the identities.
@@ -56,7 +56,7 @@ func (c *checker) findSyncEnd(event *observation) time.Duration {
 	return max(delivery.start, event.at-c.delays.delivery-event.source.stalls.measureOverlap(delivery))
 }
 
-// checkFiring judges the content and the time of one duty event.
+// checkFiring verifies the content and the time of one duty event.
 func (c *checker) checkFiring(event *observation) {
 	if !event.hasRecord() || c.mayBeOtherChain(event) {
 		return
@@ -79,7 +79,8 @@ func (c *checker) checkFiring(event *observation) {
 		c.checkListing(event, use.period)
 	}
 	// The loss is counted with the quorums, once for the store and all subscribers.
-	if event.isOverruled = c.isOverruled(use); event.isFired() && !event.isOverruled {
+	event.isOverruled = c.isOverruled(use)
+	if event.isFired() && !event.isOverruled {
 		if problem := c.describeOrphanedFiring(use); problem != "" {
 			c.addViolation("P2 orphaned_definition", event.operator, event.Slot, "%s: fired at %s, but %s",
 				c.describeEvent(event), c.formatOffset(event.Slot, use.period.start), problem)
@@ -136,7 +137,8 @@ func (c *checker) checkListing(event *observation, firedAt interval) {
 	for _, validator := range event.Validators {
 		for _, removed := range c.getTimeline(event.operator, validator).removed {
 			isForeign := removed.start <= firedAt.start && min(idealTime, firedAt.end) < removed.end
-			if isForeign || event.Type == duty.Attester && removed.start <= epochStart && epochStart < removed.end {
+			isRemovedAtEpochStart := removed.start <= epochStart && epochStart < removed.end
+			if isForeign || event.Type == duty.Attester && isRemovedAtEpochStart {
 				c.addViolation("P2 unlisted_validator", event.operator, event.Slot,
 					"%s: validator %d was not listed from %s until %s",
 					c.describeEvent(event), validator, c.formatTime(removed.start), c.formatTime(removed.end))
@@ -152,7 +154,8 @@ func (c *checker) checkDefinitions(event *observation) {
 	for _, validator := range event.Validators {
 		cached, isAssigned := c.digests[validator]
 		if !isAssigned || cached.root != event.DependentRoot {
-			if cached.digest, isAssigned = computeDigest(duties, event.Slot, validator); isAssigned {
+			cached.digest, isAssigned = computeDigest(duties, event.Slot, validator)
+			if isAssigned {
 				c.digests[validator] = rootDigest{event.DependentRoot, cached.digest}
 			}
 		}

@@ -212,7 +212,8 @@ func (r *syntheticRun) newQuery(
 		DependentRoot: r.getRoot(dutyType, slot, viewTime),
 		ScheduledAt:   sentAt - r.drawJitter(), SentAt: sentAt, ReceivedAt: sentAt + time.Millisecond + r.drawJitter(),
 	}
-	if query.Digest = r.computeDigest(dutyType, slot, query.DependentRoot, validator); query.Digest != 0 {
+	query.Digest = r.computeDigest(dutyType, slot, query.DependentRoot, validator)
+	if query.Digest != 0 {
 		query.Status = duty.Assigned
 	}
 	return query
@@ -314,7 +315,7 @@ func (r *syntheticRun) checkRecords() *report.Report {
 	return result
 }
 
-// checkInMemory checks the records as those of a run in virtual time.
+// checkInMemory verifies the records as those of a run in virtual time.
 func (r *syntheticRun) checkInMemory(options ...Option) *report.Report {
 	var memory history.Memory
 	for _, record := range r.records {

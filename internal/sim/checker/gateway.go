@@ -19,8 +19,8 @@ const (
 
 var replicaIndices = []int{0, 1, 2}
 
-// gatewayCheck judges the gateways of a replicated operator. The embedded checker has plan.Gateways as its plan, and
-// so applies a node's rules for streams, definitions and exits to each gateway. The replicas are judged as nodes.
+// gatewayCheck checks the gateways of a replicated operator. The embedded checker has plan.Gateways as its plan, and
+// so applies a node's rules for streams, definitions and exits to each gateway. The replicas are checked as nodes.
 type gatewayCheck struct {
 	*checker
 	replicas *checker
@@ -126,16 +126,16 @@ func (g *gatewayCheck) buildGatewayTimelines() {
 	}
 	for _, t := range g.timelines {
 		var connected [plan.ReplicaCount]intervalSet
-		var informed, otherChains []intervalSet
+		var notified, otherChains []intervalSet
 		for replica, node := range g.replicas.timelines[:plan.ReplicaCount] {
 			connected[replica] = delayStarts(t.responsive.intersect(g.reachable[replica]), reconnectTime)
-			informed = append(informed, connected[replica].subtract(node.chainUnknown))
+			notified = append(notified, connected[replica].subtract(node.chainUnknown))
 			otherChains = append(otherChains, node.otherChain)
 		}
 		t.chainUnknown, t.otherChain = nil, findMajority(otherChains)
 		for _, run := range t.runs {
 			// A replica that has just learned the chain reports it with its next status.
-			learned, _ := findMajority(informed).intersect(intervalSet{run}).findFirstFit(run.start, responseTimeout)
+			learned, _ := findMajority(notified).intersect(intervalSet{run}).findFirstFit(run.start, responseTimeout)
 			t.chainUnknown.extend(interval{run.start, min(learned.start+responseTimeout, run.end)})
 		}
 		t.clock.wrong, t.clock.unbounded = findMajority(wrongClocks), nil
@@ -199,8 +199,8 @@ func (g *gatewayCheck) checkReadiness(sample *history.Readiness) {
 	}
 }
 
-// checkGatewayQuery judges an answer as if each replica had given it. Two of them must be permitted to give a resolved
-// answer, and unresolved is wrong if two connected ones are not.
+// checkGatewayQuery verifies an answer as if each replica had given it. Two of them must be permitted to give a
+// resolved answer, and unresolved is wrong if two connected ones are not.
 func (g *gatewayCheck) checkGatewayQuery(source *sourceState, query *history.Query) {
 	period := interval{query.SentAt, query.ReceivedAt}
 	checked := interval{g.scenario.GetStartTime(), g.scenario.GetEndTime()}
@@ -212,7 +212,7 @@ func (g *gatewayCheck) checkGatewayQuery(source *sourceState, query *history.Que
 	}
 	var violations []report.Violation
 	for replica := range plan.ReplicaCount {
-		violation, isViolated := g.judgeAnswerOf(replica, source, *query)
+		violation, isViolated := g.checkReplicaAnswer(replica, source, *query)
 		if query.Status == duty.Unresolved {
 			isViolated = isViolated && g.connected[query.Operator][replica].covers(period)
 		} else if g.unreachable[replica].covers(interval{period.start - maxFiringDelay, period.end}) {
@@ -232,8 +232,10 @@ func (g *gatewayCheck) checkGatewayQuery(source *sourceState, query *history.Que
 	}
 }
 
-// judgeAnswerOf returns the violation that query would be if the replica had answered it.
-func (g *gatewayCheck) judgeAnswerOf(replica int, source *sourceState, query history.Query) (report.Violation, bool) {
+// checkReplicaAnswer returns the violation that query would be if the replica had answered it.
+func (g *gatewayCheck) checkReplicaAnswer(
+	replica int, source *sourceState, query history.Query,
+) (report.Violation, bool) {
 	probe := *g.replicas
 	probe.report = &report.Report{ViolationCounts: map[report.Promise]map[string]int{}}
 	query.Operator = replica

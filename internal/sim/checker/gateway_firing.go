@@ -105,7 +105,7 @@ func indexVoters(events []*observation) map[vote][]int {
 	return voters
 }
 
-// checkGatewayFiring judges the content and the time of an event that is fired or expired. Its root is judged with
+// checkGatewayFiring verifies the content and the time of an event that is fired or expired. Its root is checked with
 // the firings of the two replicas.
 func (g *gatewayCheck) checkGatewayFiring(event *observation, voters map[vote][]int) {
 	add := func(violated rule, format string, arguments ...any) {

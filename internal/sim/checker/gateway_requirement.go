@@ -27,7 +27,7 @@ type gatewayRequirement struct {
 // dueInstant holds the last second vote, and the signer's last receipt, among the duties of one ideal due time.
 type dueInstant struct{ votedAt, performedAt time.Duration }
 
-// checkReplicatedSeat judges the firings of replicas 1 and 2 as those of any node, and then the signer's receipt. It
+// checkReplicatedSeat verifies the firings of replicas 1 and 2 as those of any node, and then the signer's receipt. It
 // replaces the result of replica 0 in seats by the signer's, so that the cluster's quorum counts the gateway.
 func (q *quorumCheck) checkReplicatedSeat(
 	validator duty.ValidatorIndex, seats *[plan.SeatCount]seatResult, isIdeal bool,
@@ -80,7 +80,7 @@ func (g *gatewayCheck) addLag(idealTime, votedAt, performedAt time.Duration) {
 	}
 }
 
-// checkDelivery judges a required duty. performed is the event on which the signer acted, or nil.
+// checkDelivery verifies a required duty. performed is the event on which the signer acted, or nil.
 func (g *gatewayCheck) checkDelivery(
 	q *quorumCheck, validator duty.ValidatorIndex, required gatewayRequirement, performed *observation,
 ) {
@@ -201,9 +201,9 @@ func (g *gatewayCheck) checkReplays(q *quorumCheck, votes voteTimes, validator d
 		}
 		unread, count := interval{period.start - responseTimeout, passedAt}, 0
 		for replica, votedAt := range votes.times {
-			isKept := unread.getLength() < g.scenario.Daemon.Retention && !g.replicas.timelines[replica].losesRecords(unread)
+			isRetained := unread.getLength() < g.scenario.Daemon.Retention && !g.replicas.timelines[replica].losesRecords(unread)
 			isInTime := votedAt != 0 && votedAt+minActionTime < period.end
-			if isKept && isInTime && g.reachable[replica].covers(unread) {
+			if isRetained && isInTime && g.reachable[replica].covers(unread) {
 				count++
 			}
 		}

@@ -36,7 +36,7 @@ func (i identityIndex) findMissing(
 	return 0, false
 }
 
-// checkIdentities checks, for one operator, duty type and epoch, that no identity fired twice and that the store and
+// checkIdentities verifies, for one operator, duty type and epoch, that no identity fired twice and that the store and
 // every subscriber have the same firings.
 func (c *checker) checkIdentities(operator int, observations []*observation) {
 	missed := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool {
@@ -150,8 +150,9 @@ func (c *checker) isUnannouncedStandbyRepeat(a, b *observation) bool {
 		// The primary may attest only under a root that it can have stored before the downtime.
 		stored := rootUse{timeline: t, key: key, root: b.DependentRoot, period: interval{stoppedAt, stoppedAt}}
 		mayBeStored := c.findLastServed(stored, c.getEpochStart(c.truth.getBoundary(key))) != -infinity
-		return crossesEpochStart && mayBeStored &&
-			!isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot && returned.getLength() > 0
+		hasUnseenRootChange := !isAnnounced && isUnseen && a.DependentRoot != b.DependentRoot
+		isAcrossEpochStart := crossesEpochStart && mayBeStored
+		return isAcrossEpochStart && hasUnseenRootChange && returned.getLength() > 0
 	})
 }
 
@@ -194,7 +195,7 @@ func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 	pending := interval{slot.start, commit.start + commitTime}
 	isPending := func(at time.Duration) bool { return pending.overlaps(interval{at, at}) }
 	isInterrupted := slices.ContainsFunc(t.losses, func(end loss) bool {
-		return isPending(end.at) || isPending(end.keptUntil)
+		return isPending(end.at) || isPending(end.retainedUntil)
 	})
 	listedAt := max(event.at, event.relistedAt)
 	// A damaged abort leaves the same readable bytes as any other damaged frame after a delivered record.
@@ -206,15 +207,15 @@ func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
 
 // checkSingleOutcome rejects a report, by the store or to subscriber, that a duty missed which subscriber got as fired.
 func (c *checker) checkSingleOutcome(missed *observation, subscriber int, delivered identityIndex) {
-	if missed.subscriber != subscriber && missed.subscriber != fromStore || missed.Reason == duty.ReasonHistoryUnknown ||
-		missed.Reason == duty.ReasonAlreadyFired {
+	isOfOtherSubscriber := missed.subscriber != subscriber && missed.subscriber != fromStore
+	if isOfOtherSubscriber || missed.Reason == duty.ReasonHistoryUnknown || missed.Reason == duty.ReasonAlreadyFired {
 		return
 	}
 	for _, validator := range missed.Validators {
 		fired := delivered[getIdentity(missed, validator)]
-		if fired != nil && fired.isFired() && fired.Slot == missed.Slot && fired.DependentRoot == missed.DependentRoot &&
-			missed.at > fired.at &&
-			!c.isServedByStandby(fired) {
+		isFiredInSlot := fired != nil && fired.isFired() && fired.Slot == missed.Slot
+		isMissedLater := isFiredInSlot && fired.DependentRoot == missed.DependentRoot && missed.at > fired.at
+		if isMissedLater && !c.isServedByStandby(fired) {
 			c.addViolation("P2 fired_and_missed", missed.operator, missed.Slot, "validator %d is in the %s, and in the %s",
 				validator, c.describeEvent(fired), c.describeEvent(missed))
 			return
@@ -229,7 +230,7 @@ func (c *checker) isServedByStandby(event *observation) bool {
 	})
 }
 
-// checkMissingRecord judges a delivered firing that no listing of the store contains.
+// checkMissingRecord verifies a delivered firing that no listing of the store contains.
 func (c *checker) checkMissingRecord(event *observation, validator duty.ValidatorIndex) {
 	operator, slot := event.operator, c.getSlotInterval(event.Slot)
 	switch {
@@ -256,6 +257,6 @@ func (c *checker) mustBeDelivered(subscriber int, event *observation) bool {
 	}) {
 		return false
 	}
-	return event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot &&
-		!slices.Contains(stream.lostSlots, event.Slot) && !c.mayHaveSlowClock(event)
+	isInStream := event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot
+	return isInStream && !slices.Contains(stream.lostSlots, event.Slot) && !c.mayHaveSlowClock(event)
 }

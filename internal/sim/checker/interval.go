@@ -21,22 +21,25 @@ func (i interval) getLength() time.Duration { return i.end - i.start }
 
 func (i interval) getInterval() interval { return i }
 
-// span is a value that holds for an interval, which it embeds.
-type span interface{ getInterval() interval }
+// timedValue is a value that holds for an interval, which it embeds.
+type timedValue interface{ getInterval() interval }
 
-// findSpan returns the index of the last of the sorted spans that starts at or before instant, or -1.
-func findSpan[T span](spans []T, instant time.Duration) int {
-	return sort.Search(len(spans), func(index int) bool { return spans[index].getInterval().start > instant }) - 1
+// findTimedValue returns the index of the last of the sorted timedValues that starts at or before instant, or -1.
+func findTimedValue[T timedValue](timedValues []T, instant time.Duration) int {
+	return sort.Search(len(timedValues), func(index int) bool {
+		return timedValues[index].getInterval().start > instant
+	}) - 1
 }
 
-// selectSpans returns those of the consecutive spans that hold during period. The first also stands for earlier times,
-// and the last for later ones.
-func selectSpans[T span](spans []T, period interval) []T {
-	return spans[max(findSpan(spans, period.start), 0) : max(findSpan(spans, period.end), 0)+1]
+// selectTimedValues returns those of the consecutive timedValues that hold during period. The first also stands for
+// earlier times, and the last for later ones.
+func selectTimedValues[T timedValue](timedValues []T, period interval) []T {
+	return timedValues[max(findTimedValue(timedValues, period.start), 0) : max(findTimedValue(timedValues, period.end),
+		0)+1]
 }
 
-func getSpan[T span](spans []T, instant time.Duration) T {
-	return spans[max(findSpan(spans, instant), 0)]
+func getTimedValue[T timedValue](timedValues []T, instant time.Duration) T {
+	return timedValues[max(findTimedValue(timedValues, instant), 0)]
 }
 
 // intervalSet is a sorted list of disjoint intervals. Only extend and addIf modify it. Other methods can return a part
@@ -138,7 +141,8 @@ func (s intervalSet) findNextEdge(instant time.Duration) time.Duration {
 // findFirstFit returns the first part of a member that starts at or after earliest and is at least length long.
 func (s intervalSet) findFirstFit(earliest, length time.Duration) (interval, bool) {
 	for _, member := range s.selectAfter(earliest) {
-		if member.start = max(member.start, earliest); member.getLength() >= length {
+		member.start = max(member.start, earliest)
+		if member.getLength() >= length {
 			return member, true
 		}
 	}

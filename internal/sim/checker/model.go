@@ -67,7 +67,7 @@ func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node)
 		m.delays = hostDelays{start: 500 * time.Millisecond, signal: 20 * time.Millisecond, delivery: 50 * time.Millisecond}
 	}
 	for _, fault := range p.Faults {
-		if !slices.Contains(judgedFaultKinds, fault.Kind) {
+		if !slices.Contains(modeledFaultKinds, fault.Kind) {
 			return nil, fmt.Errorf("the checker has no rule for fault kind %q", fault.Kind)
 		}
 		switch fault.Endpoint {

@@ -16,7 +16,8 @@ type member struct {
 	state *upstreamState
 	roots *boundaryRoots
 	// Each time is infinity while its condition fails. servingSince: it is available, has only the canonical root and
-	// is under lagLimit behind. healthySince: it also keeps up. justifiedSince: it also shows the boundary as justified.
+	// is under lagLimit behind. healthySince: it also keeps up. justifiedSince: it also shows the boundary as
+	// justified.
 	servingSince, healthySince, justifiedSince time.Duration
 	// conflict is when it last showed another root that outcome 2 does not disregard.
 	conflict recentCondition
@@ -49,8 +50,8 @@ type verdict struct {
 	hasConflict bool
 }
 
-// judgeUpstreams updates the members and returns the verdict at s.now.
-func (s *sweep) judgeUpstreams() (result verdict) {
+// evaluateUpstreams updates the members and returns the verdict at s.now.
+func (s *sweep) evaluateUpstreams() (result verdict) {
 	var healthyCount, servingCount, conflictCount int
 	var healthySlot, servingSlot duty.Slot
 	for index, u := range s.upstreams.members {
@@ -68,11 +69,12 @@ func (s *sweep) judgeUpstreams() (result verdict) {
 	for index, u := range s.upstreams.members {
 		current := &s.members[index]
 		hasConflict, isValidated := s.findConflict(current, u)
-		isDisregarded := !isValidated && healthyCount+servingCount > 0 ||
-			healthyCount > 0 && s.isLagging(current, healthySlot)
-		current.conflict.update(s.now, hasConflict && !isDisregarded)
+		hasValidatedUpstream := healthyCount+servingCount > 0
+		isBehindHealthy := healthyCount > 0 && s.isLagging(current, healthySlot)
+		isIgnored := !isValidated && hasValidatedUpstream || isBehindHealthy
+		current.conflict.update(s.now, hasConflict && !isIgnored)
 		result.hasConflict = result.hasConflict || hasConflict
-		s.isContested = s.isContested || hasConflict && current.state.highestSlot >= s.firstSlot
+		s.hasConflictingRoot = s.hasConflictingRoot || hasConflict && current.state.highestSlot >= s.firstSlot
 		if s.isRecent(current.conflict) {
 			conflictCount++
 			appearsToLag = appearsToLag || s.leadsByLagLimit(current.state, healthySlot, member.isHealthy)
@@ -88,13 +90,15 @@ func (s *sweep) judgeUpstreams() (result verdict) {
 	first := &s.members[0]
 	hasHealthyFirst := s.hasElapsed(first.healthySince, s.longRecoveryTime) && !s.isRecent(s.lag)
 	hasHealthyMajority := isMajority(healthyCount) && !s.isRecent(s.majorityLag)
-	hasSoleRoot := conflictCount == 0 && (healthyCount > 0 || servingCount > 0 && !s.isContested)
-	result.meetsOutcome = hasHealthyFirst && len(s.members) == 2 || hasSoleRoot || hasHealthyMajority
+	hasSoleRoot := conflictCount == 0 && (healthyCount > 0 || servingCount > 0 && !s.hasConflictingRoot)
+	isHealthyFirstOfTwo := hasHealthyFirst && len(s.members) == 2
+	result.meetsOutcome = isHealthyFirstOfTwo || hasSoleRoot || hasHealthyMajority
 
 	otherWins := isMajority(conflictCount) || s.isRecent(first.conflict) && conflictCount >= healthyCount
 	// An upstream that lags by under lagLimit elects nothing against another root, but no outcome disregards it either.
-	hasObjection := healthyCount > 0 || servingCount > 0 && !s.isRecent(s.servingLag)
-	result.excludesOthers = hasObjection && !otherWins && !s.isRecent(s.lag) || servingCount > 0 && conflictCount == 0
+	hasVoteAgainst := healthyCount > 0 || servingCount > 0 && !s.isRecent(s.servingLag)
+	outvotesOthers := hasVoteAgainst && !otherWins && !s.isRecent(s.lag)
+	result.excludesOthers = outvotesOthers || servingCount > 0 && conflictCount == 0
 	return result
 }
 
@@ -104,7 +108,7 @@ func (s *sweep) isRecent(condition recentCondition) bool {
 
 func (s *sweep) updateMember(current *member, u *upstreamTimeline) {
 	if current.state == nil || current.state.end <= s.now {
-		current.state = getSpan(u.states, s.now)
+		current.state = getTimedValue(u.states, s.now)
 	}
 	state := current.state
 	s.scheduleStep(state.end)
@@ -115,8 +119,9 @@ func (s *sweep) updateMember(current *member, u *upstreamTimeline) {
 	answers := state.isAvailable && hasReachedBoundary && !state.hasFaultAt(s.key.endpoint)
 	hasRoot := current.roots.servesOnly(s.root.root) && current.roots.imported == s.root.root
 	keepsUp := !s.hasElapsed(state.healthyUntil, 0)
-	hasRoot = hasRoot && !s.sendsBareReorg(state)
-	isServing := answers && hasRoot && (keepsUp || state.lowestSlot+lagLimit > s.head.Slot)
+	hasRoot = hasRoot && !s.sendsReorgWithoutHead(state)
+	isInSync := keepsUp || state.lowestSlot+lagLimit > s.head.Slot
+	isServing := answers && hasRoot && isInSync
 	s.updateSince(&current.servingSince, isServing)
 	s.updateSince(&current.healthySince, isServing && keepsUp)
 	servesFinality := u.servesFinality && !state.hasFaultAt(beacontest.EndpointFinality)
@@ -125,9 +130,9 @@ func (s *sweep) updateMember(current *member, u *upstreamTimeline) {
 	s.updateSince(&current.justifiedSince, isServing && servesFinality && isJustified)
 }
 
-// sendsBareReorg reports whether a chain_reorg without a head event is on its way. It fits a reorg of any depth.
-func (s *sweep) sendsBareReorg(state *upstreamState) bool {
-	return state.startsWithBareReorg && !s.hasElapsed(state.start, eventLatency)
+// sendsReorgWithoutHead reports whether a chain_reorg without a head event is on its way. It fits a reorg of any depth.
+func (s *sweep) sendsReorgWithoutHead(state *upstreamState) bool {
+	return state.startsWithReorgWithoutHead && !s.hasElapsed(state.start, eventLatency)
 }
 
 // findConflict reports whether a response or an event of the upstream can name another root than the canonical one,
@@ -140,7 +145,7 @@ func (s *sweep) findConflict(current *member, u *upstreamTimeline) (hasConflict,
 		return hidesGenesis || !s.hasElapsed(u.otherGenesis.findStart(s.now), eventLatency), true
 	}
 	isOther := func(root duty.Root) bool { return root != s.root.root }
-	announcesOther := (isOther(roots.imported) || s.sendsBareReorg(state)) && !state.isStreamSilent()
+	announcesOther := (isOther(roots.imported) || s.sendsReorgWithoutHead(state)) && !state.isStreamSilent()
 	// The head events of a stream that has been open for the recovery time disprove an incorrect dependent root.
 	announced := interval{s.truth.GetSlotStart(state.ImportedHead.Slot) - s.longRecoveryTime, s.now}
 	namesOther := slices.ContainsFunc(roots.incorrect, isOther) &&
@@ -159,7 +164,7 @@ func (s *sweep) isLagging(current *member, healthySlot duty.Slot) bool {
 		return false
 	}
 	for _, boundary := range []duty.Epoch{s.key.boundary, max(s.key.boundary, 1) - 1} {
-		canonical, counts := getSpan(s.truth.listBoundaryRoots(boundary), s.now).root, map[duty.Root]int{}
+		canonical, counts := getTimedValue(s.truth.listBoundaryRoots(boundary), s.now).root, map[duty.Root]int{}
 		for _, other := range s.members {
 			roots := other.state.listRoots(boundary)
 			// A fork that a stream announces is a reorg to that backend's client, whatever the other backend answers.
@@ -178,7 +183,7 @@ func (s *sweep) isLagging(current *member, healthySlot duty.Slot) bool {
 // findOtherSlot returns the highest slot of the upstream's heads that have another root than the canonical one.
 func (s *sweep) findOtherSlot(state *upstreamState) (slot duty.Slot) {
 	roots := state.listRoots(s.key.boundary)
-	if roots.imported != s.root.root || len(roots.incorrect) > 0 || state.startsWithBareReorg {
+	if roots.imported != s.root.root || len(roots.incorrect) > 0 || state.startsWithReorgWithoutHead {
 		slot = state.ImportedHead.Slot
 	}
 	for index, head := range state.Heads {
@@ -195,7 +200,7 @@ func (s *sweep) leadsByLagLimit(state *upstreamState, headSlot duty.Slot, isSele
 	for index, u := range s.upstreams.members {
 		// Without a stream, the operator learns of a block only by a request.
 		if isSelected(s.members[index]) && !s.hasElapsed(s.getStart(u.announcing), s.lease) {
-			earlier := getSpan(u.states, s.now-s.lease)
+			earlier := getTimedValue(u.states, s.now-s.lease)
 			s.scheduleStep(earlier.end + s.lease)
 			headSlot = min(headSlot, earlier.lowestSlot)
 		}

@@ -57,12 +57,12 @@ func TestOrphanMustNotFireOnceTheSilentUpstreamIsOverdue(t *testing.T) {
 	}
 }
 
-func TestSlotsAreOwedWhateverTheUpstreamsDo(t *testing.T) {
+func TestSlotsAreRequiredWhateverTheUpstreamsDo(t *testing.T) {
 	const (
 		wipe     = "{kind: wipe, targets: [0], slot: 115, duration: 1s}, "
 		upstream = "{kind: upstream, targets: [0], slot: 114, mode: "
 	)
-	for faults, isOwed := range map[string]bool{
+	for faults, isRequired := range map[string]bool{
 		upstream + "cut_off}":                     true,
 		upstream + "minority_fork}":               true,
 		wipe + upstream + "restarted, depth: 64}": true,
@@ -77,8 +77,8 @@ func TestSlotsAreOwedWhateverTheUpstreamsDo(t *testing.T) {
 		r.findSlotEvent(129).ReceivedAt = r.getTime(130, 1)
 		removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 131 })
 		for _, ruleName := range []string{"slot_withheld", "stream_ended"} {
-			if actual := r.hasViolation(ruleName); actual != isOwed {
-				t.Errorf("with the faults %s, %s is reported: %t, expected %t", faults, ruleName, actual, isOwed)
+			if actual := r.hasViolation(ruleName); actual != isRequired {
+				t.Errorf("with the faults %s, %s is reported: %t, expected %t", faults, ruleName, actual, isRequired)
 			}
 		}
 	}

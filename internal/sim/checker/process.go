@@ -32,7 +32,7 @@ func (o *operatorHistory) buildRuns() (runs []interval) {
 	return runs
 }
 
-// checkProcesses judges every exit against P4 and finds the periods in which a cancelled process must not fire.
+// checkProcesses verifies every exit against P4 and finds the periods in which a cancelled process must not fire.
 func (c *checker) checkProcesses() {
 	for index := range c.operators {
 		operator := &c.operators[index]
@@ -103,7 +103,8 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord)
 		c.addViolation("P4 exit_code", operator, slot, "the process exited with code %d after SIGTERM, expected 0",
 			exit.ExitCode)
 	}
-	if period.start += c.delays.signal + stall + c.tolerance; period.getLength() > 0 {
+	period.start += c.delays.signal + stall + c.tolerance
+	if period.getLength() > 0 {
 		c.operators[operator].cancellations = append(c.operators[operator].cancellations, period)
 	}
 }

@@ -15,11 +15,11 @@ import (
 // maxQueryLatency is P3's limit.
 const maxQueryLatency = 50 * time.Millisecond
 
-// checkQuery judges one query against P3.
+// checkQuery verifies one query against P3.
 func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 	t, period := c.getTimeline(query.Operator, query.Validator), interval{query.SentAt, query.ReceivedAt}
-	if query.SentAt >= c.scenario.GetStartTime() && query.SentAt < c.scenario.GetEndTime() &&
-		t.responsive.covers(c.widenPeriod(period)) && !t.external.overlaps(period) {
+	isInRun := query.SentAt >= c.scenario.GetStartTime() && query.SentAt < c.scenario.GetEndTime()
+	if isInRun && t.responsive.covers(c.widenPeriod(period)) && !t.external.overlaps(period) {
 		c.checkAvailability(source, query)
 	}
 	if query.Error != "" {
@@ -49,7 +49,7 @@ func (c *checker) recordAnswer(use rootUse, query *history.Query) {
 	}
 }
 
-// checkAvailability judges a query that the operator was able to answer.
+// checkAvailability verifies a query that the operator was able to answer.
 func (c *checker) checkAvailability(source *sourceState, query *history.Query) {
 	period := interval{query.SentAt, query.ReceivedAt}
 	c.queryLatency.addDuration(period.getLength())
@@ -76,7 +76,8 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 		return
 	}
 	summary := &c.report.UnresolvedWhileSettled
-	if summary.QueryCount++; query.Status != duty.Unresolved {
+	summary.QueryCount++
+	if query.Status != duty.Unresolved {
 		return
 	}
 	summary.UnresolvedCount++
@@ -121,35 +122,37 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 		recent.start < c.getEpochStart(use.key.epoch) {
 		return true
 	}
-	if query.Type == duty.PayloadAttester && c.mayAwaitEmptyCommittee(use, recent) {
+	if query.Type == duty.PayloadAttester && c.mayWaitForEmptyCommittee(use, recent) {
 		return true
 	}
-	head := getSpan(use.upstreams.members[0].states, period.start-eventLatency).ImportedHead
+	head := getTimedValue(use.upstreams.members[0].states, period.start-eventLatency).ImportedHead
 	// A head that is two epochs old neither accepts a new clock nor shows which validators have duties now.
-	if c.truth.GetEpoch(getSpan(c.truth.heads, recent.start).head.Slot)+2 <= c.getEpochAt(period.end) {
+	if c.truth.GetEpoch(getTimedValue(c.truth.heads, recent.start).head.Slot)+2 <= c.getEpochAt(period.end) {
 		return true
 	}
 	needsProbe := c.truth.GetSlotStart(head.Slot)+c.lease <= period.end
 	// After a fault, only the next block may confirm a head that the upstream has returned to.
-	if recent.start = min(recent.start, c.truth.GetSlotStart(head.Slot)); !use.upstreamFaults.overlaps(recent) {
+	recent.start = min(recent.start, c.truth.GetSlotStart(head.Slot))
+	if !use.upstreamFaults.overlaps(recent) {
 		// A probe takes up to two requests, and must return within responseTimeout to renew a lease before its end.
 		return needsProbe && 2*c.plan.RequestBound >= responseTimeout
 	}
 	boundary := min(c.truth.getBoundary(use.key), c.getEpochAt(period.start))
-	return use.upstreams.hasOtherRoot(boundary, getSpan(c.truth.listBoundaryRoots(boundary), period.start).root, recent) ||
+	return use.upstreams.hasOtherRoot(boundary, getTimedValue(c.truth.listBoundaryRoots(boundary), period.start).root,
+		recent) ||
 		!slices.ContainsFunc(use.upstreams.members, func(u *upstreamTimeline) bool {
 			return !u.faulty.overlaps(recent) &&
-				c.truth.GetSlotStart(getSpan(u.states, period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
+				c.truth.GetSlotStart(getTimedValue(u.states, period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
 		})
 }
 
-// mayAwaitEmptyCommittee reports whether the operator has no payload committee seat in the epoch, and no available
+// mayWaitForEmptyCommittee reports whether the operator has no payload committee seat in the epoch, and no available
 // upstream has had a head of that epoch throughout recent. A server that lacks the committee until then gives the same
 // response.
-func (c *checker) mayAwaitEmptyCommittee(use rootUse, recent interval) bool {
+func (c *checker) mayWaitForEmptyCommittee(use rootUse, recent interval) bool {
 	firstSlot := c.truth.GetFirstSlot(use.key.epoch)
 	if slices.ContainsFunc(use.upstreams.members, func(u *upstreamTimeline) bool {
-		return u.available.covers(recent) && getSpan(u.states, recent.start).lowestSlot >= firstSlot
+		return u.available.covers(recent) && getTimedValue(u.states, recent.start).lowestSlot >= firstSlot
 	}) {
 		return false
 	}
@@ -187,7 +190,7 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 				return
 			}
 		} else if digest, isAssigned := computeDigest(duties, query.Slot, validator); isAssigned {
-			// A branch that ends before a validator's deposit cannot be told from one that never has it.
+			// A branch that ends before a validator's deposit cannot be distinguished from one that never has it.
 			if use.key.hasRoot() &&
 				c.truth.GetEpoch(beacontest.GetRootSlot(root)) < c.truth.GetLifecycle(validator).DepositEpoch {
 				return
@@ -212,7 +215,8 @@ func (c *checker) listQueriedValidators(query *history.Query) iter.Seq[duty.Vali
 		for _, index := range clusters {
 			for offset := range duty.ValidatorIndex(c.plan.Clusters[index].ValidatorCount) {
 				validator := c.plan.Clusters[index].FirstValidator + offset
-				if (query.IsSlotQuery || query.IsClusterQuery || validator == query.Validator) && !yield(validator) {
+				isSelected := query.IsSlotQuery || query.IsClusterQuery || validator == query.Validator
+				if isSelected && !yield(validator) {
 					return
 				}
 			}

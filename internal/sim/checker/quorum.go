@@ -29,7 +29,7 @@ type attestation struct {
 	hasQuorum bool
 }
 
-// quorumCheck judges the duties of one type and epoch against P5.
+// quorumCheck checks the duties of one type and epoch against P5.
 type quorumCheck struct {
 	*checker
 	key setKey
@@ -119,7 +119,8 @@ func (q *quorumCheck) collectEvents() {
 	}
 }
 
-// checkSlot judges the duties that are canonical at their ideal time, and those that become required later in the slot.
+// checkSlot verifies the duties that are canonical at their ideal time, and those that become required later in the
+// slot.
 func (q *quorumCheck) checkSlot() {
 	q.countWrongFirings()
 	idealTime, noQuorumCount := q.truth.GetDueTime(q.key.dutyType, q.slot), q.report.DutiesWithoutQuorum
@@ -138,7 +139,7 @@ func (q *quorumCheck) checkSlot() {
 				q.countDuty(validator, &seats)
 			}
 		}
-		q.reportTallies()
+		q.reportCounts()
 	}
 	if noQuorumCount = q.report.DutiesWithoutQuorum - noQuorumCount; noQuorumCount > 0 {
 		q.addViolation("P5 no_quorum", noOperator, q.slot, "%d %s duties were fired by fewer than %d operators",
@@ -176,7 +177,7 @@ func (q *quorumCheck) getTally(t *timeline) *tally {
 	return q.tallies[t.tallyIndex]
 }
 
-// checkSeat judges one firing. One that is not required is counted only if its root isIdeal: canonical at its ideal
+// checkSeat verifies one firing. One that is not required is counted only if its root isIdeal: canonical at its ideal
 // time.
 func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal bool) seatResult {
 	counts, event := q.getTally(q.getTimeline(q.getCluster(validator).Nodes[seat], validator)), q.events[validator][seat]
@@ -184,7 +185,7 @@ func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal
 	if event != nil && event.DependentRoot == q.root.root && q.isReceipt(event) {
 		result.receivedAt = event.at
 	} else if result.exemption == "" || result.exemption == "before_prefetch" {
-		result.exemption = cmp.Or(q.findExcuse(counts, validator, seat), result.exemption)
+		result.exemption = cmp.Or(q.findMissExemption(counts, validator, seat), result.exemption)
 	}
 	isRequired, isFired := result.exemption == "", result.receivedAt != 0
 	if !isIdeal && !isRequired {
@@ -218,8 +219,8 @@ func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal
 	return result
 }
 
-// findExcuse returns why P2 or a dead connection explains a miss although its requirement holds, or "".
-func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, seat int) missClass {
+// findMissExemption returns why P2 or a dead connection explains a miss although its requirement holds, or "".
+func (q *quorumCheck) findMissExemption(counts *tally, validator duty.ValidatorIndex, seat int) missClass {
 	event, period := q.events[validator][seat], q.getSlotInterval(q.slot)
 	switch {
 	case q.attestations != nil && q.attestations[validator].hasRecord[seat]:
@@ -301,7 +302,7 @@ func (q *quorumCheck) countDuty(validator duty.ValidatorIndex, seats *[plan.Seat
 	}
 }
 
-func (q *quorumCheck) reportTallies() {
+func (q *quorumCheck) reportCounts() {
 	for _, counts := range q.tallies {
 		if operator := &q.operators[counts.operator]; counts.missCount > 0 {
 			operator.misses = append(operator.misses, miss{counts.dueTime, counts.missCount})

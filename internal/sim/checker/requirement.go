@@ -31,7 +31,7 @@ type requirement struct {
 func (m *model) getRequirement(t *timeline, dutyType duty.Type, slot duty.Slot, root rootPeriod) (result requirement) {
 	windows := m.listWindows(t, dutyType, slot)
 	for index, window := range windows {
-		next := m.judgeWindow(t, dutyType, slot, root, window)
+		next := m.evaluateWindow(t, dutyType, slot, root, window)
 		if index == 0 {
 			result = next
 		}
@@ -47,9 +47,9 @@ func (m *model) getRequirement(t *timeline, dutyType duty.Type, slot duty.Slot, 
 	return result
 }
 
-// judgeWindow removes from window the periods in which each condition fails. The first condition that leaves too little
-// of it is the class of a miss.
-func (m *model) judgeWindow(
+// evaluateWindow removes from window the periods in which each condition fails. The first condition that leaves too
+// little of it is the class of a miss.
+func (m *model) evaluateWindow(
 	t *timeline, dutyType duty.Type, slot duty.Slot, root rootPeriod, window intervalSet,
 ) requirement {
 	key, period := m.truth.getSetKey(dutyType, slot), m.getSlotInterval(slot)
@@ -109,13 +109,13 @@ func (m *model) judgeWindow(
 	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+delay+
 		syncTime, first.start > result.dueTime || syncTime > 0
 	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
-	isContested := key.hasRoot() && !settled.covers(before) &&
+	hasConflictingRoot := key.hasRoot() && !settled.covers(before) &&
 		t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longRecoveryTime, before.end})
-	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) ||
+	result.mayHaveRecord = hasConflictingRoot || t.clock.wrong.overlaps(before) ||
 		slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
 	// A firing may wait for up to delay while the upstreams cannot confirm its root. Until a fault interrupts
-	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait
-	// is no loss.
+	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the
+	// wait is no loss.
 	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
 	last, _ := usable.findFirstFit(window.getBounds().end-length, length)
 	if mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {

@@ -84,53 +84,53 @@ func (c *checker) describeOrphanedFiring(use rootUse) string {
 	return c.describeNotice(use, servedAt, true)
 }
 
-// describeNotice says when the process was told that the root is orphaned, or returns "" if that was not before its
+// describeNotice says when the process was notified that the root is orphaned, or returns "" if that was not before its
 // use. No upstream has served the root after servedAt.
 //
 // An upstream that has served the root and is silent gives the input of a healthy one beside a fork, until its response
 // is overdue. Only a firing may wait for that, if the upstream that served the root last has reported the reorg.
 func (c *checker) describeNotice(use rootUse, servedAt time.Duration, isFiring bool) string {
-	firstToldAt, lastServerToldAt, allServersToldAt := infinity, infinity, -infinity
+	firstNotifiedAt, lastServerNotifiedAt, allServersNotifiedAt := infinity, infinity, -infinity
 	recent := interval{use.period.start - c.longRecoveryTime, use.period.end}
 	for index, u := range use.upstreams.members {
-		toldAt := c.findNoticeTime(use, index, servedAt, isFiring)
-		firstToldAt = min(firstToldAt, toldAt)
+		notifiedAt := c.findNoticeTime(use, index, servedAt, isFiring)
+		firstNotifiedAt = min(firstNotifiedAt, notifiedAt)
 		ownServedAt := u.findLastServed(c.truth.getBoundary(use.key), use.root,
 			interval{min(recent.start, servedAt-1), recent.end})
 		if ownServedAt == servedAt {
-			lastServerToldAt = min(lastServerToldAt, toldAt)
+			lastServerNotifiedAt = min(lastServerNotifiedAt, notifiedAt)
 		}
 		if ownServedAt >= recent.start {
-			allServersToldAt = max(allServersToldAt, toldAt)
+			allServersNotifiedAt = max(allServersNotifiedAt, notifiedAt)
 		}
 	}
-	overdueAt := firstToldAt + max(responseTimeout, 2*c.plan.RequestBound) + eventLatency
-	toldAt := min(max(firstToldAt, allServersToldAt), overdueAt)
+	overdueAt := firstNotifiedAt + max(responseTimeout, 2*c.plan.RequestBound) + eventLatency
+	notifiedAt := min(max(firstNotifiedAt, allServersNotifiedAt), overdueAt)
 	if !isFiring {
-		toldAt = min(toldAt, lastServerToldAt)
+		notifiedAt = min(notifiedAt, lastServerNotifiedAt)
 	}
-	if toldAt >= use.period.start {
+	if notifiedAt >= use.period.start {
 		return ""
 	}
 	return fmt.Sprintf("no upstream has served root %.10s since %s, and the process had been told by %s; %s",
-		use.root, c.formatTime(servedAt), c.formatTime(toldAt), c.describeUpstreams(use))
+		use.root, c.formatTime(servedAt), c.formatTime(notifiedAt), c.describeUpstreams(use))
 }
 
-// findNoticeTime returns the time after servedAt by which one upstream had told the running process of the canonical
-// root, or infinity.
+// findNoticeTime returns the time after servedAt by which one upstream had notified the running process of the
+// canonical root, or infinity.
 func (c *checker) findNoticeTime(use rootUse, index int, servedAt time.Duration, isFiring bool) time.Duration {
-	u, toldAt := use.upstreams.members[index], infinity
+	u, notifiedAt := use.upstreams.members[index], infinity
 	// A firing may go on for the two requests that check an event without roots, or a response of one backend.
-	checkTime := 2 * (c.plan.RequestBound + getSpan(u.states, servedAt).ExtraLatency)
+	checkTime := 2 * (c.plan.RequestBound + getTimedValue(u.states, servedAt).ExtraLatency)
 	// Real processes leave no record of their input, so this takes the chain_reorg event from the ground truth.
 	before, boundary := interval{servedAt - c.longRecoveryTime, servedAt}, c.truth.getBoundary(use.key)
 	hasStream := !u.omittingReorgs.overlaps(before) && !use.partitioned.overlaps(before)
 	leavesRoot := u.findLastServed(boundary, use.root, interval{servedAt - 1, servedAt}) == servedAt
 	if hasStream && leavesRoot && use.active.covers(interval{servedAt - c.shortRecoveryTime, use.period.start}) {
-		toldAt = servedAt + eventLatency + c.tolerance + use.source.stalls.measureOverlap(interval{servedAt,
+		notifiedAt = servedAt + eventLatency + c.tolerance + use.source.stalls.measureOverlap(interval{servedAt,
 			use.period.start})
 		if isFiring && u.faulty.overlaps(before) {
-			toldAt += checkTime
+			notifiedAt += checkTime
 		}
 	}
 	listNotices := func(root duty.Root) []history.Notice {
@@ -150,18 +150,20 @@ func (c *checker) findNoticeTime(use rootUse, index int, servedAt time.Duration,
 	notices := listNotices(canonical.root)
 	position := slices.IndexFunc(notices, func(notice history.Notice) bool {
 		since := interval{notice.ReceivedAt - c.shortRecoveryTime, use.period.start}
-		headSlot := min(getSpan(u.states, since.start).lowestSlot, getSpan(u.states, notice.ReceivedAt).lowestSlot)
-		isCredible := use.active.covers(since) && u.available.covers(since) && headSlot >= c.truth.GetFirstSlot(boundary)
-		return isCredible && notice.ReceivedAt > namedAt && (notice.IsEvent || isNewRoot)
+		headSlot := min(getTimedValue(u.states, since.start).lowestSlot,
+			getTimedValue(u.states, notice.ReceivedAt).lowestSlot)
+		isValidSource := use.active.covers(since) && u.available.covers(since) && headSlot >= c.truth.GetFirstSlot(boundary)
+		hasRoot := notice.IsEvent || isNewRoot
+		return isValidSource && notice.ReceivedAt > namedAt && hasRoot
 	})
 	if position < 0 {
-		return toldAt
+		return notifiedAt
 	}
 	receivedAt := notices[position].ReceivedAt
 	if !notices[position].IsEvent && (isFiring || len(use.upstreams.members) > 1) {
 		receivedAt += checkTime
 	}
-	return min(toldAt, receivedAt)
+	return min(notifiedAt, receivedAt)
 }
 
 func (c *checker) describeUpstreams(use rootUse) string {

@@ -23,7 +23,8 @@ func (c *checker) checkCompleteness() {
 	})
 	for _, source := range c.sources {
 		if source.truncation != nil {
-			if c.report.Harness.TruncatedFileCount++; !canStopRunner {
+			c.report.Harness.TruncatedFileCount++
+			if !canStopRunner {
 				c.addViolation("run incomplete_history", noOperator, c.scenario.GetLastSlot(), "%v", source.truncation)
 			}
 		}
@@ -34,8 +35,8 @@ func (c *checker) checkCompleteness() {
 		plan.Clock{RatePPM: c.scenario.Clocks.MaxRatePPM}.GetErrorAfter(c.scenario.Chain.SlotDuration)
 	for index, fault := range c.plan.Faults {
 		isDue := fault.Start > c.scenario.GetLaunchTime() && fault.Start < c.scenario.GetEndTime()
-		if fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && isDue && !fault.External &&
-			!c.appliedFaults[index] {
+		isSignalled := fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && !fault.External
+		if isSignalled && isDue && !c.appliedFaults[index] {
 			c.addViolation("run incomplete_history", noOperator, c.scenario.GetSlotAt(fault.Start),
 				"no shard applied the fault %q", fault)
 		}
@@ -90,7 +91,8 @@ func (c *checker) scanRecord(source *sourceState, record history.Record) error {
 }
 
 func (c *checker) recordTransition(record *history.Fault) {
-	if c.appliedFaults[record.Index] = true; record.Target < 0 || record.Target >= len(c.operators) {
+	c.appliedFaults[record.Index] = true
+	if record.Target < 0 || record.Target >= len(c.operators) {
 		return
 	}
 	faults := c.operators[record.Target].faults

@@ -71,14 +71,14 @@ func (m *model) getSettlementByKey(t *timeline, key settlementKey) *settlement {
 	return t.settlements[key]
 }
 
-// knowledge is a fact that an operator holds in memory, and from storedAt on also on its disk.
-type knowledge struct {
+// operatorFact is a fact that an operator holds in memory, and from storedAt on also on its disk.
+type operatorFact struct {
 	isHeld   bool
 	storedAt time.Duration
 	periods  intervalSet
 }
 
-func (k *knowledge) forget() { *k = knowledge{storedAt: infinity, periods: k.periods} }
+func (k *operatorFact) reset() { *k = operatorFact{storedAt: infinity, periods: k.periods} }
 
 // sweep evaluates a settlement at each instant at which one of its terms changes. Every method that reads a term also
 // lowers next to the term's next change.
@@ -92,12 +92,12 @@ type sweep struct {
 
 	root rootPeriod
 	head beacontest.Block
-	// isContested says that an upstream has shown another root from a head after the boundary.
-	isContested bool
-	// lag is when a fork is lagLimit ahead of the healthy upstreams, and majorityLag when their root is provisional too.
-	// servingLag is the same for the upstreams that have the canonical root and do not keep up.
+	// hasConflictingRoot says that an upstream has shown another root from a head after the boundary.
+	hasConflictingRoot bool
+	// lag is when a fork is lagLimit ahead of the healthy upstreams, and majorityLag when their root is provisional
+	// too. servingLag is the same for the upstreams that have the canonical root and do not keep up.
 	lag, majorityLag, servingLag recentCondition
-	settled, known               knowledge
+	settled, known               operatorFact
 	isConfirmed                  bool
 	result                       settlement
 }
@@ -109,14 +109,14 @@ func (m *model) computeSettlement(t *timeline, key settlementKey) *settlement {
 		model: m, timeline: t, key: key, firstSlot: m.truth.GetFirstSlot(key.boundary),
 		lag: never, majorityLag: never, servingLag: never,
 		members: slices.Repeat([]member{initial}, len(t.upstreams.members)), result: settlement{lockedAt: infinity},
-		settled: knowledge{storedAt: infinity}, known: knowledge{storedAt: infinity},
+		settled: operatorFact{storedAt: infinity}, known: operatorFact{storedAt: infinity},
 	}
 	end := min(m.getEpochStart(key.boundary+2), m.truth.period.end)
 	for s.now = max(m.getEpochStart(key.boundary), m.truth.period.start); s.now < end; s.now = s.next {
 		s.next = end
 		s.applyLosses()
 		s.updateRoot()
-		isExclusive := s.updateKnowledge(s.judgeUpstreams())
+		isExclusive := s.updateFacts(s.evaluateUpstreams())
 		s.updateStorage(&s.settled)
 		s.updateStorage(&s.known)
 		step := interval{s.now, s.next}
@@ -166,12 +166,12 @@ func (s *sweep) applyLosses() {
 			continue
 		}
 		s.isConfirmed = false
-		for _, fact := range []*knowledge{&s.settled, &s.known} {
-			if fact.storedAt > loss.keptUntil {
-				fact.forget()
+		for _, fact := range []*operatorFact{&s.settled, &s.known} {
+			if fact.storedAt > loss.retainedUntil {
+				fact.reset()
 			}
 		}
-		if s.result.lockedAt > loss.keptUntil {
+		if s.result.lockedAt > loss.retainedUntil {
 			s.result.lockedAt = infinity
 		}
 	}
@@ -179,27 +179,27 @@ func (s *sweep) applyLosses() {
 
 func (s *sweep) updateRoot() {
 	if s.now >= s.root.end {
-		s.root = getSpan(s.truth.listBoundaryRoots(s.key.boundary), s.now)
-		s.settled.forget()
+		s.root = getTimedValue(s.truth.listBoundaryRoots(s.key.boundary), s.now)
+		s.settled.reset()
 	}
 	s.scheduleStep(s.root.end)
-	head := getSpan(s.truth.heads, s.now)
+	head := getTimedValue(s.truth.heads, s.now)
 	s.scheduleStep(head.end)
 	s.head = head.head
 }
 
-func (s *sweep) updateStorage(fact *knowledge) {
+func (s *sweep) updateStorage(fact *operatorFact) {
 	if !fact.isHeld || fact.storedAt != infinity {
 		return
 	}
-	heldSince := min(fact.periods.findStart(s.now-1), s.now)
-	if s.hasElapsed(s.getStart(s.storing), maxFiringDelay+s.getStoreTime()) && s.hasElapsed(heldSince, s.getStoreTime()) {
+	knownSince := min(fact.periods.findStart(s.now-1), s.now)
+	if s.hasElapsed(s.getStart(s.storing), maxFiringDelay+s.getStoreTime()) && s.hasElapsed(knownSince, s.getStoreTime()) {
 		fact.storedAt = s.now
 	}
 }
 
-// updateKnowledge applies the verdict, and reports whether another root is forbidden.
-func (s *sweep) updateKnowledge(current verdict) bool {
+// updateFacts applies the verdict, and reports whether another root is forbidden.
+func (s *sweep) updateFacts(current verdict) bool {
 	lastServing, firstJustified := -infinity, infinity
 	for _, upstream := range s.members {
 		lastServing = max(lastServing, upstream.servingSince)
@@ -222,7 +222,7 @@ func (s *sweep) updateKnowledge(current verdict) bool {
 		s.known.isHeld = true
 		s.isConfirmed = true
 	case current.hasConflict:
-		s.settled.forget()
+		s.settled.reset()
 	}
 	if s.settled.isHeld && s.hasElapsed(max(s.getStart(s.storing), firstJustified), recoveryTime+s.getStoreTime()) {
 		s.result.lockedAt = min(s.result.lockedAt, s.now)

@@ -92,7 +92,8 @@ func (c *checker) addLags(dutyType duty.Type, slot duty.Slot, seats *[plan.SeatC
 	listTimes := func(includesDisturbed bool) (receipts, dueTimes [plan.SeatCount]time.Duration) {
 		for index, seat := range seats {
 			receipts[index], dueTimes[index] = infinity, infinity
-			if (seat.exemption == "" || seat.receivedAt != 0) && (includesDisturbed || !seat.isDisturbed) {
+			isCounted := seat.exemption == "" || seat.receivedAt != 0
+			if isCounted && (includesDisturbed || !seat.isDisturbed) {
 				receipts[index], dueTimes[index] = cmp.Or(seat.receivedAt, infinity), seat.dueTime
 			}
 		}

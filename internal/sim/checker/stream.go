@@ -16,8 +16,8 @@ type streamState struct {
 	// firstSlot and lastSlot are the range that the subscriber requested.
 	firstSlot, lastSlot duty.Slot
 	nextSlot            duty.Slot
-	// lostSlots lists the slots whose records may have been unreadable or pruned when the subscriber read them, or written
-	// after.
+	// lostSlots lists the slots whose records may have been unreadable or pruned when the subscriber read them, or
+	// written after.
 	lostSlots []duty.Slot
 	// unknownSlots lists the slots whose slot event says that their duties are unknown.
 	unknownSlots []duty.Slot
@@ -82,7 +82,8 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		stream.passedAt[event.Slot-1] = event.ReceivedAt
 	}
 	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
-	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
+	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong
+	// clock.
 	isPassedBeforeRestart := t.clock.cursorAhead.overlaps(c.getSlotInterval(event.Slot)) &&
 		t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
 	if isPassedBeforeRestart || unread.getLength() >= c.scenario.Daemon.Retention {
@@ -90,7 +91,7 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	}
 	c.checkSlotStatus(source, subscriber, event)
 	valid := c.getSlotInterval(event.Slot)
-	if c.isDeliveredAfter(source, subscriber, valid, event.ReceivedAt) && c.owesSlot(t, event.Slot) &&
+	if c.isDeliveredAfter(source, subscriber, valid, event.ReceivedAt) && c.mustDeliverSlot(t, event.Slot) &&
 		!stream.retries.overlaps(valid) {
 		c.addViolation("P1 slot_withheld", subscriber.Operator, event.Slot,
 			"%s received the slot event at %s, after the slot's end",
@@ -162,9 +163,9 @@ func (t *timeline) losesRecords(period interval) bool {
 	})
 }
 
-// owesSlot reports whether the operator must deliver slot before its end, whatever its upstreams do: it has run for the
-// recovery time with a working disk and a right clock, and knows its chain.
-func (m *model) owesSlot(t *timeline, slot duty.Slot) bool {
+// mustDeliverSlot reports whether the operator must deliver slot before its end, whatever its upstreams do: it has run
+// for the recovery time with a working disk and a right clock, and knows its chain.
+func (m *model) mustDeliverSlot(t *timeline, slot duty.Slot) bool {
 	period := m.getSlotInterval(slot)
 	recent := interval{period.start - m.getRecoveryTime(t, period.start), period.end}
 	for _, excluded := range []intervalSet{t.diskBlocked, t.external, t.chainUnknown, t.clock.wrong, t.clock.cursorAhead,
@@ -176,15 +177,15 @@ func (m *model) owesSlot(t *timeline, slot duty.Slot) bool {
 	return t.responsive.covers(recent)
 }
 
-// checkStreamEnds requires a primary subscriber to reach the last slot that its operator owed. Any other subscriber
-// must reach its last slot if that is such a slot.
+// checkStreamEnds requires a primary subscriber to reach the last slot that its operator must deliver. Any other
+// subscriber must reach its last slot if that is such a slot.
 func (c *checker) checkStreamEnds() {
 	for index, subscriber := range c.plan.Subscribers {
 		t, stream := c.timelines[subscriber.Operator], &c.streams[index]
 		nextSlot := max(stream.nextSlot, stream.firstSlot)
 		for endSlot := stream.lastSlot + 1; endSlot > nextSlot &&
 			(subscriber.Primary || endSlot > stream.lastSlot); endSlot-- {
-			if c.owesSlot(t, endSlot-1) {
+			if c.mustDeliverSlot(t, endSlot-1) {
 				c.addViolation("P1 stream_ended", subscriber.Operator, nextSlot, "%s never received slots %d to %d",
 					subscriber.Name, nextSlot, endSlot-1)
 				break

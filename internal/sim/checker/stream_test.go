@@ -9,7 +9,7 @@ import (
 )
 
 // Operator 0 stores the attestations of slot 126 at 167 ms or later, and its subscriber does not receive them.
-func TestDataLossExcusesOnlyTheDeliveryOfEarlierRecords(t *testing.T) {
+func TestDataLossExemptsOnlyTheDeliveryOfEarlierRecords(t *testing.T) {
 	const fastClock = "{kind: clock_step, targets: [0], slot: 124, duration: 500ms, step: 4s}, "
 	for faults, isRequired := range map[string]bool{
 		"{kind: wipe, targets: [0], slot: 126, offset: 1500ms, duration: 20ms}":           false,

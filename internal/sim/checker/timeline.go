@@ -10,9 +10,9 @@ import (
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// judgedFaultKinds are the kinds whose effect the checker models. Those of upstreams and of the chain take effect
+// modeledFaultKinds are the kinds whose effect the checker models. Those of upstreams and of the chain take effect
 // through the ground truth.
-var judgedFaultKinds = []plan.FaultKind{
+var modeledFaultKinds = []plan.FaultKind{
 	plan.FaultKill, plan.FaultTerminate, plan.FaultWipe, plan.FaultRestore, plan.FaultReboot, plan.FaultCorrupt,
 	plan.FaultStandby,
 	plan.FaultPause, plan.FaultSuspend, plan.FaultSlowDisk, plan.FaultStalledDisk, plan.FaultFullDisk,
@@ -32,9 +32,9 @@ type appliedFault struct {
 	startedBy, endedBy time.Duration
 }
 
-// loss is an event after which an operator has only what its disk held at keptUntil.
+// loss is an event after which an operator has only what its disk held at retainedUntil.
 type loss struct {
-	at, keptUntil time.Duration
+	at, retainedUntil time.Duration
 	// isNewDisk says that the next process may have to learn the chain again.
 	isNewDisk bool
 }
@@ -56,7 +56,8 @@ type timeline struct {
 	// upstreamFaults includes the operator's partitions. external covers the faults that another tool applies, which
 	// can also stop the runner and destroy its records.
 	upstreamFaults, partitioned, external intervalSet
-	// responsive is when a process can answer a client, active when it can also fetch, and storing when it can also sync.
+	// responsive is when a process can answer a client, active when it can also fetch, and storing when it can also
+	// sync.
 	responsive, active, storing intervalSet
 	// chainUnknown is when a process can lack the chain's parameters, and otherChain when it may follow another chain.
 	chainUnknown, otherChain intervalSet
@@ -115,9 +116,9 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	for _, run := range t.runs {
 		// A process that starts at the instant at which another ends does not continue it.
 		t.running.extend(interval{run.start + max(m.delays.start, 1), run.end})
-		t.losses = append(t.losses, loss{at: run.end, keptUntil: run.end})
+		t.losses = append(t.losses, loss{at: run.end, retainedUntil: run.end})
 		if m.isEarlierRelease(t, run) {
-			t.losses[len(t.losses)-1].keptUntil = -infinity
+			t.losses[len(t.losses)-1].retainedUntil = -infinity
 		}
 	}
 	for _, fault := range t.faults {
@@ -131,9 +132,10 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 			// A reload takes effect when the process has had the time to read the list.
 			reload, _ := t.responsive.findFirstFit(m.getReloadStart(t, fault.endedBy), m.delays.start)
 			t.unlisted = mergeIntervals(t.unlisted, []interval{{fault.Start, reload.start + m.delays.start}})
-			t.losses = append(t.losses, loss{at: fault.Start, keptUntil: -infinity})
+			t.losses = append(t.losses, loss{at: fault.Start, retainedUntil: -infinity})
 			removal, _ := t.responsive.findFirstFit(m.getReloadStart(t, fault.startedBy), m.delays.start+minActionTime)
-			if removal.start += m.delays.start + minActionTime; removal.start < fault.End && !t.running.contains(fault.Start) {
+			removal.start += m.delays.start + minActionTime
+			if removal.start < fault.End && !t.running.contains(fault.Start) {
 				removal.start = fault.startedBy + m.delays.start
 			}
 			t.removed.addIf(removal.start < fault.End, interval{removal.start, fault.End})
@@ -190,17 +192,18 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 	t.partitioned.addIf(fault.Kind == plan.FaultPartition, period)
 	if fault.External && traits.StopsProcess {
 		t.running = t.running.subtract(intervalSet{{period.start, period.end + m.delays.start}})
-		t.losses = append(t.losses, loss{at: period.start, keptUntil: period.start})
+		t.losses = append(t.losses, loss{at: period.start, retainedUntil: period.start})
 	}
-	replaceDisk := func(at, keptUntil time.Duration) {
-		replaced := loss{at, keptUntil, keptUntil == -infinity ||
-			!t.running.overlaps(interval{-infinity, keptUntil - m.longRecoveryTime})}
+	replaceDisk := func(at, retainedUntil time.Duration) {
+		replaced := loss{at, retainedUntil, retainedUntil == -infinity ||
+			!t.running.overlaps(interval{-infinity, retainedUntil - m.longRecoveryTime})}
 		t.losses, t.historyLosses = append(t.losses, replaced), append(t.historyLosses, replaced)
 	}
 	// In real time the process outlives fault.Start by some milliseconds, in which it still holds and stores its sets.
 	stoppedAt := fault.Start
 	for _, run := range t.runs {
-		if !fault.External && run.start < fault.Start && fault.Start < run.end && run.end <= fault.startedBy {
+		startsInRun := run.start < fault.Start && fault.Start < run.end
+		if !fault.External && startsInRun && run.end <= fault.startedBy {
 			stoppedAt = run.end
 		}
 	}
@@ -211,9 +214,9 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 		replaceDisk(stoppedAt, -infinity)
 	case fault.Kind == plan.FaultStandby:
 		replaceDisk(stoppedAt, -infinity)
-		t.losses = append(t.losses, loss{at: fault.End, keptUntil: fault.Start})
+		t.losses = append(t.losses, loss{at: fault.End, retainedUntil: fault.Start})
 	case traits.LosesMarker:
-		t.historyLosses = append(t.historyLosses, loss{at: fault.Start, keptUntil: infinity})
+		t.historyLosses = append(t.historyLosses, loss{at: fault.Start, retainedUntil: infinity})
 	}
 }
 
@@ -227,12 +230,12 @@ func (m *model) addInterruptedRemovals(t *timeline, isRemoved func(*plan.Fault) 
 		}
 		stored, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(fault.startedBy,
 			m.delays.start+minActionTime+storeSyncCount*t.getSyncLatency(interval{fault.Start, fault.End}))
-		end := getSpan(t.runs, fault.Start).end
+		end := getTimedValue(t.runs, fault.Start).end
 		mayBeTorn := slices.ContainsFunc(t.historyLosses, func(event loss) bool {
 			return end <= event.at && event.at <= stored.start
 		})
 		if end <= stored.start && (isRemoved(fault.Fault) || mayBeTorn) {
-			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: -infinity})
+			t.historyLosses = append(t.historyLosses, loss{at: end, retainedUntil: -infinity})
 		}
 	}
 }
@@ -242,8 +245,8 @@ func (m *model) deferLossesToPrimary(t *timeline) {
 	for _, fault := range t.faults {
 		for _, event := range t.historyLosses {
 			stored, _ := t.responsive.findFirstFit(event.at, maxFiringDelay)
-			if fault.Kind == plan.FaultStandby && event.at != fault.Start && event.at < fault.End &&
-				stored.start+maxFiringDelay > fault.Start {
+			isDuringStandby := fault.Kind == plan.FaultStandby && event.at != fault.Start && event.at < fault.End
+			if isDuringStandby && stored.start+maxFiringDelay > fault.Start {
 				event.at = fault.End
 				t.historyLosses = append(t.historyLosses, event)
 			}
@@ -263,7 +266,7 @@ func (t *timeline) getSyncLatency(period interval) (latency time.Duration) {
 
 // getRunStart returns the start of the last process that started at or before instant, or -infinity.
 func (t *timeline) getRunStart(instant time.Duration) time.Duration {
-	if index := findSpan(t.runs, instant); index >= 0 {
+	if index := findTimedValue(t.runs, instant); index >= 0 {
 		return t.runs[index].start
 	}
 	return -infinity

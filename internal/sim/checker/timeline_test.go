@@ -44,7 +44,7 @@ func TestReloadIsDelayedOnlyBehindARecentRemovalOnABlockedDisk(t *testing.T) {
 	}
 }
 
-func TestRefusedStartAfterAStandbyIsExcusedOnlyIfThePrimaryHasNeverRun(t *testing.T) {
+func TestRefusedStartAfterAStandbyIsExemptOnlyIfThePrimaryHasNeverRun(t *testing.T) {
 	for standby, isReported := range map[string]bool{"slot: 100, duration: 60s": false, "slot: 116, duration: 28s": true} {
 		r := generateRun(t, "daemon.knows_network=true", "upstreams.count=1", "upstreams.per_operator=1",
 			"faults=[{kind: standby, targets: [0], "+standby+"}, {kind: upstream, targets: [0], slot: 128, mode: other_chain}]")

@@ -59,7 +59,7 @@ func newGroundTruth(p *plan.Plan, nodes []*beacontest.Node, period interval) *gr
 // returns -infinity if one of them was not within the last slot.
 func (g *groundTruth) findCanonicalEnd(heads []beacontest.Block, instant time.Duration) time.Duration {
 	slotDuration := g.GetSlotStart(1)
-	recent, end := selectSpans(g.heads, interval{instant - slotDuration, instant}), infinity
+	recent, end := selectTimedValues(g.heads, interval{instant - slotDuration, instant}), infinity
 	for _, head := range heads {
 		headEnd := -infinity
 		for _, period := range recent {
@@ -105,7 +105,7 @@ func (g *groundTruth) listRootPeriods(key setKey, period interval) []rootPeriod 
 	if !key.hasRoot() {
 		return []rootPeriod{{interval: interval{-infinity, infinity}}}
 	}
-	return selectSpans(g.listBoundaryRoots(g.getBoundary(key)), period)
+	return selectTimedValues(g.listBoundaryRoots(g.getBoundary(key)), period)
 }
 
 func (g *groundTruth) getRootPeriod(key setKey, instant time.Duration) rootPeriod {

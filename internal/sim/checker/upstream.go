@@ -12,8 +12,9 @@ import (
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// bareReorgKinds are the faults that can deliver a chain_reorg event, and omit, lose or hold back its head event.
-var bareReorgKinds = []beacontest.FaultKind{
+// reorgWithoutHeadKinds are the faults that can deliver a chain_reorg event, and omit, lose or hold back its head
+// event.
+var reorgWithoutHeadKinds = []beacontest.FaultKind{
 	beacontest.FaultReorgWithoutHead, beacontest.FaultUnderstatedReorg, beacontest.FaultStreamLossy,
 	beacontest.FaultStreamBuffered,
 }
@@ -27,14 +28,15 @@ type upstreamState struct {
 	lowestSlot, highestSlot duty.Slot
 	// isAvailable says that it answers for this chain within responseTimeout and is not optimistic.
 	isAvailable bool
-	// healthyUntil is, for an available upstream, one slot after its heads were last canonical. Otherwise it is -infinity.
+	// healthyUntil is, for an available upstream, one slot after its heads were last canonical. Otherwise it is
+	// -infinity.
 	healthyUntil time.Duration
 	// isOptimistic says that every backend has a lasting optimistic flag, or that those without one have no fault.
 	isOptimistic bool
 	// hasOtherGenesis says that it has no block of this chain.
 	hasOtherGenesis, isOnFork bool
-	// startsWithBareReorg says that it can start with a chain_reorg event that no head event follows.
-	startsWithBareReorg bool
+	// startsWithReorgWithoutHead says that it can start with a chain_reorg event that no head event follows.
+	startsWithReorgWithoutHead bool
 	// announcedUntil is the last time at which the head event at start can arrive, or -infinity if there is none. A
 	// stream that delays events can deliver it until its slot ends.
 	announcedUntil time.Duration
@@ -61,8 +63,8 @@ type upstreamTimeline struct {
 	states                    []*upstreamState
 	servesFinality, sendsDate bool
 	faulty, available         intervalSet
-	// punctual is when it is healthy and confirms a right clock.
-	punctual intervalSet
+	// confirmsClock is when it is healthy and confirms a right clock.
+	confirmsClock intervalSet
 	// announcing is when a stream gets each head at once.
 	announcing intervalSet
 	// omittingReorgs is when it has a fault under which a reorg need not cause a chain_reorg event.
@@ -86,9 +88,9 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		case !state.isStreamSilent():
 			state.announcedUntil = max(at, truth.GetSlotStart(state.ImportedHead.Slot+1)+2*p.Scenario.Daemon.MaxDrift)
 		}
-		if len(u.states) > 0 && state.HasFault(bareReorgKinds...) {
+		if len(u.states) > 0 && state.HasFault(reorgWithoutHeadKinds...) {
 			former := previous.ImportedHead
-			state.startsWithBareReorg = truth.GetAncestor(state.ImportedHead, former.Slot).Root != former.Root
+			state.startsWithReorgWithoutHead = truth.GetAncestor(state.ImportedHead, former.Slot).Root != former.Root
 		}
 		if state.isAvailable {
 			state.healthyUntil = truth.findCanonicalEnd(state.Heads, at) + p.Scenario.Chain.SlotDuration
@@ -100,7 +102,7 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		u.omittingReorgs.addIf(slices.ContainsFunc(state.Faults, canOmitReorg), state.interval)
 		u.otherGenesis.addIf(state.hasOtherGenesis, state.interval)
 		u.wrongClock.addIf(state.HasFault(beacontest.FaultWrongClock), state.interval)
-		u.punctual.addIf(state.healthyUntil > at, interval{at, min(state.end, state.getPunctualEnd())})
+		u.confirmsClock.addIf(state.healthyUntil > at, interval{at, min(state.end, state.getClockConfirmationEnd())})
 		previous = state
 	}
 	return u
@@ -132,9 +134,9 @@ func newUpstreamState(observed beacontest.State, at time.Duration, truth *ground
 	return state
 }
 
-// getPunctualEnd returns until when a healthy upstream confirms a right clock. One whose own clock is wrong does so
-// by a head of the last lease, if that head would be over a lease from the time of its clock.
-func (s *upstreamState) getPunctualEnd() time.Duration {
+// getClockConfirmationEnd returns until when a healthy upstream confirms a right clock. One whose own clock is wrong
+// does so by a head of the last lease, if that head would be over a lease from the time of its clock.
+func (s *upstreamState) getClockConfirmationEnd() time.Duration {
 	end, lease := s.healthyUntil, s.chain.GetSlotStart(1)+responseTimeout
 	for _, fault := range s.Faults {
 		if fault.Kind == beacontest.FaultWrongClock && fault.Step.Abs() <= 2*lease {
@@ -221,7 +223,7 @@ func (s *upstreamState) listRoots(boundary duty.Epoch) *boundaryRoots {
 // as R(boundary). It returns -infinity if no state that overlaps period has that root.
 func (u *upstreamTimeline) findLastServed(boundary duty.Epoch, root duty.Root, period interval) time.Duration {
 	last := -infinity
-	for _, state := range slices.Backward(selectSpans(u.states, period)) {
+	for _, state := range slices.Backward(selectTimedValues(u.states, period)) {
 		if last >= period.end {
 			break
 		}
@@ -240,7 +242,7 @@ func (u *upstreamTimeline) findLastServed(boundary duty.Epoch, root duty.Root, p
 type upstreamList struct {
 	members []*upstreamTimeline
 	// Each set is when any member has the property.
-	faulty, available, punctual, wrongClock intervalSet
+	faulty, available, confirmsClock, wrongClock intervalSet
 }
 
 func (m *model) newUpstreamList(indices []int) *upstreamList {
@@ -250,7 +252,7 @@ func (m *model) newUpstreamList(indices []int) *upstreamList {
 		l.members = append(l.members, u)
 		l.faulty = mergeIntervals(l.faulty, u.faulty)
 		l.available = mergeIntervals(l.available, u.available)
-		l.punctual = mergeIntervals(l.punctual, u.punctual)
+		l.confirmsClock = mergeIntervals(l.confirmsClock, u.confirmsClock)
 		l.wrongClock = mergeIntervals(l.wrongClock, u.wrongClock)
 	}
 	return l
@@ -270,7 +272,7 @@ func (l *upstreamList) selectPeriods(predicate func(*upstreamState) bool) []inte
 // hasState reports whether a member has a state in period that satisfies predicate.
 func (l *upstreamList) hasState(period interval, predicate func(*upstreamState) bool) bool {
 	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
-		return slices.ContainsFunc(selectSpans(u.states, period), predicate)
+		return slices.ContainsFunc(selectTimedValues(u.states, period), predicate)
 	})
 }
 
@@ -288,7 +290,7 @@ func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period 
 func (l *upstreamList) describeStates(boundary duty.Epoch, instant time.Duration) string {
 	var descriptions []string
 	for _, u := range l.members {
-		state := getSpan(u.states, instant)
+		state := getTimedValue(u.states, instant)
 		text := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot,
 			state.listRoots(boundary).imported)
 		for _, fault := range state.Faults {

@@ -27,7 +27,8 @@ func addFinding(r *report.Report, violated rule, operatorName string, slot duty.
 		r.ViolationCounts[promise] = map[string]int{}
 	}
 	r.ViolationCount++
-	if r.ViolationCounts[promise][name]++; r.ViolationCounts[promise][name] <= maxListedViolations {
+	r.ViolationCounts[promise][name]++
+	if r.ViolationCounts[promise][name] <= maxListedViolations {
 		r.Violations = append(r.Violations,
 			report.Violation{Promise: promise, Rule: name, Operator: operatorName, Slot: uint64(slot), Message: message})
 		slices.SortStableFunc(r.Violations, func(a, b report.Violation) int {

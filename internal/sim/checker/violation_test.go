@@ -406,7 +406,7 @@ func TestStartOnAFullDiskMustNotExit(t *testing.T) {
 	requireRules(t, r.checkRecords(), "run unexpected_exit")
 }
 
-func TestExitBesideAnotherNetworkIsExcusedOnlyWithoutAStoredSpec(t *testing.T) {
+func TestExitBesideAnotherNetworkIsExemptOnlyWithoutAStoredSpec(t *testing.T) {
 	for kind, expected := range map[string][]rule{"wipe": nil, "kill": {"run unexpected_exit"}} {
 		r := generateRun(t, "daemon.knows_network=true",
 			"faults=[{kind: "+kind+", targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}]")
@@ -415,7 +415,7 @@ func TestExitBesideAnotherNetworkIsExcusedOnlyWithoutAStoredSpec(t *testing.T) {
 	}
 }
 
-func TestBudgetAdmitsThatMuchAvoidableLoss(t *testing.T) {
+func TestBudgetPermitsThatMuchAvoidableLoss(t *testing.T) {
 	const attesterCount = 640 / 32
 	for budget, expected := range map[int][]rule{
 		2*attesterCount - 1: {"P5 not_fired", "P5 no_quorum"}, 2 * attesterCount: nil,
@@ -466,7 +466,7 @@ func TestFiringThatIsLateByItsSyncIsALoss(t *testing.T) {
 	requireRules(t, r.checkRecords(), "P5 fired_late")
 }
 
-func TestRecordUnderAnOverruledRootExcusesNothing(t *testing.T) {
+func TestRecordUnderAnOverruledRootExemptsNothing(t *testing.T) {
 	// The fork has attestations in slot 126 that are canonical in later slots.
 	countClasses := func(upstreams string) map[string]int {
 		r := generateRun(t, upstreams, "faults=[{kind: upstream, mode: minority_fork, targets: [0], slot: 110, depth: 70}]")
