@@ -94,6 +94,6 @@ All but the last keep their faults.
 | The four scripts of the 8 requests for the head in `lookup.txt` | Second | Their node refuses lookups in a named state. |
 | `old_head_does_not_become_a_root_after_a_response_from_an_older_one` | Second | It answers the later header too. |
 | `balancer-routes-by-request` | Second | `routed-head` replaces its five scripted answers, because four of those requests are no longer sent. |
-| `misnamed_roots_link_no_past_epoch` (seed 9800009) | New | It ends before slot 799, where the vote loses duties after a silent return to an older head. |
+| `incorrect_roots_link_no_past_epoch` (seed 9800009) | New | It ends before slot 799, where the vote loses duties after a silent return to an older head. |
 | `TestLimits` | Harness | A plan must fail with one of 40 seeds. Three plans got another `seed`. |
 | `all_upstreams_switch_chains_briefly` | Deleted | It was an unshrunk plan of 1,000 slots that showed `misrouted-sync-response` under one timing. That bug's script remains. |

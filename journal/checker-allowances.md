@@ -111,7 +111,7 @@ Both are real repeats across two disks, and a signer without slashing protection
 | Seed, of 1,000 slots | What happens | Verdict |
 |-|-|-|
 | 101146, shrunk to `drawn/standby_has_a_fast_clock` | A standby's clock is 5 s fast. It fires a proposal that is due 3 s after the handover, and the primary fires it again. | Outside the assumption on clocks. The primary of a standby with a right clock must fire it. The rule reads the error at the handover, so a correction just before it is still reported. |
-| 100799, shrunk to `first_upstream_misnames_a_root_beside_a_standby`, and fixed since | A standby attests from a set that an upstream has named by another root. The primary has the true set of that root, and attests again. | The repeat is the known limit of a set that the primary never has. **The wrong set is a fault of dutyd**, since three of the four upstreams have no fault. The plan still fails with 72 `wrong_definition`. |
+| 100799, shrunk to `first_upstream_reports_an_incorrect_root_beside_a_standby`, and fixed since | A standby attests from a set that an upstream has named by another root. The primary has the true set of that root, and attests again. | The repeat is the known limit of a set that the primary never has. **The wrong set is a fault of dutyd**, since three of the four upstreams have no fault. The plan still fails with 72 `wrong_definition`. |
 
 `moved_from_downtime` is agreed: in one run a standby attested under the other root, in the other none ran, and P2 wins. It excuses 177 firings in 51 seeds. For 44 of them no upstream has served that root since the stop, but a stopped primary cannot exclude a revert. A mutant that fences one slot more fails 5 seeds.
 

@@ -120,7 +120,7 @@ Both are open, and have a plan in `testdata/limits`.
 ## Tests that changed
 
 Eleven cases of `TestWhichFiringsAreRequired` have the new ranges of the tables above. Five plans that passed became expected failures of the scheduler:
-`correction_among_empty_slots`, `most_dates_reject_a_correction`, `primary_continues_the_kept_clock_from_an_old_record`,
+`correction_among_empty_slots`, `most_dates_reject_a_correction`, `primary_continues_the_holdover_clock_from_an_old_record`,
 `lagging_upstreams_share_a_backward_step` and `root_of_an_empty_epoch_without_events`. So did seed 4 of `TestSeeds` and seed 6 of
 `TestOneHealthyUpstreamIsEnough`. Three expected failures no longer break a rule, and count their lost firings instead:
 `reboot_follows_a_switch_to_another_chain`, `first_forks_in_empty_slots_without_a_healthy_majority` and `optimistic_fork_beside_a_frozen_upstream`.

@@ -50,7 +50,7 @@ All are outside the assumptions. Without its clock steps and slews, no seed belo
 | 1009762, 1009790 | `fired_twice` | 2 to 5 s slow at the second | A standby dates its fence by a slow clock, and repeats the primary's last slot ([fixed](bugs/slow-standby-ignores-date-headers.md)) | `standby_has_a_slow_clock` |
 | 1006696, 1004908, 1006633 | `fired_twice` | 5 s, 48 s and 576 s fast at the first | A duty fires early. A move to another disk or a corruption hides its record, and the fence ends before the duty is due. | `standby_has_a_clock_that_is_slots_fast` |
 | 1000928 | `fired_and_missed` | Fast: the duty fired 3.4 s early | As above, but the duty was then reported as missed | |
-| 1007620, 1000218 | `fired_after_deadline` | **Within `max-drift`** | The kept clock has an earlier error | `kept_clock_has_the_error_of_an_earlier_slew` |
+| 1007620, 1000218 | `fired_after_deadline` | **Within `max-drift`** | The kept clock has an earlier error | `holdover_clock_has_the_error_of_an_earlier_slew` |
 | 1000090 | `fired_after_deadline` | **Within `max-drift`** | A correction of 1.2 s was rejected. One of two upstreams shared the former error, and the other sent no `Date`. | `correction_is_rejected_by_one_date_header` |
 
 The guess that the wall clock was wrong at each firing failed for the last three. In 1007620, a clock that was being slewed from

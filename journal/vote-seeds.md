@@ -17,7 +17,7 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 10244, 10146 | At a start, the only upstream with headers had not shown a head yet, so it was not asked. | Any upstream that has not failed is a source, and each has 3 s. | `only_header_source_answers_last_at_a_start`, `all_upstreams_name_earlier_roots_at_a_reboot` |
 | 10616 | After a restart, the root of an epoch earlier replaced the stored one. | An upstream that has named the root in use for the next boundary cannot replace it. | `earlier_roots_do_not_replace_a_stored_root` |
 | 10186, 10178 | A lease outlasted the failure of its upstream. A response in flight outlasted a contradicting event. | A root that an answering view has left, and none holds, is suspended. This replaces `IsRefusing`. | `forked_first_fails_while_its_lease_lasts` |
-| 13190 | The same, for an event that waits for the proof of the chain. | A rival counts as having left. | `held_event_opposes_the_leases_of_unreachable_upstreams` |
+| 13190 | The same, for an event that waits for the proof of the chain. | A rival counts as having left. | `buffered_event_opposes_the_leases_of_unreachable_upstreams` |
 | 10228, 10123 | A view before the boundary never opposed a root. | It does after a `chain_reorg`, or if all supporters are impaired. | `frozen_orphan_beside_a_reorg_to_before_the_boundary`, `inconsistent_fork_beside_a_head_before_the_boundary` |
 | 10309, 10123 | Their plans still failed with 6 and 11 of 21 other seeds. | Headers that alternate make an upstream inconsistent. Any unimpaired view with another root, however old, opposes impaired supporters. Now 1 and 0 fail. | The same plans |
 | 10391 | A flagged vote completed a majority. | It counts for a new root once it has been validated. An optimistic view also counts beside a healthy opponent. | `flagged_vote_completes_no_majority` |
@@ -29,7 +29,7 @@ Each plan is in `internal/sim/deterministic/testdata/drawn`, and failed before i
 | 13201, 13304 | A response with a root that the stream had left always counted as a lagging endpoint. | Not after a response has followed the stream. | `response_returns_to_a_root_that_the_stream_has_left` |
 | 13078, 13143 | A majority in empty slots counted as stalled once a fork had won in its absence. | It is stalled only behind a known block. | `majority_in_empty_slots_returns_beside_a_fork` |
 | A replica seed | The head event of a reorg to an old slot counted as catching up if it preceded its `chain_reorg`. | Both orders have the same effect. | `head_precedes_its_reorg_before_an_epoch` |
-| 10553, 10066 | A held `chain_reorg` overrode the roots of its own head event. | It does not. | `held_reorg_event_follows_its_head_event` |
+| 10553, 10066 | A held `chain_reorg` overrode the roots of its own head event. | It does not. | `buffered_reorg_event_follows_its_head_event` |
 
 ## Result
 

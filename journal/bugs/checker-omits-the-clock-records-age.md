@@ -5,4 +5,4 @@
 - **Cause:** A primary returned during a rejected step, and continued the kept clock from a record that is written once a minute. Its interval had widened by up to 12 ms before the step, from which the checker counted.
 - **Fix:** After a restart, the checker adds that minute. dutyd is unchanged.
 - **Cost:** After a restart on a kept clock, the checker accepts a firing that is up to 12 ms earlier.
-- **Test:** The plan `primary_continues_the_kept_clock_from_an_old_record`.
+- **Test:** The plan `primary_continues_the_holdover_clock_from_an_old_record`.

@@ -6,4 +6,4 @@
 - **Fix:** That period starts earlier by the clock's lead. It is unchanged for a clock that leads by at most 2 × `max-drift`.
 - **Too loose at first:** A model reviewer showed that the whole slot was excused, also a record written after the fault. The fault must now follow the record's firing.
 - **Cost:** None for dutyd. The checker's exemption is longer by that lead.
-- **Test:** `TestDataLossExcusesOnlyTheDeliveryOfEarlierRecords` in `internal/sim/checker`, and the plan `wipe_follows_a_firing_on_a_fast_clock`.
+- **Test:** `TestDataLossExemptsOnlyTheDeliveryOfEarlierRecords` in `internal/sim/checker`, and the plan `wipe_follows_a_firing_on_a_fast_clock`.

@@ -7,4 +7,4 @@
 - **Failed attempt:** A second probe after any slow first `Date`, also one that fits. It delayed the start of a fleet on overloaded upstreams beyond that test's bound.
 - **Cost:** Without a second answer, the whole latency counts as lead, up to two slots plus 3 s.
 - **Limit:** A response whose transit takes as long as the clock is slow shows no error.
-- **Test:** The plans `slow_standby_with_a_held_date` and `slow_standby_beside_a_hung_upstream`, `TestDateThatIsDelayedInTransitCoversTrueTime` and `TestLatencyOfAHungProbeDoesNotCountAsDateLead`.
+- **Test:** The plans `slow_standby_with_a_delayed_date` and `slow_standby_beside_a_hung_upstream`, `TestDateThatIsDelayedInTransitCoversTrueTime` and `TestLatencyOfAHungProbeDoesNotCountAsDateLead`.

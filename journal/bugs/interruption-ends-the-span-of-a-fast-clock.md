@@ -11,4 +11,4 @@
 - **Result:** Of 400 targeted plans, 28 repeated a duty and 4 do. In those, a `Date`'s truncation or a latency of 2.5 s hides an error of 2 to 3 s.
 - **Limit:** After a restart, a response that takes longer than the clock is fast ends the span, as it would hide the error at the boot. That is the price of the regression's repair. Left to try: store the span's latest offset too, and narrow such a `Date` by both.
 - **Cost:** None unless most `Date` headers were over 1 s behind at the boot. Then duties stay late through a restart in an outage, and after a correction until a probe is answered, or for up to two slots plus 3 s while most upstreams are silent. The clock record has one more field.
-- **Test:** `TestUnionOfAFastClockSurvivesTheLossOfItsDateHeaders`, `TestCorrectionOfEitherClockEndsAnInterruptedUnion`, and the plans `step_interrupts_the_span_of_a_fast_clock` and `step_of_a_fast_clock_beside_hung_upstreams`.
+- **Test:** `TestUnionOfAFastClockSurvivesTheLossOfItsDateHeaders`, `TestCorrectionOfEitherClockEndsAnInterruptedUnion`, and the plans `step_interrupts_the_interval_union_of_a_fast_clock` and `step_of_a_fast_clock_beside_hung_upstreams`.

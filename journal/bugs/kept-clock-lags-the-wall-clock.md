@@ -5,4 +5,4 @@
 - **Cause:** The kept clock was the record, which follows the wall clock at only 200 ppm so that slews add up to a step.
 - **Fix:** The record also holds the wall clock's last steady setting, and the kept interval spans both.
 - **Cost:** For up to 83 minutes after a small step or slew, a kept interval is wider by what the record has yet to follow. The clock record has four more fields; the shorter one still opens.
-- **Test:** `TestKeptClockCoversTheWallClocksLastSetting`, and the plan `kept_clock_has_the_error_of_an_earlier_slew`.
+- **Test:** `TestKeptClockCoversTheWallClocksLastSetting`, and the plan `holdover_clock_has_the_error_of_an_earlier_slew`.

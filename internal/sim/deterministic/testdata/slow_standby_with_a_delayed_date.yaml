@@ -1,4 +1,4 @@
-name: slow_standby_with_a_held_date
+name: slow_standby_with_a_delayed_date
 seed: 61
 first_slot: 64
 slot_count: 24

@@ -1,4 +1,4 @@
-name: misnamed_root_becomes_the_root_of_an_empty_epoch
+name: incorrect_root_becomes_the_root_of_an_empty_epoch
 seed: 9105746
 first_slot: 883
 slot_count: 24

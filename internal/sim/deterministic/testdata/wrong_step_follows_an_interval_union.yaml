@@ -1,4 +1,4 @@
-name: wrong_step_follows_a_date_span
+name: wrong_step_follows_an_interval_union
 seed: 1
 first_slot: 64
 slot_count: 50

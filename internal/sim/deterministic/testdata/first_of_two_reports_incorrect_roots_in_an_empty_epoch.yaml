@@ -1,4 +1,4 @@
-name: first_of_two_misnames_its_roots_in_an_empty_epoch
+name: first_of_two_reports_incorrect_roots_in_an_empty_epoch
 seed: 9000019
 first_slot: 114
 slot_count: 235

@@ -1,5 +1,5 @@
 # Three upstreams fail, and the fourth announces a reorg on a new connection.
-name: held_event_opposes_the_leases_of_unreachable_upstreams
+name: buffered_event_opposes_the_leases_of_unreachable_upstreams
 seed: 13190
 first_slot: 976
 slot_count: 17

@@ -1,5 +1,5 @@
-# The only upstream starts to name each root an epoch early, and the node restarts with its root suspended.
-name: earlier_roots_follow_a_suspension_across_a_restart
+# The only upstream starts to report each root an epoch early, and the node restarts during the evidence conflict.
+name: earlier_roots_follow_an_evidence_conflict_across_a_restart
 seed: 15121
 first_slot: 1013
 slot_count: 25

@@ -1,5 +1,5 @@
 # No genesis response arrives, and the head event has named the root in use.
-name: held_reorg_event_follows_its_head_event
+name: buffered_reorg_event_follows_its_head_event
 seed: 10553
 first_slot: 466
 slot_count: 16

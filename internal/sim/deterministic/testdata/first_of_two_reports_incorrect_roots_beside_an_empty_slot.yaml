@@ -1,4 +1,4 @@
-name: first_of_two_misnames_its_roots_beside_an_empty_slot
+name: first_of_two_reports_incorrect_roots_beside_an_empty_slot
 seed: 331
 first_slot: 16000006
 slot_count: 200

@@ -1,4 +1,4 @@
-name: kept_clock_has_the_error_of_an_earlier_slew
+name: holdover_clock_has_the_error_of_an_earlier_slew
 seed: 1007620
 first_slot: 7
 slot_count: 413

@@ -1,4 +1,4 @@
-name: primary_continues_the_kept_clock_from_an_old_record
+name: primary_continues_the_holdover_clock_from_an_old_record
 seed: 1009790
 first_slot: 64
 slot_count: 56

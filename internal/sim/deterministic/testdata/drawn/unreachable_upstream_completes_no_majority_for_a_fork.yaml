@@ -1,5 +1,5 @@
 # Three of four upstreams follow a fork, and one of them goes down.
-name: absent_upstream_completes_no_majority_for_a_fork
+name: unreachable_upstream_completes_no_majority_for_a_fork
 seed: 13151
 first_slot: 4000456
 slot_count: 16

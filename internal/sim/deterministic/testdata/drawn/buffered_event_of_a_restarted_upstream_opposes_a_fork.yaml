@@ -1,5 +1,5 @@
 # All upstreams restart behind, and replay the canonical branch. Their events wait for the proof of the chain.
-name: held_event_of_a_restarted_upstream_opposes_a_fork
+name: buffered_event_of_a_restarted_upstream_opposes_a_fork
 seed: 15005
 first_slot: 542
 slot_count: 17

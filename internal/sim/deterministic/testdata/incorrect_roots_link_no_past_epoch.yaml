@@ -1,4 +1,4 @@
-name: misnamed_roots_link_no_past_epoch
+name: incorrect_roots_link_no_past_epoch
 seed: 9800009
 first_slot: 759
 slot_count: 38

@@ -1,4 +1,4 @@
-name: step_interrupts_the_span_of_a_fast_clock
+name: step_interrupts_the_interval_union_of_a_fast_clock
 seed: 256
 first_slot: 64
 slot_count: 36

@@ -1,4 +1,4 @@
-name: first_of_two_misnames_its_roots_after_an_empty_epoch
+name: first_of_two_reports_incorrect_roots_after_an_empty_epoch
 seed: 9800467
 first_slot: 287
 slot_count: 43

@@ -1,4 +1,4 @@
-name: all_upstreams_misname_their_roots
+name: all_upstreams_report_incorrect_roots
 seed: 9100509
 first_slot: 22
 slot_count: 21
