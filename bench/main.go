@@ -47,7 +47,7 @@ func main() {
 	flag.StringVar(&o.template.NodeCPUs, "node-cpus", "",
 		"`list` of processors to which taskset pins each daemon and floor; use it with one case at a time")
 	flag.StringVar(&o.template.PhasePattern, "phases", "",
-		"regular `expression` that selects the phases of the peak and overload cases, and of beacon-load")
+		"regular `expression` that selects the phases of the peak, overload and beacon-load cases, or a survey's commands")
 	flag.BoolVar(&o.isBusyHost, "busy-host", false,
 		"run only the host cases, which have 12 s slots and load this machine's disk, memory and processors")
 	flag.DurationVar(&o.template.CommitLead, "commit-lead", 0, "the daemon's --commit-lead in the host cases")

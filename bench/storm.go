@@ -86,7 +86,7 @@ func (w *worker) connectSubscribers(prefix, address string) {
 	})
 	for index := range streams {
 		dialers.Go(func() {
-			connections[index] = streams[index].openConnection(w, address, "")
+			connections[index] = streams[index].openConnection(w, address, "/v1/events?cluster="+streams[index].cluster)
 			w.addDuration(prefix+"connected", time.Since(start))
 		})
 	}

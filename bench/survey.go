@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -81,6 +82,9 @@ func (w *worker) measureCommands(d *daemon, inputs *strings.Replacer) {
 		"query attester NEXT", "query attester NEXT KEY", "watch --from-slot NOW --to-slot NOW",
 		"quorum --threshold 1 --timeout 1m URL PEER",
 	} {
+		if !regexp.MustCompile(w.PhasePattern).MatchString(command) {
+			continue
+		}
 		arguments := strings.Fields(inputs.Replace(command))
 		if arguments[0] != "quorum" {
 			arguments = append(arguments, "--url", d.getURL())
