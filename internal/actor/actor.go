@@ -1,6 +1,8 @@
 // Package actor connects the state machine to its store and event log: it starts the machine from the stored state,
 // executes its effects and replaces the validator list. It has no goroutine, timer or I/O of its own. A Driver
 // supplies them, so the daemon and the deterministic simulation run the same code.
+//
+// Invariant: Step never waits for the disk, an upstream or a subscriber. Work that can block runs as a Task.
 package actor
 
 import (
@@ -80,9 +82,9 @@ type Actor struct {
 	archive  archive
 	coverage coverageState
 	gap      gapState
-	// publishedID is that of the last published event.
+	// publishedID is the ID of the last published event.
 	publishedID duty.EventID
-	// logChain is the chain of the event log, whose slot times also change with only the slot duration.
+	// logChain and logSlotSchedule determine the event log's slot times. updateLogChain applies a change of either.
 	logChain        identity.Chain
 	logSlotSchedule duty.SlotSchedule
 	// hasStoredList is false until the first list of an initialized store is committed.
@@ -91,7 +93,7 @@ type Actor struct {
 	uncommittedReload *uncommittedReload
 	deferredInstall   continuation
 	releases          releaseState
-	// committedGeneration is that of the list that the store has.
+	// committedGeneration is the generation of the validator list that the last commit references.
 	committedGeneration uint64
 	stateWriter         stateWriter
 	writtenClockRecord  clock.Record
@@ -181,8 +183,8 @@ func (a *Actor) ReadClock() clock.Reading {
 	return last.Advance(a.config.Clock.Now())
 }
 
-// IsFiringStep reports whether a step commits duties. The store's result follows such a step at once, so work that can
-// wait for that result does not delay the firing.
+// IsFiringStep reports whether a step commits duties. The store's result follows such a step at once, so callers defer
+// other work until that result, to keep it off the firing path.
 func IsFiringStep(effects *core.Effects) bool {
 	return effects.Store != nil && len(effects.Store.Commit.Records) > 0
 }

@@ -16,7 +16,8 @@ type Clock interface {
 	NowWithKernel() clock.Sample
 }
 
-// Driver runs what an actor cannot. No method blocks or calls Step before it returns.
+// Driver provides the actor's timer, requests, event streams and tasks. No method blocks or calls Step before it
+// returns.
 type Driver interface {
 	// ArmTimer replaces the pending expiry. An expiry is the input core.Wakeup.
 	ArmTimer(delay time.Duration)
@@ -31,7 +32,8 @@ type Driver interface {
 	// RunTask appends task to its queue. Each queue runs one task at a time, in order, and holds at most
 	// MaxQueueLength.
 	RunTask(task Task)
-	// ObserveStep follows each step of the machine, once its effects are applied. They are valid until it returns.
+	// ObserveStep is called after each step of the machine, once its effects are applied. They are valid until it
+	// returns.
 	ObserveStep(input core.Input, effects *core.Effects)
 }
 

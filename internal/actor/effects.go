@@ -22,7 +22,8 @@ func (a *Actor) stepMachine(input core.Input) error {
 		a.installSnapshot(effects.Snapshot)
 	}
 	a.stepDeadline.Store(int64(effects.Reading.Elapsed.Add(effects.WakeAfter + core.PauseThreshold)))
-	// A processor runs the goroutine that was woken last first, so these three are in increasing urgency.
+	// The Go scheduler first runs the goroutine that was woken last, so these three are ordered from the least to the
+	// most urgent.
 	if effects.Background != nil {
 		a.submitBackgroundOperation(effects.Background)
 	}

@@ -12,7 +12,8 @@ import (
 	"bifrost.internal/dutyd/internal/store"
 )
 
-// coverageState holds the fields of each commit from which the gaps follow.
+// coverageState holds the commit fields from which the gaps are derived. A gap is a range of slots that no process
+// closed.
 type coverageState struct {
 	// earlierRanges is Commit.CompleteRanges. completeSince is zero until the machine has its first slot.
 	earlierRanges []record.TimeRange
@@ -21,7 +22,7 @@ type coverageState struct {
 	unreportedSince, committedUntil time.Time
 }
 
-// gapState follows the gap before this process until its assignments are stored.
+// gapState tracks the gap before this process until its assignments are stored.
 type gapState struct {
 	miss.Gap
 	// storedState is what the store held at the start. It is zero once the machine has its first slot.
@@ -74,7 +75,7 @@ func (a *Actor) beginCompleteRange(since time.Time) {
 	a.updateArchive()
 }
 
-// updateArchive follows each change of the spec or of the gaps.
+// updateArchive must be called after each change of the spec or of the gaps.
 func (a *Actor) updateArchive() {
 	timing := miss.Timing{Spec: a.GetSnapshot().Spec, MaxDrift: a.config.Machine.MaxDrift}
 	a.archive.current.Store(a.store.NewArchive(timing, miss.NewCoverage(timing.Spec, a.coverage.earlierRanges)))
@@ -138,7 +139,7 @@ func (a *Actor) addAssignments(sources []miss.Source) {
 	})
 }
 
-// releaseSubscribers ends their wait once the assignments are readable, and before any duty can fire.
+// releaseSubscribers unblocks the resuming subscribers once the assignments are readable, and before any duty can fire.
 func (a *Actor) releaseSubscribers() {
 	g := &a.gap
 	if !g.blocksSubscribers {

@@ -35,7 +35,7 @@ var ErrUnknownHistory = errors.New(
 	"the validators are removed, but this node's clock was undecided until the request ended",
 )
 
-// releaseState follows one Release, and the removals that are not stored.
+// releaseState tracks one Release, and the removals that are not stored.
 type releaseState struct {
 	// current is nil unless a Release is in progress.
 	current  *pendingRelease
@@ -47,7 +47,7 @@ type pendingRelease struct {
 	// minSlot is the lowest FirstSlot. A request that arrives in an idle period waits for the next one, which leaves
 	// the new node the whole of that period. It is zero until the first step.
 	minSlot duty.Slot
-	// generation is that of the list without the validators. It is zero until their removal is requested.
+	// generation is the generation of the list without the validators. It is zero until their removal is requested.
 	generation  uint64
 	result      *firing.Handover
 	hasReloaded bool
@@ -59,7 +59,7 @@ type unstoredRemoval struct {
 	stored     chan struct{}
 }
 
-// advanceRelease follows each step.
+// advanceRelease is called after each step.
 func (a *Actor) advanceRelease() {
 	s := &a.releases
 	s.unstored = slices.DeleteFunc(s.unstored, func(removal unstoredRemoval) bool {

@@ -15,7 +15,8 @@ type preloadedHistory struct {
 	result  record.Result
 }
 
-// preloadHistory reads the epoch that the wall clock suggests. It returns nil if the slots of the records are unknown.
+// preloadHistory reads the records of the wall clock's current epoch. It returns nil if the slots of the records are
+// unknown.
 func (a *Actor) preloadHistory(start *stored.Start) *preloadedHistory {
 	var request record.HistoryRequest
 	if spec := start.Spec; spec != nil {

@@ -60,7 +60,7 @@ func newListChange(base *dutyset.Registry, validators []duty.Validator) (*listCh
 	return change, nil
 }
 
-// initialRemovals holds the validators that SetInitialValidators has removed. The store never sees them leave, so they
+// initialRemovals holds the validators that SetInitialValidators has removed. No commit records their removal, so they
 // are fenced if a later call may have added one again.
 type initialRemovals struct {
 	validators       []duty.Validator
@@ -91,8 +91,8 @@ func (a *Actor) enqueueReload(reload Reload) {
 
 // buildListChange builds the registry of the first reload in a task, and then installs it.
 // It first records a removal in the runtime directory, because the validator may attest on another node as soon as the
-// reload has returned, and return before this node has stored that it left. An addition while the store has no list is
-// recorded as a removal of all, since a start then counts no validator as added.
+// reload has returned, and may be added here again before its removal is committed. An addition while the store has no
+// list is recorded as a removal of all, since a start then counts no validator as added.
 func (a *Actor) buildListChange() {
 	reload, base, sets, generation := a.reloads[0], a.GetSnapshot().Registry, a.stateWriter.state.Sets, a.stateWriter.generation+1
 	a.runTask(ListQueue, func() continuation {
@@ -146,7 +146,7 @@ func (a *Actor) canInstallList() bool {
 	return !status.IsClosingPausedSlots && !status.HasRecordInFlight
 }
 
-// runDeferredInstall follows each step.
+// runDeferredInstall is called after each step.
 func (a *Actor) runDeferredInstall() error {
 	install := a.deferredInstall
 	if install == nil || !a.canInstallList() {

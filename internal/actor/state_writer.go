@@ -18,7 +18,7 @@ const stateRetryDelay = 500 * time.Millisecond
 // follows it.
 type stateWriter struct {
 	state stored.State
-	// generation is that of state.List.
+	// generation is the generation of state.List.
 	generation          uint64
 	directoryGeneration uint64
 	isDirty, isWriting  bool
@@ -56,7 +56,7 @@ func (w *stateWriter) setDirectoryGeneration(generation uint64) {
 	}
 }
 
-// isStored reports whether a durable set has the root of status, and no flag that makes the next start distrust it.
+// isStored reports whether a durable set has the root of status, and no flag that prevents its use by the next start.
 func (w *stateWriter) isStored(status *duty.EpochStatus) bool {
 	return slices.ContainsFunc(w.durableSets, func(set stored.Set) bool {
 		hasSameKey := set.Endpoint == dutytable.GetEndpoint(status.Type) && set.Epoch == status.Epoch

@@ -36,7 +36,7 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 			reading := a.reading.Load()
 			lead := reading.Accepted.DateLead
 			if lead > 0 {
-				lead += time.Second // The reboot's fence is timestamped by one Date, which is truncated to seconds.
+				lead += time.Second // The fence of a reboot can be computed from a single Date header, which is truncated to seconds.
 			}
 			status.Store.RebootSafeUntil = reading.GetDeadline(epochEnd.Add(-lead))
 		}
@@ -81,7 +81,7 @@ func (a *Actor) describeRebootCost(status *firing.Status) string {
 	return fmt.Sprintf("epoch %d is not locked yet", status.Epoch)
 }
 
-// listNotReadyReasons lists why the store or the cursor keeps duties from firing.
+// listNotReadyReasons lists why the store or the cursor prevents duties from firing.
 func listNotReadyReasons(status *firing.Status) (reasons []string) {
 	if message := describeStoreError(status); message != "" {
 		reasons = append(reasons, "store_error: "+message)

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxQueuedOutcomes and maxQueuedRows bound the memory and the backlog that a failing disk costs. Beyond
+	// maxQueuedOutcomes and maxQueuedRows bound the memory and the backlog while the disk fails. Beyond
 	// maxQueuedRows an outcome is stored without its validators, and beyond maxQueuedOutcomes not at all.
 	maxQueuedOutcomes = 4096
 	maxQueuedRows     = 1 << 18
@@ -31,7 +31,8 @@ type outcomeQueue struct {
 }
 
 func (q *outcomeQueue) addOutcome(outcome record.Record) {
-	// A fired outcome keeps its rows, or the committed ones would count as fired. It needs a disk that works.
+	// A fired outcome retains its rows, because all rows of the committed record would otherwise count as fired. Such
+	// an outcome follows a successful commit, so these rows do not accumulate while the disk fails.
 	if q.rowCount >= maxQueuedRows && outcome.Header.Status != duty.Fired {
 		outcome.Rows = nil
 	}

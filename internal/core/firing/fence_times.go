@@ -9,9 +9,10 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
-// assignFenceTimes computes the end of each fence of this boot from the latest time that its request can have had. A
-// fence only grows. After a reboot the clock can be hours slow, and a fence on that clock blocks nothing once it is
-// corrected. No end is final, because the upstreams can share that error.
+// assignFenceTimes computes DueBefore and LastEpoch of each fence of this boot, and deletes the expired fences. It
+// repeats that with each confirmed reading, and never shortens a fence: a fence that was computed from a wall clock
+// that is hours slow lies in the past once that clock is corrected. No value is final, because the upstreams' clocks
+// can have the same error.
 func (f *fencer) assignFenceTimes() {
 	for index := range f.fences {
 		if fence := &f.fences[index]; !fence.hasTimes() || fence.Clock.BootID == f.config.Start.BootID {
@@ -23,8 +24,9 @@ func (f *fencer) assignFenceTimes() {
 	})
 }
 
-// assignFenceTime extends a global fence only on evidence that is decided. Until then, the duties that it could reach
-// wait. A fence of some validators grows at once, because a wait would delay the other validators too.
+// assignFenceTime extends a global fence only after the clock's vote has ended. Until then it sets pendingLatest, which
+// delays the duties that the extension could block. A fence of some validators is extended at once, because that delay
+// would apply to all validators.
 func (f *fencer) assignFenceTime(fence *fence) {
 	requestedAt, clockID := clock.Counter(fence.Clock.Counter), int64(f.now.Accepted.ID)
 	isLeadPending := !fence.IgnoresDates && fence.IsGlobal() && f.now.Elapsed < f.now.DatesPendingUntil
@@ -49,7 +51,7 @@ func (f *fencer) assignFenceTime(fence *fence) {
 		fence.pendingLatest = f.getLatestAt(requestedAt, clock.GetMaxHeadAge(f.spec))
 	}
 	// Another process can have fired in a slot that ends during the wait, so its duties are not reported as missed.
-	if f.mayReach(fence, duty.Attester, f.cursor.slot) && f.getDeadlineDelay(f.cursor.slot) <= 0 {
+	if f.mayExtendOver(fence, duty.Attester, f.cursor.slot) && f.getDeadlineDelay(f.cursor.slot) <= 0 {
 		f.extendFence(fence, f.spec.SlotStart(f.cursor.slot+1), fence.LastEpoch)
 	}
 	if !fence.IgnoresDates && !isLeadPending && !f.isRecentRequest(requestedAt) {
@@ -58,8 +60,9 @@ func (f *fencer) assignFenceTime(fence *fence) {
 	}
 }
 
-// coverLockedEpochs raises latest to the start of each locked epoch. A lock's root names a slot for an added validator
-// too, and the lock exempts from the next boot's fence, so a slow clock must not end the addition's fence before it.
+// coverLockedEpochs raises latest to the start of each locked epoch. A lock exempts all validators from the next boot's
+// fence, including one that was added after the lock. The fence of that addition must therefore cover the locked epoch,
+// even if a slow clock shows the previous one.
 func (f *fencer) coverLockedEpochs(latest time.Time) time.Time {
 	for _, l := range f.locks {
 		if start := f.spec.EpochStart(l.Epoch); start.After(latest) {
@@ -83,7 +86,8 @@ func (f *fencer) extendFence(fence *fence, dueBefore time.Time, lastEpoch duty.E
 	f.restrictionVersion++
 }
 
-// isLaterThanFence ignores the widening of the clock's bounds by their age, which would need a commit in each step.
+// isLaterThanFence reports whether latest extends fence by more than duty.LateThreshold, or into another slot or epoch.
+// The clock's bounds widen continuously, so applying smaller extensions would need a commit in each step.
 func (f *fencer) isLaterThanFence(fence *fence, latest time.Time) bool {
 	dueBefore := f.addFenceMargin(latest)
 	return dueBefore.Sub(fence.DueBefore) > duty.LateThreshold ||
@@ -91,8 +95,9 @@ func (f *fencer) isLaterThanFence(fence *fence, latest time.Time) bool {
 		f.spec.EpochOf(f.spec.SlotAt(latest)) > fence.LastEpoch
 }
 
-// isRecentRequest is true for a head's greatest age after a request, which counts from the first confirmed reading if
-// this process made it. An upstream's clock that jumps ahead later must not reactivate the fence.
+// isRecentRequest reports whether requestedAt is at most clock.GetMaxHeadAge ago. For a request of this process, the
+// age counts from fencesLoadedAt. Older fences ignore Date headers, so that an upstream whose clock steps forward
+// cannot reactivate them.
 func (f *fencer) isRecentRequest(requestedAt clock.Counter) bool {
 	if requestedAt >= f.startedAt {
 		requestedAt = max(requestedAt, f.fencesLoadedAt)
@@ -105,8 +110,9 @@ func (f *fencer) waitsForClock() bool {
 	return slices.ContainsFunc(f.fences, func(fence fence) bool { return !fence.pendingLatest.IsZero() })
 }
 
-// mayReach reports whether pending evidence about the clock can extend the fence over the duties of a type and slot.
-func (f *fencer) mayReach(fence *fence, dutyType duty.Type, slot duty.Slot) bool {
+// mayExtendOver reports whether pending evidence about the clock can extend the fence over the duties of a type and
+// slot.
+func (f *fencer) mayExtendOver(fence *fence, dutyType duty.Type, slot duty.Slot) bool {
 	if fence.pendingLatest.IsZero() {
 		return false
 	}
@@ -121,7 +127,7 @@ func (f *fencer) mayReach(fence *fence, dutyType duty.Type, slot duty.Slot) bool
 func (f *fencer) getDateHeaderDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
 	for index := range f.fences {
 		switch {
-		case !f.mayReach(&f.fences[index], dutyType, slot):
+		case !f.mayExtendOver(&f.fences[index], dutyType, slot):
 		case f.now.Elapsed < f.now.DatesPendingUntil:
 			return f.now.DatesPendingUntil.Sub(f.now.Elapsed)
 		default:
@@ -131,16 +137,18 @@ func (f *fencer) getDateHeaderDelay(dutyType duty.Type, slot duty.Slot) time.Dur
 	return 0
 }
 
-// addFenceMargin returns the end of a fence that was requested by latest. The margin covers another process whose time
-// sources have let it open a slot early, and lasts until takeoverDelay after the wall clock's time.
+// addFenceMargin returns DueBefore for a fence that was requested no later than latest. The margin is at least
+// MaxDrift, by which time sources can let another process open a slot early. latest is MaxDrift after the wall clock,
+// so the result is also at least takeoverDelay after the wall clock.
 func (f *fencer) addFenceMargin(latest time.Time) time.Time {
 	margin := max(f.config.MaxDrift, takeoverDelay-f.config.MaxDrift)
 	return latest.Add(margin + time.Nanosecond)
 }
 
-// getLatestAt returns the latest time at requestedAt. An old head can have accepted a slow clock, so that time includes
-// the lead of the Date headers, and after a history loss it is not before a time in the store. One that leads by more
-// than a head's age counts as that of a fast clock, which would otherwise block duties for as long as it was ahead.
+// getLatestAt returns the upper bound on true time at requestedAt. It adds lead, the lead of the Date headers, because
+// an old head can make the estimator accept a slow clock. After a history loss, the result also covers the times in the
+// store that are at most clock.GetMaxHeadAge ahead. A later stored time is attributed to a fast clock, and would block
+// duties until true time reached it.
 func (f *fencer) getLatestAt(requestedAt clock.Counter, lead time.Duration) time.Time {
 	latest := f.now.GetLatestAt(requestedAt)
 	if requestedAt != f.startedAt || !f.hasLostHistory() {
@@ -152,7 +160,8 @@ func (f *fencer) getLatestAt(requestedAt clock.Counter, lead time.Duration) time
 		}
 	}
 	coverTime(f.config.Start.LastEarliest)
-	// A process on the slow clock has lowered LastEarliest. Its fence has kept the epoch, but a lock can exempt it.
+	// A process with a slow clock can have overwritten LastEarliest with an earlier time. The LastEpoch of its fence is
+	// still correct, but a lock can exempt from that fence, so the new fence must cover that epoch too.
 	for index := range f.config.Start.Fences {
 		if stored := &f.config.Start.Fences[index]; stored.IsGlobal() {
 			coverTime(f.spec.EpochStart(stored.LastEpoch))

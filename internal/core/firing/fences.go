@@ -36,26 +36,26 @@ func newFencer(context *stepContext) fencer {
 	return f
 }
 
-// fence blocks duties whose history is unknown. It has no times until a clock is in use. Except after a downtime, it
-// blocks whole slots: whatever its offsets and its max-drift, another process fires only in a slot that has certainly
-// begun.
+// fence blocks the duties that another process may have fired. DueBefore and LastEpoch are zero until the first
+// confirmed clock reading. Unless IsDueOnly is set, it blocks whole slots, so it is independent of the other process's
+// duty offsets and max-drift: every process fires only in a slot that has begun.
 type fence struct {
 	record.Fence
 	commit commitNumber
-	// cause says why the fence was requested. The store keeps only that of a downtime.
+	// cause says why the fence was requested. It is not stored, and loadFences restores only standbyCause.
 	cause string
 	// permission says whether PermittedRoot or PermitsAnyRoot applies in this process.
 	permission rootPermission
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
-	// pendingLatest is the latest time of the request by evidence about the clock that is still undecided, or zero.
+	// pendingLatest is the upper bound on the time of the request if the clock's pending votes show a lead, or zero.
 	pendingLatest time.Time
 }
 
-// hasTimes is true for a fence of format 1, which has times but no clock.
+// hasTimes reports whether DueBefore is set. That includes a fence of format 1, which has times but no clock.
 func (f *fence) hasTimes() bool { return !f.DueBefore.IsZero() }
 
-// loadFences takes over the stored fences, and requests that of this start.
+// loadFences loads the stored fences, and requests a new one if this start follows a history loss or a downtime.
 func (f *fencer) loadFences() {
 	f.fencesLoadedAt = f.now.Counter
 	start := &f.config.Start
@@ -90,7 +90,8 @@ func (f *fencer) addFence(added record.Fence, cause string) {
 	f.restrictionVersion++
 }
 
-// limitLastEpochs follows each change of the spec. Under a wrong, shorter slot duration, LastEpoch can be years ahead.
+// limitLastEpochs limits each LastEpoch to the epoch of DueBefore, and must be called after each change of the spec. A
+// LastEpoch that was computed with too short a slot duration can be years ahead.
 func (f *fencer) limitLastEpochs() {
 	for index := range f.fences {
 		if fence := &f.fences[index]; fence.hasTimes() {

@@ -11,7 +11,7 @@ import (
 )
 
 // identityIndex remembers which duties of the current epoch already have an event. Adding a batch takes constant time,
-// so the cost of deduplication falls on preparing a batch and not on firing it.
+// so deduplication takes time when a batch is prepared, and none when it fires.
 type identityIndex struct {
 	entries [duty.TypeCount][]identityEntry
 	// versions counts the entries ever added for each type.

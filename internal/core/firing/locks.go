@@ -9,12 +9,13 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// lock gives each validator the first slot in which a store can attest in one epoch. A start that fences that slot does
-// not attest at all, so one that finds a confirmed lock needs no fence for the rest of the epoch, even if its store is
-// a restored backup. journal/epoch-lock.md has the counterexample to each simpler rule.
+// lock is an epoch lock: a stored promise that no validator attests in Epoch before the slot that set assigns to it. A
+// process whose fence covers that slot skips the validator's attestation. Every process that finds a confirmed lock
+// follows both rules, so it needs no fence for the rest of the epoch, even on a restored backup. journal/epoch-lock.md
+// has the counterexample to each simpler rule.
 type lock struct {
 	record.Lock
-	// commit is that of the entry with the current IsConfirmed.
+	// commit is the number of the commit that stores the current value of IsConfirmed.
 	commit commitNumber
 	// set is nil while referencesSlotsOf holds for no stored set. The lock then blocks every attestation of its epoch.
 	set *dutyset.Set
@@ -30,7 +31,7 @@ func (l *lock) referencesSlotsOf(set *stored.Set) bool {
 	return l.Set == set.Digest || hasSameRoot
 }
 
-// loadLocks takes over the stored locks. An unconfirmed one is written again, because its sync may have failed.
+// loadLocks loads the stored locks. An unconfirmed one is written again, because its sync may have failed.
 func (f *fencer) loadLocks() {
 	for _, loaded := range f.config.Start.Locks {
 		l := lock{Lock: loaded.Lock, set: loaded.Duties, mayBeStored: true}
@@ -65,8 +66,8 @@ func (f *Firer) NeedsJustification(epoch duty.Epoch) bool {
 	return isCurrentEpoch && f.fencer.findLock(epoch) == nil && len(f.schedule.GetRegistry().GetIndices()) > 0
 }
 
-// applySavedSets notes the attester sets that a lock can name. The store has deleted each other set that no commit
-// names, so a lock on such a set is dropped, and created again.
+// applySavedSets records the attester sets that a lock can reference. The store has deleted every other set that no
+// commit references, so an unwritten lock on such a set is dropped, and updateLocks creates it again.
 func (f *fencer) applySavedSets(sets []stored.Set) {
 	f.savedSets = slices.DeleteFunc(slices.Clone(sets), func(set stored.Set) bool {
 		return set.Endpoint != dutyset.AttesterEndpoint
@@ -88,9 +89,9 @@ func (f *fencer) applySavedSets(sets []stored.Set) {
 	}
 }
 
-// canWriteLock reports whether a commit can carry a lock entry for epoch. The epoch must have certainly begun: in the
-// previous one, a wiped successor is not fenced for it. The stored list must be current: a validator that has left
-// for another node before the epoch may attest there.
+// canWriteLock reports whether a commit can include a lock of epoch. The epoch must have begun by Accepted.Earliest,
+// because a successor that starts with an empty store in the previous epoch has no fence for it. The stored list must
+// be current, because a validator that moved to another node before the epoch may attest there.
 func (f *fencer) canWriteLock(epoch duty.Epoch) bool {
 	hasEpochStarted := f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch))
 	return hasEpochStarted && f.list.isCurrent() && f.getTakeoverDelay() <= 0
@@ -104,8 +105,8 @@ func (f *fencer) hasUnsavedLock() bool {
 func (f *fencer) updateLocks() {
 	epoch := f.getEpoch()
 	f.locks = slices.DeleteFunc(f.locks, func(l lock) bool { return l.Epoch < epoch })
-	// No later boot can postpone a fence that waits for the Date headers, and the lock would exempt the epoch from that
-	// boot's fence.
+	// While waitsForClock is true, a fence can still be extended, but only during this boot. A lock would exempt the
+	// epoch from the next boot's fence, so a reboot would lose that extension.
 	if !f.canWriteLock(epoch) || f.waitsForClock() {
 		return
 	}
@@ -114,12 +115,12 @@ func (f *fencer) updateLocks() {
 			l.IsConfirmed, l.commit = true, f.commits.getNextCommit()
 		}
 	}
-	// An assignment that moves to an earlier slot after the lock is lost on all operators, so a lock requires
-	// justification.
+	// If a reorg moves an attestation to an earlier slot, the lock blocks it on all operators. A lock therefore
+	// requires a justified previous epoch, which makes that reorg unlikely.
 	if f.findLock(epoch) != nil || !f.schedule.IsPreviousEpochJustified(epoch) {
 		return
 	}
-	// The lock would name a root that the fence of a downtime does not permit, and bind the store to it.
+	// A downtime's fence that blocks the epoch does not permit the root in use, so the lock must not store that root.
 	if slices.ContainsFunc(f.fences, func(fence fence) bool {
 		return fence.IsDueOnly && fence.LastEpoch >= epoch && f.blocksEpoch(&fence)
 	}) {

@@ -27,7 +27,8 @@ type epochReport struct {
 	hasGapMisses bool
 }
 
-// ApplyGapMisses lets the epoch's last slot tell the attestations of a gap from those that a reorg has moved.
+// ApplyGapMisses records the attestations that were missed in the gap, so that listMovedAttestations does not report
+// them again as moved by a reorg.
 func (f *Firer) ApplyGapMisses(misses GapMisses) {
 	f.report.Records = append(f.report.Records, misses.Records...)
 	f.report.FirstCoveredSlot = misses.FirstCoveredSlot

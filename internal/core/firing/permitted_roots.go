@@ -13,8 +13,8 @@ import (
 
 // rootPermission is the state of the exception from the fence of a downtime that contains an epoch's start. A standby
 // can have attested in that downtime. If the root from before the downtime is still the chain's, the standby had the
-// same assignment, so only the attestations of the downtime's slots are spent. experiments/restartmodel checks this
-// rule.
+// same assignment, so only the attestations of the downtime's slots can have fired. experiments/restartmodel checks
+// this rule.
 type rootPermission uint8
 
 const (
@@ -54,8 +54,8 @@ func (f *fencer) isRecentInit(downtime time.Duration) bool {
 	return f.config.Start.ListOrigin == stored.ListNeverUsed && downtime < epochDuration
 }
 
-// assignPermittedRoot follows each change of the fence's LastEpoch. The stored sets precede only the last downtime, so
-// the fence of an earlier process keeps its root.
+// assignPermittedRoot must be called after each change of the fence's LastEpoch. The stored sets precede only the last
+// downtime, so the fence of an earlier process keeps its root.
 func (f *fencer) assignPermittedRoot(fence *fence) {
 	if fence.IsDueOnly && fence.Clock.Counter == time.Duration(f.startedAt) {
 		fence.PermittedRoot = f.marker.storedRoots[fence.LastEpoch]

@@ -9,7 +9,7 @@ import (
 )
 
 // retentionClock is the first clock that this process used, continued on the counter. Deletion is irreversible, and the
-// evidence that accepts a step can be wrong, so a forward step never ages a record.
+// evidence that accepts a step can be wrong, so a forward step of the wall clock does not count towards a record's age.
 type retentionClock struct {
 	anchorTime    time.Time
 	anchorCounter clock.Counter

@@ -51,7 +51,7 @@ func (f *Firer) GetSlot() (slot duty.Slot, ok bool) {
 	return f.cursor.slot, f.cursor.state != cursorUnset
 }
 
-// HandlePause tells the cursor that the process has not run for a while.
+// HandlePause must be called after a pause of the process. The cursor then waits for bufferedEventDelay.
 func (f *Firer) HandlePause() {
 	f.storage.pauseEndedAt = f.now.Elapsed
 	f.cursor.resumeAt = cmp.Or(f.cursor.resumeAt, f.now.Elapsed.Add(bufferedEventDelay))

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// takeoverDelay is how long a process neither fires nor locks after the request of a global fence. A process that
-	// takes over from another one has such a fence, so it cannot have acted in a shorter downtime of that other one.
+	// takeoverDelay is how long a process neither fires nor locks after it requests a global fence. A standby always
+	// starts with such a fence, so it cannot fire during a downtime of the primary that is shorter than this.
 	takeoverDelay = time.Second
-	// markerRefreshInterval bounds the part of a downtime that a killed process still ran in.
+	// markerRefreshInterval is the greatest age of the marker of a running process, and so the greatest amount by which
+	// the next start overestimates the downtime after a kill.
 	markerRefreshInterval = takeoverDelay / 4
 	// standbyClockMargin extends the fence of a downtime over later duties of its last slot, which a standby with a
 	// fast clock can have fired. With 4.5 s, it would block a duty that is due 6 s after the start.
@@ -91,13 +92,13 @@ func (f *fencer) refreshMarker(isFiring bool) (isDue bool) {
 	return isDue
 }
 
-// noteMarkerWrite follows a commit that was submitted at submittedAt.
-func (f *fencer) noteMarkerWrite(submittedAt clock.Instant) {
+// recordMarkerWrite records that a commit has written the marker. submittedAt is when that commit was submitted.
+func (f *fencer) recordMarkerWrite(submittedAt clock.Instant) {
 	f.marker.refreshedAt = max(f.marker.refreshedAt, submittedAt)
 }
 
-// getUncountedDowntime returns how far the clock in use is ahead of one that it has replaced since the previous process
-// stopped. The counter stops while a virtual machine is paused, so only that step shows this part of the downtime.
+// getUncountedDowntime returns the forward step of the clock since the previous process stopped, or zero. The counter
+// stops while a virtual machine is paused, so only the step at its resumption shows that part of the downtime.
 func (f *fencer) getUncountedDowntime() time.Duration {
 	former := f.now.Record.Former
 	if former == (clock.FormerClock{}) || former.UsedUntil < f.marker.stoppedAt {
@@ -117,8 +118,9 @@ func (f *fencer) requestStandbyFence() {
 
 // fenceMovedAttestations blocks the validators that only a set which is not in use assigns to a slot of a downtime
 // inside an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B
-// moves the attestation to slot 7. That takes a standby without an epoch fence, such as one of an earlier release. The
-// new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
+// moves the attestation to slot 7. That requires a standby without an epoch fence, such as one of an earlier release.
+// The new fence is stored no later than a record under B, so it still applies after the set of A is deleted, and after
+// restarts.
 func (f *fencer) fenceMovedAttestations() {
 	for index := range f.fences {
 		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.blocksEveryRoot(standby) {

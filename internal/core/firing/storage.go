@@ -227,7 +227,7 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	if commit.Chain != (record.ChainID{}) {
 		f.commits.hasCommitted = true
 		s.needsRebind = s.needsRebind && !commit.Rebinds
-		f.fencer.noteMarkerWrite(s.submittedAt)
+		f.fencer.recordMarkerWrite(s.submittedAt)
 	}
 }
 
