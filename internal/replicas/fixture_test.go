@@ -63,7 +63,7 @@ func startFixture(t *testing.T, firstSlot duty.Slot) *fixture {
 // newFixture returns a gateway that is 4 s into slot, and whose subscriber has read all events.
 func newFixture(t *testing.T) *fixture {
 	f := startFixture(t, slot-1)
-	f.advanceTo(slot, slotEventOffset)
+	f.advanceTo(slot, maxDrift)
 	for index := range replicas.Count {
 		f.receive(index, newEvent(duty.SlotEvent, slot))
 	}

@@ -267,10 +267,10 @@ func (m *Machine) endSlot(slot duty.Slot) {
 			}
 			// Until it ends the slot, it can still send a vote of its previous process, or report that history as lost.
 			known.unknown.add(index)
-			switch {
-			case !sender.hasReached(slot):
-			case sender.requestedSlot == slot && !m.isAnnounced(slot): // No other replica has shown the duties.
-			case sender.hasKnownDuties(epochKey{m.spec.EpochOf(slot), dutyType}):
+			// A stream that began in the slot lacks the upcoming notices, which name the duties that are not due yet.
+			hasNamedDuties := sender.requestedSlot < slot || m.hasPassedDueTime(index, slot, dutyType)
+			epoch := m.spec.EpochOf(slot)
+			if hasNamedDuties && sender.hasReached(slot) && sender.hasKnownDuties(epochKey{epoch, dutyType}) {
 				known.complete.add(index)
 			}
 		}
@@ -280,4 +280,18 @@ func (m *Machine) endSlot(slot duty.Slot) {
 	for index := range m.replicas {
 		m.replicas[index].countDisagreements(tallies)
 	}
+}
+
+// hasPassedDueTime reports whether the replica at index has sent a duty event of slot that has dutyType or is due
+// later.
+func (m *Machine) hasPassedDueTime(index int, slot duty.Slot, dutyType duty.Type) bool {
+	epoch := m.spec.EpochOf(slot)
+	isDutyEvent := func(sent *report) bool { return sent.Index == index && sent.Kind == duty.DutyEvent }
+	for sentType := range duty.TypeCount {
+		isEvidence := sentType == dutyType || m.spec.Offset(sentType, epoch) > m.spec.Offset(dutyType, epoch)
+		if isEvidence && slices.ContainsFunc(m.getSlotState(slot).tallies[sentType].reports, isDutyEvent) {
+			return true
+		}
+	}
+	return false
 }

@@ -185,6 +185,28 @@ func TestFirstSlotIsUnconfirmedWhereAnEarlierProcessCanHaveFired(t *testing.T) {
 	f := startFixture(t, slot)
 	f.disconnect(2)
 	f.receive(0, newVote(1))
+	f.advanceTo(slot+1, maxDrift)
+	f.receive(0, newEvent(duty.SlotEvent, slot+1))
+	f.receive(1, newEvent(duty.SlotEvent, slot+1))
 	f.advanceTo(slot+1, slotEventOffset)
 	f.expectEvents("101 missed deadline", "attester unconfirmed no_quorum [1]", "102 on_time")
+}
+
+func TestFirstSlotIsKnownUpToTheLastEventOfTwoReplicas(t *testing.T) {
+	f := startFixture(t, slot)
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	f.expectEvents("101 late", "attester fired [1]")
+	f.advanceTo(slot+1, slotEventOffset)
+	f.expectEvents("aggregator unconfirmed no_quorum []", "102 on_time")
+}
+
+func TestFirstSlotIsUnknownIfOnlyOneReplicaHasPassedItsDueTimes(t *testing.T) {
+	f := startFixture(t, slot)
+	f.receive(0, newVote(1))
+	f.advanceTo(slot+1, maxDrift)
+	f.receive(0, newEvent(duty.SlotEvent, slot+1))
+	f.advanceTo(slot+1, slotEventOffset)
+	f.expectEvents("101 missed deadline", "proposer unconfirmed no_quorum []", "attester unconfirmed no_quorum [1]",
+		"attester unconfirmed no_quorum []", "aggregator unconfirmed no_quorum []", "102 on_time")
 }
