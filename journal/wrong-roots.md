@@ -104,7 +104,7 @@ against 2. That build let a returning upstream oppose, and had the unbounded che
 
 ### The same input in two situations
 
-These are for a reviewer to check.
+[A model's review](review-of-checks.md#pairs) rejected all five.
 
 | Case | A | B | Decided by |
 |-|-|-|-|
