@@ -23,7 +23,7 @@ import (
 // surveyRepeatCount is how often each call is timed, each time with another validator and slot.
 const surveyRepeatCount = 3
 
-// measureSurvey times the calls that no other case does, each beside the size of its output. Each input is drawn anew,
+// measureSurvey times the calls that no other case does, each route beside the size of its body. Each input is drawn anew,
 // so no cache of an earlier call helps. The other cases check the answers; here a call must only succeed.
 func measureSurvey(w *worker) {
 	d, validators := w.startDaemon(noLatency), w.listValidators()
@@ -89,7 +89,10 @@ func (w *worker) measureCommands(d *daemon, inputs *strings.Replacer) {
 		if arguments[0] != "quorum" {
 			arguments = append(arguments, "--url", d.getURL())
 		}
-		w.addValues("dutyd "+command+"_kib", float64(len(w.timeCommand("dutyd "+command, arguments...)))/1024)
+		// The output goes to the null device, because collecting 190 MB takes as long as a command does.
+		start := time.Now()
+		fatal.ExitOnError(w.newNodeCommand(arguments...).Run())
+		w.addDuration("dutyd "+command, time.Since(start))
 	}
 }
 
