@@ -34,13 +34,16 @@ func DecodeValidators(reader io.Reader, visit func(*ValidatorStatus)) error {
 		}
 		return err
 	}
+	decodeArray := func(array []byte) error {
+		return jx.DecodeBytes(validator.decodeLayoutPrefix(array, visit)).Arr(decodeElement)
+	}
 	for array := []byte(nil); scanner.Scan(); array = append(array[:0], '[') {
 		array = append(array, scanner.Bytes()...)
 		if isLast {
-			return cmp.Or(scanner.Err(), jx.DecodeBytes(array).Arr(decodeElement))
+			return cmp.Or(scanner.Err(), decodeArray(array))
 		}
 		array = append(array, ']')
-		if err := jx.DecodeBytes(array).Arr(decodeElement); err != nil {
+		if err := decodeArray(array); err != nil {
 			return err
 		}
 	}

@@ -61,3 +61,24 @@ func TestTruncatedValidatorListIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func FuzzValidatorListDecodesAlikeWithoutItsLayout(f *testing.F) {
+	const complete = `{"index":"1","pubkey":"0x` + "ab0102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f" +
+		`202122232425262728292a2b2c2d2e2f","cluster":"a","state":"exited","activation_epoch":"2","exit_epoch":"9"}`
+	for _, element := range []string{
+		complete, `{"index":"2"}`, `{"index":"\u0032"}`, `{"index":"2","cluster":"\"","state":"active"}`,
+		`{"index":"2","cluster":"\u003c"}`, `{"index":"2","cluster":"é"}`, `{"index":"2","state":"active","fenced":true}`,
+		`{"index":"x"}`, `{"index":"2","pubkey":"0x00"}`, `{"index":"2","exit_epoch":"-1"}`, `{"index":"2"},`,
+	} {
+		f.Add([]byte("[" + complete + "," + element + "," + complete + "," + complete + "]"))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		// The space leaves every element to the JSON decoder.
+		spaced := bytes.ReplaceAll(data, []byte(`{"index":"`), []byte(`{"index": "`))
+		expected, expectedErr := decodeValidators(bytes.NewReader(spaced))
+		actual, err := decodeValidators(bytes.NewReader(data))
+		if (err == nil) != (expectedErr == nil) || (err == nil && !reflect.DeepEqual(actual, expected)) {
+			t.Errorf("decoded %+v with the error %v, expected %+v with %v", actual, err, expected, expectedErr)
+		}
+	})
+}
