@@ -186,7 +186,7 @@ type rootLink struct {
 // that names both. Queries for this epoch rely on that link once its boundary has no vote any more.
 func (m *Machine) linkRootsInUse(upstream int) {
 	if s := &m.upstreams[upstream].stream; s.state == streamOpen && s.silentSince == 0 {
-		return // The next block's event will do.
+		return // The next block's event will link the roots.
 	}
 	if len(m.votes) < 2 || 2*(uint64(m.getSlot())%m.spec.SlotsPerEpoch) < m.spec.SlotsPerEpoch {
 		return
@@ -223,7 +223,7 @@ func (m *Machine) endBranchCheck(upstream int, check *branchCheck) bool {
 	return check.hasPassed()
 }
 
-// listTasks yields the needs of the next outstanding repetitions of each query, with the query and the bit.
+// listTasks yields the tasks of the next outstanding repetitions of each query, with the query and the bit.
 func (c *branchCheck) listTasks(upstream int, yield func(task dispatch.Task, query *checkQuery, bit uint64)) {
 	for index := range c.queries {
 		query := &c.queries[index]
@@ -250,7 +250,7 @@ func (m *Machine) addBranchCheckTasks() {
 }
 
 // applyCheckResponse applies a response to the branch checks that it answers. It returns true if the response is a sync
-// committee, or was as they expected and so is no news for the views.
+// committee, or was as they expected and so does not change the views.
 func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchange.Response) (isConsumed bool) {
 	for _, h := range m.bufferedInputs {
 		if h.check == nil || attempt.SentAt < h.check.since {
@@ -269,7 +269,8 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 		})
 	}
 	v := m.findVote(attempt.Epoch - 1)
-	if !isConsumed && attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root {
+	confirmsRootInUse := attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root
+	if !isConsumed && confirmsRootInUse {
 		m.linkRootsInUse(attempt.Upstream) // A probe has a random phase, and shows that no event has reported the head.
 	}
 	return isConsumed

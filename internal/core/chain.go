@@ -34,7 +34,7 @@ func (m *Machine) startIdentity() {
 // wasStoreBound reports whether an earlier process has bound the store to a chain.
 func (m *Machine) wasStoreBound() bool { return m.config.Start.Chain != (record.ChainID{}) }
 
-// updateChain brings the spec, the views and the schedule to the present.
+// updateChain updates the spec, the views and the schedule to the current time.
 func (m *Machine) updateChain() {
 	wasBound := m.identity.IsBound()
 	if m.identity.SelectChain(&m.now,
@@ -44,7 +44,8 @@ func (m *Machine) updateChain() {
 	if len(m.votes) > 0 || m.identity.IsBound() && m.savedState.HeadSlot > 0 {
 		previous := m.identity.GetSpec()
 		m.updateParameters()
-		// A change of the slot duration that is learned or taken back after its epoch has begun renumbers the present.
+		// A change of the slot duration that is learned or removed after its epoch has begun changes the number of the
+		// current slot.
 		if spec := m.identity.GetSpec(); spec != previous && !previous.HasSameSlots(spec, m.now.Latest) {
 			m.replaceChain(wasBound)
 		}
@@ -106,7 +107,7 @@ func (m *Machine) observeEvent(event *exchange.Event) {
 	}
 }
 
-// replaceChain forgets what the upstreams have served under the previous chain. The records and the slot cursor stay.
+// replaceChain discards what the upstreams have served under the previous chain. The records and the slot cursor stay.
 func (m *Machine) replaceChain(wasBound bool) {
 	m.savedState = stored.State{}
 	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ClearLookups(), m.random.Float64())
@@ -121,8 +122,8 @@ func (m *Machine) replaceChain(wasBound bool) {
 	}
 }
 
-// getEpochSlot returns the slot that sets the machine's epoch. An epoch's votes end for good, so while two clocks are
-// possible it is that of the earlier one, but not before the cursor's.
+// getEpochSlot returns the slot that sets the machine's epoch. An epoch's votes end permanently, so while two clocks
+// are possible it is that of the earlier one, but not before the cursor's.
 func (m *Machine) getEpochSlot() duty.Slot {
 	if cursorSlot, hasStarted := m.firer.GetSlot(); m.now.Ambiguous && hasStarted {
 		return max(cursorSlot, m.spec.SlotAt(m.now.Estimate.Add(m.config.MaxDrift)))
@@ -175,8 +176,9 @@ func (m *Machine) isStoredRootSuperseded(set stored.Set) bool {
 	boundary := dutytable.GetDependency(m.spec, set.Endpoint, set.Epoch).Boundary
 	return slices.ContainsFunc(m.savedState.Sets, func(later stored.Set) bool {
 		dependency := dutytable.GetDependency(m.spec, later.Endpoint, later.Epoch)
-		return later.Epoch > set.Epoch && !dependency.IsRootless && dependency.Boundary == boundary &&
-			(!later.IsOrphaned || set.Epoch < m.getEpoch())
+		isOfBoundary := !dependency.IsRootless && dependency.Boundary == boundary
+		isDecisive := !later.IsOrphaned || set.Epoch < m.getEpoch()
+		return later.Epoch > set.Epoch && isOfBoundary && isDecisive
 	})
 }
 
@@ -203,8 +205,8 @@ func (m *Machine) saveState() {
 	next.HasRefutedClaim = m.hasRefutedClaim()
 	hasNewEvidence := next.HasRefutedClaim != m.savedState.HasRefutedClaim ||
 		!slices.Equal(m.views.GetLaggingBranches(), m.savedState.LaggingBranches)
-	if hasNewSpec || hasNewHeadEpoch || hasNewEvidence || next.LookupTimestamp != m.savedState.LookupTimestamp ||
-		!slices.Equal(sets, m.savedState.Sets) {
+	hasNewChainState := hasNewSpec || hasNewHeadEpoch || hasNewEvidence
+	if hasNewChainState || next.LookupTimestamp != m.savedState.LookupTimestamp || !slices.Equal(sets, m.savedState.Sets) {
 		next.Sets, next.LaggingBranches = append([]stored.Set(nil), sets...), slices.Clone(m.views.GetLaggingBranches())
 		m.savedState, m.effects.State = next, new(next)
 	}

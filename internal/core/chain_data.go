@@ -22,8 +22,8 @@ func (m *Machine) receiveParameters(attempt *dispatch.Attempt, parameters *excha
 		}})
 }
 
-// receiveHeader accepts a probe's first response. Its block is used as a root only if it is known, so any proof will
-// do.
+// receiveHeader accepts a probe's first response. Its block is used as a root only if it is known, so a proof of the
+// chain of any age suffices.
 func (m *Machine) receiveHeader(attempt *dispatch.Attempt, header *exchange.HeadHeader) {
 	upstream, sentAt, receivedAt := attempt.Upstream, attempt.SentAt, m.now.Counter
 	isLinked := m.linkHeader(upstream, header)
@@ -85,8 +85,8 @@ func (m *Machine) receiveRoot(c *rootClaim) {
 }
 
 // discardRoot reports whether the stream has closed since attempt was sent, so that its root and the proof can be of
-// different nodes. One close per exchange.RequestTimeout counts, or a stream that keeps closing would starve a slow
-// probe.
+// different nodes. One close per exchange.RequestTimeout counts, or else a stream that keeps closing would discard
+// every response of a slow probe.
 func (m *Machine) discardRoot(attempt *dispatch.Attempt) bool {
 	u := &m.upstreams[attempt.Upstream]
 	if attempt.SentAt < u.streamClosedAt &&

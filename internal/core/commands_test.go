@@ -68,7 +68,8 @@ func (h *host) runCommand(name string, arguments []string) {
 		h.latency, h.delayed = parseDuration(arguments[0]), arguments[1:]
 	case "reject":
 		status, retryAfter, _ := strings.Cut(arguments[0], "+")
-		if h.rejection, h.rejected = newFailure(parseInt(status)), arguments[1:]; retryAfter != "" {
+		h.rejection, h.rejected = newFailure(parseInt(status)), arguments[1:]
+		if retryAfter != "" {
 			h.rejection.RetryAfter = parseDuration(retryAfter)
 		}
 	case "accept":

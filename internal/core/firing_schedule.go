@@ -17,7 +17,7 @@ import (
 // firingSchedule implements firing.Schedule.
 type firingSchedule struct{ *Machine }
 
-// GetSpec withholds a chain that can still be replaced freely, because the slot cursor never moves back.
+// GetSpec returns nil until the chain is bound, because the slot cursor never moves back.
 func (m firingSchedule) GetSpec() *duty.ChainSpec {
 	if !m.identity.IsBound() {
 		return nil
@@ -110,6 +110,8 @@ func (m *Machine) GetVerifiedSet(endpoint dutyset.Endpoint, epoch duty.Epoch) *d
 // coversAllValidators reports whether set, which can be nil, determines the duties of every managed validator.
 func (m *Machine) coversAllValidators(set *dutyset.Set) bool {
 	registry := m.schedule.GetRegistry()
-	return m.schedule.IsLookupCurrent() &&
-		(len(registry.GetIndices()) == 0 || (set != nil && set.CoversRegistry(registry)))
+	if !m.schedule.IsLookupCurrent() {
+		return false
+	}
+	return len(registry.GetIndices()) == 0 || (set != nil && set.CoversRegistry(registry))
 }

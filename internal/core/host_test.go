@@ -95,7 +95,8 @@ func (h *host) sendInput(input core.Input) {
 
 func (h *host) drainInputs() {
 	for ; len(h.inputs) > 0 && h.fatal == nil; h.inputs = h.inputs[1:] {
-		if h.stepCount++; h.stepCount > maxStepCount {
+		h.stepCount++
+		if h.stepCount > maxStepCount {
 			panic(fmt.Sprintf("the machine has taken over %d steps", maxStepCount))
 		}
 		sample := clock.Sample{
@@ -125,7 +126,8 @@ func (h *host) applyEffects(effects *core.Effects) {
 		h.snapshot = effects.Snapshot
 	}
 	for _, r := range effects.Publish {
-		if h.published = append(h.published, r); r.Header.Status == duty.Fired {
+		h.published = append(h.published, r)
+		if r.Header.Status == duty.Fired {
 			checkRows(r.Header.Type, r.Header.DependentRoot, r.Rows.Validators[0])
 		}
 	}
@@ -167,7 +169,8 @@ func checkRows(dutyType duty.Type, root duty.Root, validator duty.ValidatorIndex
 
 func (h *host) openStream(index int) {
 	n := h.nodes[index]
-	if n.isStreamOpen = n.streamMode == "open" || n.streamMode == "drop"; n.isStreamOpen {
+	n.isStreamOpen = n.streamMode == "open" || n.streamMode == "drop"
+	if n.isStreamOpen {
 		h.inputs = append(h.inputs, exchange.Event{Upstream: index, Kind: exchange.StreamOpened})
 	}
 	if n.streamMode == "refuse" || n.streamMode == "drop" {
@@ -181,7 +184,8 @@ func (h *host) closeStream(index int) exchange.Event {
 }
 
 func (h *host) sendEvent(index int, event exchange.Event) {
-	if event.Upstream = index; !h.nodes[index].isStreamOpen {
+	event.Upstream = index
+	if !h.nodes[index].isStreamOpen {
 		panic(fmt.Sprintf("node %d has no open stream", index))
 	}
 	h.sendInput(event)
@@ -191,12 +195,14 @@ func (h *host) sendEvent(index int, event exchange.Event) {
 func (h *host) answerRequests() {
 	h.inFlight = slices.DeleteFunc(h.inFlight, func(c *call) bool {
 		if c.response == nil && !h.blocked.matches(&c.Request) {
-			if c.response = new(h.rejection); h.rejected.matches(&c.Request) {
+			c.response = new(h.rejection)
+			if h.rejected.matches(&c.Request) {
 				c.response.Progress = c.Progress // A failed attempt keeps the batches that it has resumed.
 			} else {
 				c.response = new(h.nodes[c.Upstream].buildResponse(&c.Request, h.now))
 			}
-			if c.response.RequestID = c.ID; h.delayed.matches(&c.Request) {
+			c.response.RequestID = c.ID
+			if h.delayed.matches(&c.Request) {
 				c.deliverAt = h.now.Add(h.latency)
 			}
 		}

@@ -10,8 +10,9 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// bufferedInput is an event or a response that names no known block. An address can start to lead to another chain's
-// node at any time, so the input is applied only once its upstream has shown this chain again.
+// bufferedInput is an event or a response that references no known block. An upstream's address can be routed to a node
+// of another chain at any time, so the input is applied only after a proof of the chain: a later genesis response of
+// that upstream that matches this chain.
 type bufferedInput struct {
 	upstream int
 	// since is the earliest time of that proof: when the connection opened, or when the response arrived.
@@ -34,7 +35,7 @@ type bufferedInput struct {
 	apply   func()
 }
 
-// applyOrBufferInput applies input now if it can, and otherwise holds it. It returns false if the input is still
+// applyOrBufferInput applies input now if it can, and otherwise buffers it. It returns false if the input is still
 // buffered.
 func (m *Machine) applyOrBufferInput(input bufferedInput) bool {
 	input.receivedAt = m.now.Elapsed
@@ -52,7 +53,8 @@ func (m *Machine) flushBufferedInputs() (hasApplied bool) {
 	var remaining []bufferedInput
 	for _, h := range m.bufferedInputs {
 		if !h.isProven && m.identity.HasShownChain(h.upstream, h.since) {
-			if h.isProven = true; m.views != nil && h.receivedAt < m.now.Elapsed {
+			h.isProven = true
+			if m.views != nil && h.receivedAt < m.now.Elapsed {
 				m.views.RecordProof(h.upstream)
 			}
 		}
@@ -73,10 +75,11 @@ func (m *Machine) flushBufferedInputs() (hasApplied bool) {
 }
 
 // waitsForSyncRepetition reports whether h is a sync committee of an epoch that has not ended, and its second response
-// is outstanding. A request in many batches can outlast exchange.RequestTimeout.
+// is outstanding. A request in many batches can take longer than exchange.RequestTimeout.
 func (m *Machine) waitsForSyncRepetition(h *bufferedInput) bool {
-	return h.check != nil && h.check.queries[0].request.Kind == exchange.FetchDuties && !h.check.hasPassed() &&
-		!h.check.hasFailed && h.attempt.Epoch >= m.getEpoch()
+	isDutyCheck := h.check != nil && h.check.queries[0].request.Kind == exchange.FetchDuties
+	isOutstanding := isDutyCheck && !h.check.hasPassed() && !h.check.hasFailed
+	return isOutstanding && h.attempt.Epoch >= m.getEpoch()
 }
 
 // receiveEvent accepts an event of the connection that opened at openedAt. All events of a connection come from one
@@ -90,7 +93,8 @@ func (m *Machine) receiveEvent(event *exchange.Event, openedAt clock.Instant) {
 	}
 }
 
-// dropBufferedEvents follows the end of their connection. A later proof can come from another node than they did.
+// dropBufferedEvents must be called when the upstream's stream closes. A later proof of the chain can come from another
+// node than these events did.
 func (m *Machine) dropBufferedEvents(upstream int) {
 	m.bufferedInputs = slices.DeleteFunc(m.bufferedInputs, func(h bufferedInput) bool {
 		return h.upstream == upstream && h.isEvent

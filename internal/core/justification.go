@@ -28,7 +28,8 @@ type finalityRetry struct {
 // updateJustification starts again for each epoch and root.
 func (m *Machine) updateJustification() {
 	j := &m.justification
-	if len(m.votes) > 0 && (j.retries == nil || j.epoch != m.getEpoch() || j.root != m.votes[0].choice.Root) {
+	isOutdated := func() bool { return j.retries == nil || j.epoch != m.getEpoch() || j.root != m.votes[0].choice.Root }
+	if len(m.votes) > 0 && isOutdated() {
 		*j = justification{
 			epoch: m.getEpoch(), root: m.votes[0].choice.Root, retries: make([]finalityRetry, len(m.upstreams)),
 		}

@@ -16,7 +16,7 @@ const minOmissionCount = 20
 
 // omissionCheck tests a lookup that has omitted a validator. The lookup names no state, so behind a balancer it can
 // be that of a backend which froze before the deposit. The omitted validators are looked up again in the state of the
-// view's head, which such a backend lacks. If that fails, a sample of the upstream's heads stands in.
+// view's head, which such a backend lacks. If that fails, a sample of the upstream's heads is used instead.
 type omissionCheck struct {
 	branchCheck
 	upstream int
@@ -132,7 +132,7 @@ func (m *Machine) applyStateLookup(attempt *dispatch.Attempt, response *exchange
 	}
 }
 
-// endHeadSamples follows a failed request for the head, so that no retries add to the load of an upstream.
+// endHeadSamples is called after a failed request for the head, so that no retries add to the load of an upstream.
 func (m *Machine) endHeadSamples(upstream int) {
 	for c := range m.listOmissionChecks(upstream, omissionBySample) {
 		c.queries = [2]checkQuery{}

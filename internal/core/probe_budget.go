@@ -22,7 +22,7 @@ func isProbeRequest(kind exchange.RequestKind) bool {
 	return kind == exchange.FetchHead || kind == exchange.ProbeRoot
 }
 
-// postponeProbes removes the sources of the probes among needs whose upstream has spent its budget. It must not get the
+// postponeProbes removes the sources of the probes among tasks whose upstream has spent its budget. It must not get the
 // requests of a branch check: further responses would each add a check while those wait.
 func (m *Machine) postponeProbes(tasks []dispatch.Task) {
 	for index := range tasks {

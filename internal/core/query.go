@@ -73,7 +73,8 @@ func (s *Snapshot) findView(set *dutyset.Set, slot duty.Slot, cluster record.Clu
 		return set.GetView(s.Registry, slot)
 	}
 	hasUnconfirmed, isLookupPending := s.Registry.GetClusterLookupState(cluster)
-	if isLookupPending || (hasUnconfirmed && !s.isLookupRecent) || !set.CoversCluster(s.Registry, cluster) {
+	hasUnknownValidator := isLookupPending || (hasUnconfirmed && !s.isLookupRecent)
+	if hasUnknownValidator || !set.CoversCluster(s.Registry, cluster) {
 		return nil
 	}
 	return set.GetClusterView(s.Registry, slot, cluster)

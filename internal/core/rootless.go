@@ -12,11 +12,8 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// A lookup and a sync committee name no root. They count as being of their upstream's branch, so they follow the vote
-// on the root of the current epoch's attestations.
-
-// receiveLookup accepts a lookup once the head of its upstream is known, which tells how old a state has answered, and
-// the upstream wins the vote. Its omissions also wait for an omissionCheck.
+// A lookup and a sync committee are rootless: their responses have no dependent root. They are attributed to their
+// upstream's branch, so they are used only if it wins the vote on the root of the current epoch's attestations.
 func (m *Machine) receiveLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
 	isOutdated := m.isLookupOutdated(&attempt.Request)
 	if (isOutdated && !m.schedule.AcceptsOutdatedLookup()) ||
@@ -27,10 +24,11 @@ func (m *Machine) receiveLookup(attempt *dispatch.Attempt, registry *dutyset.Reg
 	}
 	upstream, timeoutAt, request := attempt.Upstream, m.now.Elapsed.Add(chainview.AnswerTimeout), attempt.Request
 	canApply := func() bool {
-		// A probe can fail for want of a confirmed validator, so a vote without any root is waited for only while an
-		// answer is expected. The retries of that probe cause the step after timeoutAt.
+		// A probe can fail because no validator is confirmed yet, so a vote without any root is waited for only while
+		// an answer is expected. The retries of that probe cause the step after timeoutAt.
 		hasPendingUpstream := m.getPendingUpstreams() != 0 && m.now.Elapsed < timeoutAt
-		needsNoVote := len(m.upstreams) == 1 || (len(m.votes) > 0 && m.getVotesFor() == 0 && !hasPendingUpstream)
+		isVoteWithoutRoot := len(m.votes) > 0 && m.getVotesFor() == 0 && !hasPendingUpstream
+		needsNoVote := len(m.upstreams) == 1 || isVoteWithoutRoot
 		return m.views.HasHead(upstream) && (needsNoVote || m.getVotesFor().Contains(upstream))
 	}
 	input := bufferedInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt, isRootless: true, isReady: canApply}
@@ -115,7 +113,10 @@ func (m *Machine) receiveSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 		input.check = check
 	}
 	input.isReady = func() bool {
-		return check.hasFailed || (check.hasPassed() && m.getVotesFor().Contains(upstream) && m.votes[0].choice.IsDecided)
+		if check.hasFailed {
+			return true
+		}
+		return check.hasPassed() && m.getVotesFor().Contains(upstream) && m.votes[0].choice.IsDecided
 	}
 	input.apply = func() {
 		if !check.hasFailed {
@@ -125,8 +126,8 @@ func (m *Machine) receiveSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	m.applyOrBufferInput(input)
 }
 
-// canChangeSyncCommittee reports whether event is a reorg of that depth. A committee is fixed one period before its
-// first epoch, and is fetched one epoch ahead.
+// canChangeSyncCommittee reports whether event is a reorg that is deep enough to change a sync committee. A committee
+// is fixed one period before its first epoch, and is fetched one epoch ahead.
 func (m *Machine) canChangeSyncCommittee(event *exchange.Event) bool {
 	if event.Kind != exchange.ChainReorg || m.spec == nil {
 		return false
@@ -136,8 +137,8 @@ func (m *Machine) canChangeSyncCommittee(event *exchange.Event) bool {
 }
 
 // recordClosedStream discards the rootless requests that are sent to upstream until it has shown the chain again. The
-// address can lead to another chain for less time than a proof takes. A stream that keeps closing must not starve a
-// slow response.
+// address can be routed to another chain for less time than a proof takes. Only a close that follows the last one by
+// exchange.RequestTimeout counts, so that a stream that keeps closing does not discard every slow response.
 func (m *Machine) recordClosedStream(upstream int) {
 	u := &m.upstreams[upstream]
 	if u.streamClosedAt == 0 || m.now.Elapsed >= u.streamClosedAt.Add(exchange.RequestTimeout) {
@@ -153,8 +154,9 @@ func (m *Machine) precedesSwitchProof(attempt *dispatch.Attempt) bool {
 	return provenAt != clock.Never && attempt.GetStartTime() < provenAt
 }
 
-// discardResponse reports whether the response to attempt is dropped for preceding that proof, and records it. The
-// repetition of a discarded request is kept: a lookup in many batches can outlast every connection of the stream.
+// discardResponse reports whether the response to attempt is dropped because precedesSwitchProof holds, and records
+// that. The repetition of a discarded request is not dropped: a lookup in many batches can take longer than every
+// connection of the stream.
 func (m *Machine) discardResponse(attempt *dispatch.Attempt) bool {
 	u := &m.upstreams[attempt.Upstream]
 	last := &u.discardedResponses[attempt.Kind]
@@ -188,14 +190,14 @@ func (m *Machine) applyVoteToRootlessData() {
 	m.syncVoteDeadline = m.schedule.ElectSyncCommittees(m.now.Elapsed, m.getVotesFor(), m.getPendingUpstreams())
 }
 
-// hasLostVote reports whether the vote is decided without the upstream's support, and its view is not pending.
+// hasLostVote reports whether the vote is decided without the upstream's vote, and its view has no default vote.
 func (m *Machine) hasLostVote(upstream int) bool {
 	if len(m.votes) == 0 {
 		return false
 	}
 	choice, state := &m.votes[0].choice, m.votes[0].election.Reports[upstream].LeaseState
-	return choice.IsDecided && !choice.VotesFor.Contains(upstream) &&
-		(state == chainview.Leased || state == chainview.Unreachable)
+	hasDefaultVote := state != chainview.Leased && state != chainview.Unreachable
+	return choice.IsDecided && !choice.VotesFor.Contains(upstream) && !hasDefaultVote
 }
 
 // getOutvotedUpstreams returns the upstreams that have lost the vote with another final root, and so are not only
@@ -203,8 +205,8 @@ func (m *Machine) hasLostVote(upstream int) bool {
 func (m *Machine) getOutvotedUpstreams() (upstreams quorum.UpstreamSet) {
 	for upstream := 0; len(m.votes) > 0 && upstream < len(m.upstreams); upstream++ {
 		report := &m.votes[0].election.Reports[upstream]
-		if m.hasLostVote(upstream) && report.LeaseState == chainview.Leased && report.IsFinal &&
-			report.Root != m.votes[0].choice.Root {
+		hasOtherFinalRoot := report.IsFinal && report.Root != m.votes[0].choice.Root
+		if m.hasLostVote(upstream) && report.LeaseState == chainview.Leased && hasOtherFinalRoot {
 			upstreams |= 1 << upstream
 		}
 	}

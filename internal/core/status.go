@@ -155,8 +155,8 @@ func (m *Machine) describeSplit() string {
 	for index := range m.votes {
 		v := &m.votes[index]
 		isDissenting := func(r chainview.UpstreamRoot) bool {
-			// A lease ends briefly at each probe of a fallback. One that ended before the root in use changed shows no
-			// dissent.
+			// A lease ends briefly at each probe of a fallback. One that ended before the root in use changed does not
+			// show another root.
 			isCurrent := r.LeaseState != chainview.Unreachable && max(r.LeaseEnd, r.InvalidatedAt) > v.replacedAt
 			return isCurrent && r.IsFinal && r.Root != v.choice.Root
 		}
@@ -254,15 +254,15 @@ func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
 	for endpoint := range dutyset.EndpointCount {
 		// A set that depends on the epoch's own boundary cannot be fetched before the epoch, and is not due until then.
 		dependency := dutytable.GetDependency(m.spec, endpoint, epoch)
-		if !dependency.Exists ||
-			dependency.Boundary == epoch && epoch > 0 && m.now.Earliest.Before(m.spec.EpochStart(epoch)) {
+		isFetchedLater := dependency.Boundary == epoch && epoch > 0 && m.now.Earliest.Before(m.spec.EpochStart(epoch))
+		if !dependency.Exists || isFetchedLater {
 			continue
 		}
 		entry := m.schedule.FindEntry(endpoint, epoch)
-		waitsForUpstreams := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout ||
-			entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict
-		if entry.Set == nil || waitsForUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0 ||
-			!hasAddedValidators && !m.coversAllValidators(entry.Set) {
+		isStarting := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout
+		waitsForUpstreams := isStarting || entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict
+		isUnusable := entry.Set == nil || waitsForUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0
+		if isUnusable || !hasAddedValidators && !m.coversAllValidators(entry.Set) {
 			endpoints = append(endpoints, endpoint)
 		}
 	}

@@ -103,7 +103,7 @@ func (s *stream) observeBlock(slot duty.Slot) {
 	s.expectedSlot, s.silentSince = slot+1, 0
 }
 
-// compareHeader notes a block that a probe, sent at sentAt, shows and the stream has not announced.
+// compareHeader records a block that a probe, sent at sentAt, shows and the stream has not announced.
 func (s *stream) compareHeader(slot duty.Slot, sentAt, now clock.Instant) {
 	if s.expectedSlot != 0 && slot >= s.expectedSlot {
 		s.silentSince = cmp.Or(s.silentSince, now)
@@ -122,7 +122,7 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 		if s.state == streamOpen {
 			m.requestProbe(event)
 		}
-		// Probes stand in for the stream meanwhile, so a proxy that refuses it for good gets few attempts.
+		// Probes replace the stream meanwhile, so a proxy that always refuses it gets few attempts.
 		maxDelay := chainview.AnswerTimeout
 		if m.views != nil {
 			maxDelay = m.views.GetLeaseDuration()

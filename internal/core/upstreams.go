@@ -10,7 +10,7 @@ import (
 // further input of them.
 type ReplaceUpstreams struct{ Names []string }
 
-// replaceUpstreams forgets what is known about each upstream, so no index of the old list remains. The chain, the
+// replaceUpstreams discards what is known about each upstream, so no index of the old list remains. The chain, the
 // clock, the roots in use, the duty sets and the firing state stay. The result is that of a start from an intact
 // store: every view is pending until its first probe, and a due duty waits for that no longer than for any vote.
 func (m *Machine) replaceUpstreams(names []string) {

@@ -41,7 +41,8 @@ func (t *Tree) CheckEvent(spec *duty.ChainSpec, event Event) (_ Verdict, missing
 	isRefuted := func(block duty.Root, endSlot duty.Slot, named duty.Root) bool {
 		header, isKnown := t.FindHeader(named)
 		root, _ := t.FindLastBefore(block, endSlot, HeadersOnly)
-		return (isKnown && header.Slot >= max(endSlot, 1)) || (!root.IsZero() && root != named)
+		isAfterEnd := isKnown && header.Slot >= max(endSlot, 1)
+		return isAfterEnd || (!root.IsZero() && root != named)
 	}
 	if isRefuted(event.Block, currentSlot, event.CurrentRoot) ||
 		isRefuted(event.CurrentRoot, previousSlot, event.PreviousRoot) {

@@ -10,7 +10,7 @@ import (
 )
 
 // findProvenRoot returns the final root of e by the headers of the branch of v's head. If that is zero, missing is
-// the next header of the walk, or zero if the head precedes the boundary or is unnamed.
+// the next header of the walk, or zero if the head precedes the boundary or has no block root.
 func (s *Views) findProvenRoot(v *view, e *evidence) (root, missing duty.Root) {
 	firstSlot := s.spec.FirstSlot(e.boundary)
 	if v.head.Block.IsZero() || v.head.Slot < firstSlot {
@@ -49,7 +49,7 @@ func (s *Views) VerifyAncestry(upstream int) (missing duty.Root) {
 	return missing
 }
 
-// VerifyLag tests against the headers a lag that the upstream is only presumed to have, while another view holds
+// VerifyLag checks an inferred lag of the upstream against the headers, while another view holds
 // another root. It returns the next header that the test needs, or zero, and the upstream that has reported that block.
 func (s *Views) VerifyLag(upstream int) (source int, missing duty.Root) {
 	v := &s.views[upstream]

@@ -90,7 +90,7 @@ func (b *Blocks) resolveHead(upstream int, slot duty.Slot, block, parent duty.Ro
 	return head, true
 }
 
-// getAnnouncedRoot returns R(boundary) on the branch of block as any upstream has last named it, or zero.
+// getAnnouncedRoot returns R(boundary) on the branch of block as any upstream has last announced it, or zero.
 func (b *Blocks) getAnnouncedRoot(block duty.Root, boundary duty.Epoch) duty.Root {
 	if index := b.findIndex(allUpstreams, block); index >= 0 {
 		return b.heads[index].getRoot(b.spec, boundary)

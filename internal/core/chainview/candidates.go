@@ -8,9 +8,9 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// Candidate is a root that an upstream has reported instead of its view's, by evidence that cannot change the view yet:
-// it waits for the proof of the chain, a probe or a repetition. The view has no lease meanwhile, so probes go on until
-// one confirms either root.
+// Candidate is a root that an upstream has reported and that differs from its view's root, but cannot replace that yet:
+// the message waits for the upstream to prove its chain identity again, for a probe, or for repeated responses. The
+// view has no lease meanwhile, so it is probed until a response confirms either root.
 type Candidate struct {
 	// Root is zero if there is no candidate root.
 	Root duty.Root
@@ -20,27 +20,28 @@ type Candidate struct {
 	MayBeOldHead bool
 	// Slot is when Root was first reported, and HeadSlot is the slot of the upstream's head when it last was.
 	Slot, HeadSlot duty.Slot
-	// firstFinalSlot is when the first of the final candidate roots in a row was reported. Their roots can differ.
+	// firstFinalSlot is when the first of the consecutive final candidate roots was reported. Their roots can differ.
 	firstFinalSlot duty.Slot
 	// wasReportedForBoth is true if Root has been the last served root of both boundaries at once.
 	wasReportedForBoth bool
-	// followsPersistentCandidate is true if such a root has replaced final candidate roots that were reported before
-	// and after a new block, or if a candidate root in this row cannot be an old head by its slot.
+	// followsPersistentCandidate is true if a root with wasReportedForBoth has replaced a candidate for which
+	// hasPersistentCandidate held, or if isSiblingOrLater held for one of the consecutive candidate roots.
 	followsPersistentCandidate bool
 }
 
 func (r *Candidate) isFinal() bool { return !r.Root.IsZero() && !r.IsProvisional && !r.MayBeOldHead }
 
-// recordOldHead precedes a change of the candidate root to a provisional one, for oldHead, which can be zero. If final
-// candidate roots have been reported before and after a new block, no restart explains them, and the root is orphaned.
+// recordOldHead must be called before a provisional root replaces e.candidate. oldHead is the upstream's head, or zero.
+// If the upstream has reported final candidate roots before and after a new block, it had left e.root before its head
+// moved back, so e.root is marked as orphaned.
 func (e *evidence) recordOldHead(oldHead duty.Root) {
 	if e.hasPersistentCandidate(oldHead) || e.candidate.followsPersistentCandidate {
 		e.isOrphaned = true
 	}
 }
 
-// extendCandidates precedes the move to header. A child of the head that a final candidate root was reported with has
-// that candidate root too.
+// extendCandidates must be called before the head moves to header. If header is a child of the head, it has the same
+// dependent roots, so the HeadSlot of each final candidate root advances.
 func (v *view) extendCandidates(header *exchange.HeadHeader) {
 	for index := range v.evidence {
 		r := &v.evidence[index].candidate
@@ -52,17 +53,24 @@ func (v *view) extendCandidates(header *exchange.HeadHeader) {
 
 func (e *evidence) hasPersistentCandidate(oldHead duty.Root) bool {
 	r := &e.candidate
-	return r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root &&
-		(r.Root != oldHead || r.firstFinalSlot < r.Slot)
+	contradictsFinalRoot := r.isFinal() && e.isFinal && r.Root != e.root
+	precedesNewBlock := r.firstFinalSlot < r.HeadSlot
+	isExplainedByRestart := r.Root == oldHead && r.firstFinalSlot >= r.Slot
+	return contradictsFinalRoot && precedesNewBlock && !isExplainedByRestart
 }
 
-// setCandidate records that the upstream named root at reportedAt, from a head in headSlot. reportedAt is zero for an
-// event, whose roots are those of its own block. The other views are probed, unless they are a majority: the candidate
-// root can be of another chain.
+// setCandidate records that the upstream reported root at reportedAt, with a head in headSlot. reportedAt is zero for
+// an event, whose roots belong to its own block. It ends the other views' leases on e.root unless they are a majority,
+// because root can be of another chain.
 func (s *Views) setCandidate(v *view, e *evidence, root duty.Root, headSlot duty.Slot, reportedAt clock.Instant) {
 	candidate := Candidate{
-		root, headSlot < s.spec.FirstSlot(e.boundary), reportedAt != 0 && s.isPossibleOldHead(v, e, root), s.slot, headSlot,
-		s.slot, v.isReportedForBoth(e, root), false,
+		Root:               root,
+		IsProvisional:      headSlot < s.spec.FirstSlot(e.boundary),
+		MayBeOldHead:       reportedAt != 0 && s.isPossibleOldHead(v, e, root),
+		Slot:               s.slot,
+		HeadSlot:           headSlot,
+		firstFinalSlot:     s.slot,
+		wasReportedForBoth: v.isReportedForBoth(e, root),
 	}
 	isPersistent := e.candidate.followsPersistentCandidate ||
 		(candidate.wasReportedForBoth && e.hasPersistentCandidate(root))
@@ -76,9 +84,10 @@ func (s *Views) setCandidate(v *view, e *evidence, root duty.Root, headSlot duty
 	if !v.isHeadAnnounced && !announcedRoot.IsZero() && announcedRoot != root {
 		candidate.MayBeOldHead = true // Another upstream's event shows that the header is of another branch.
 	}
+	isOtherFinalRoot := !candidate.IsProvisional && !candidate.MayBeOldHead && root != e.root
 	if root == e.candidate.Root {
 		candidate.Slot = e.candidate.Slot
-	} else if !candidate.IsProvisional && !candidate.MayBeOldHead && root != e.root &&
+	} else if isOtherFinalRoot &&
 		2*s.countLeases(v, e.boundary, e.root) <= len(s.views) {
 		s.leaveRoot(v, e, fromDuties)
 	}
@@ -112,14 +121,16 @@ func (s *Views) setServedCandidate(v *view, e *evidence, root duty.Root, sentAt 
 	if v.headObservedAt == 0 {
 		headSlot = s.slot
 	}
-	// An orphaned root comes from an endpoint that lags, unless the stream can have missed the return to it.
-	// So can any stream once the endpoints have caught up with it.
+	// A root that the stream has just left is attributed to an endpoint that lags behind the stream. That does not
+	// apply if the stream has reconnected, and so can have missed a reorg back, or if a response has already confirmed
+	// e.root.
 	mayBeLaggingEndpoint := !e.wasServed && (e.streamChangedAt < e.adoptedAt || sentAt < e.streamChangedAt)
 	isFromLaggingEndpoint := v.isRootOrphaned(e.boundary, root, sentAt) && (root == e.root || mayBeLaggingEndpoint)
 	if sentAt >= max(e.observedAt, e.candidateAt) && !isFromLaggingEndpoint {
 		s.setCandidate(v, e, root, headSlot, sentAt)
 		e.candidateReceivedAt = s.now
-		if e.isFinal && root != e.root && !e.candidate.MayBeOldHead && s.now < v.announcedAt.Add(BurstDuration) {
+		contradictsFinalRoot := e.isFinal && root != e.root && !e.candidate.MayBeOldHead
+		if contradictsFinalRoot && s.now < v.announcedAt.Add(BurstDuration) {
 			v.flushEnd = s.now.Add(BurstDuration) // The last event can be the first of several old ones.
 		}
 	}
@@ -138,7 +149,9 @@ func (s *Views) contradictProvisionalRoots(v *view, sentAt clock.Instant) {
 
 // isSupersededBy reports whether the root is provisional, and head is a later block than the one that has supplied it.
 func (e *evidence) isSupersededBy(head *Head) bool {
-	return !e.isFinal && !e.root.IsZero() && e.headSlot < head.Slot && !head.Block.IsZero() && head.Block != e.root
+	isProvisional := !e.isFinal && !e.root.IsZero()
+	isLaterBlock := e.headSlot < head.Slot && !head.Block.IsZero() && head.Block != e.root
+	return isProvisional && isLaterBlock
 }
 
 // isCandidateNewer reports whether the response that has reported the candidate root can be newer than evidence
@@ -146,10 +159,12 @@ func (e *evidence) isSupersededBy(head *Head) bool {
 // overlapping requests in either order.
 func (e *evidence) isCandidateNewer(observedAt clock.Instant, from evidenceSource) bool {
 	isOnlyBehind := e.candidate.IsProvisional && e.isFinal
-	isOverlapping := e.candidateAt != 0 && !e.candidate.IsProvisional && !e.candidate.MayBeOldHead &&
-		observedAt < e.candidateReceivedAt
-	return observedAt < e.candidateAt || isOverlapping ||
-		(from == fromEvent && e.candidateAt != 0 && !isOnlyBehind && observedAt < e.candidateReceivedAt.Add(BurstDuration))
+	isServed := e.candidateAt != 0
+	isFinal := !e.candidate.IsProvisional && !e.candidate.MayBeOldHead
+	isOverlapping := isServed && isFinal && observedAt < e.candidateReceivedAt
+	isEventOfBurst := from == fromEvent && observedAt < e.candidateReceivedAt.Add(BurstDuration)
+	mayHaveOvertakenEvent := isServed && isEventOfBurst && !isOnlyBehind
+	return observedAt < e.candidateAt || isOverlapping || mayHaveOvertakenEvent
 }
 
 // ApplyBufferedRoot applies a response that was sent at sentAt and whose root cannot be applied yet. If the lease of

@@ -6,9 +6,9 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-// recordCatchUp precedes a move of v to head, or a header that repeats head. The upstream did not have that block
-// before earliestImport. One that imports a block slots late is catching up. An old head after a start or an outage can
-// be the beginning of that.
+// recordCatchUp must be called before v moves to head, and for a header that repeats head. The upstream did not have
+// that block before earliestImport. If that is over AnswerTimeout after the end of the block's slot, the upstream is
+// catching up. An old head after a start or an outage can be the beginning of that.
 func (s *Views) recordCatchUp(v *view, head *Head, earliestImport clock.Instant) {
 	if head.Slot+1 >= s.slot {
 		v.caughtUpAt = 0

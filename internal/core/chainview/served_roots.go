@@ -8,12 +8,12 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-// minAgreeingCount is the number of responses in a row that must name an unconfirmed root. All of them come from the
-// same one of two evenly used backends once in a million times.
+// minAgreeingCount is the number of consecutive responses that must report an unconfirmed root. With two evenly used
+// backends, the probability that all come from one given backend is 2^-20.
 const minAgreeingCount = 20
 
-// minRepeatedCount is that number for any other root that replaces a final one: the first probe, and one round of
-// requests.
+// minRepeatedCount replaces minAgreeingCount for any other root that replaces a final one: the first probe, and one
+// round of requests.
 const minRepeatedCount = 5
 
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
@@ -32,7 +32,8 @@ func (s *Views) ApplyServedRoot(
 	}
 	e.recordServedRoot(root, sentAt)
 	s.recordReportedRoot(e, root, sentAt)
-	if e.agreeingCount++; s.isIncorrectRoot(v, e) {
+	e.agreeingCount++
+	if s.isIncorrectRoot(v, e) {
 		return
 	}
 	s.requestOtherRoot(v, e)
@@ -49,18 +50,21 @@ func (s *Views) ApplyServedRoot(
 		return
 	}
 	isFinal := v.head.Slot >= s.spec.FirstSlot(boundary)
-	isCandidate := isFinal && !finalRoot.IsZero() && root != finalRoot && !e.isOrphaned
+	differsFromFinalRoot := !finalRoot.IsZero() && root != finalRoot
+	isCandidate := isFinal && differsFromFinalRoot && !e.isOrphaned
 	isKnownAsFinal := root == finalRoot || (root == e.root && e.isFinal)
 	announcedRoot := s.getHeaderRoot(v, e)
 	mayBeOldHead := s.isPossibleOldHead(v, e, root) || (finalRoot.IsZero() && s.hasSeenLaterBlock(v, boundary, root))
-	isOldHead := isFinal && !isKnownAsFinal && root != announcedRoot && mayBeOldHead
+	isConfirmedFinal := isKnownAsFinal || root == announcedRoot
+	isOldHead := isFinal && !isConfirmedFinal && mayBeOldHead
 	isUnpaired := isCandidate && announcedRoot == finalRoot
 	// A provisional root is the head.
-	isOfOtherHead := !isFinal && (root != e.root || e.isSupersededBy(&v.head)) && !v.head.Block.IsZero() &&
-		root != v.head.Block
+	differsFromHead := !v.head.Block.IsZero() && root != v.head.Block
+	isViewRootCurrent := root == e.root && !e.isSupersededBy(&v.head)
+	isOfOtherHead := !isFinal && !isViewRootCurrent && differsFromHead
 	// A root that is leased as provisional needs the extra probes only after a contradiction.
-	isSampled := e.agreeingCount >= minAgreeingCount ||
-		(!isCandidate && root == e.root && s.getRepeatedCount(v) < minAgreeingCount)
+	confirmsViewRoot := !isCandidate && root == e.root
+	isSampled := e.agreeingCount >= minAgreeingCount || (confirmsViewRoot && s.getRepeatedCount(v) < minAgreeingCount)
 	e.isUnconfirmed = true
 	needsSamples := false
 	switch {
@@ -91,14 +95,15 @@ func (s *Views) ApplyServedRoot(
 	needsRepetition := isCandidate && root != e.root && !s.isLeasedAsFinal(boundary, root)
 	// An event can be wrong, so one that gives the header's block another root only causes a round of requests.
 	// So does a header that would end the lag of a losing root.
-	isContradicted := (isFinal && !announcedRoot.IsZero() && root != announcedRoot) ||
-		(isCandidate && root == e.root && root != announcedRoot && e.headSlot+OutOfSyncSlots <= v.head.Slot)
+	contradictsAnnouncedRoot := isFinal && !announcedRoot.IsZero() && root != announcedRoot
+	repeatsLosingRoot := isCandidate && root == e.root && root != announcedRoot
+	isContradicted := contradictsAnnouncedRoot || (repeatsLosingRoot && e.headSlot+OutOfSyncSlots <= v.head.Slot)
 	e.isUnconfirmed = (isContradicted || needsRepetition) && e.agreeingCount < s.getRepeatedCount(v)
 	if e.isUnconfirmed && (!needsRepetition || root == e.probedRoot) {
 		return
 	}
-	if needsRepetition && root == e.probedRoot && v.waitsForLaterRoot(e) &&
-		(!s.hasPersisted(e, root, sentAt) || !isSampled) {
+	waitsForLaterRoot := needsRepetition && root == e.probedRoot && v.waitsForLaterRoot(e)
+	if waitsForLaterRoot && (!s.hasPersisted(e, root, sentAt) || !isSampled) {
 		return
 	}
 	e.isRootPending, v.isFailing = e.isRootPending && sentAt < v.headerReceivedAt, false
@@ -115,8 +120,8 @@ func (s *Views) ApplyServedRoot(
 	s.applyRoot(v, e, root, isFinal, sentAt, fromProbe)
 }
 
-// hasPersisted counts a probe that names an unconfirmed root. It reports whether all responses have reported it for one
-// lease. Beside a backend that is behind or on another branch, some would have come from the other backend by then.
+// hasPersisted sets e.probedRoot to root, and reports whether all responses have reported it for one lease duration. If
+// another backend had another root, one of the responses would have come from it in that time.
 func (s *Views) hasPersisted(e *evidence, root duty.Root, sentAt clock.Instant) bool {
 	if root != e.probedRoot {
 		e.probedRoot, e.probedRootSince = root, sentAt
@@ -124,7 +129,8 @@ func (s *Views) hasPersisted(e *evidence, root duty.Root, sentAt clock.Instant) 
 	return sentAt >= e.probedRootSince.Add(s.GetLeaseDuration())
 }
 
-// waitsForLaterRoot reports whether the response is outstanding that would show the candidate of e as incorrect.
+// waitsForLaterRoot reports whether isIncorrectRoot still needs a response for the later boundary to check
+// e.probedRoot.
 func (v *view) waitsForLaterRoot(e *evidence) bool {
 	later := &v.evidence[len(v.evidence)-1]
 	return e != later && e.isFinal && later.servedAt < e.probedRootSince
@@ -139,22 +145,24 @@ func (s *Views) isLeasedAsFinal(boundary duty.Epoch, root duty.Root) bool {
 
 // isPossibleOldHead reports whether root can be the head of a backend that has not reached the boundary of e.
 func (s *Views) isPossibleOldHead(v *view, e *evidence, root duty.Root) bool {
-	return v.isReportedForBoth(e, root) || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) ||
-		slices.ContainsFunc(s.views, func(other view) bool {
-			return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
-		})
+	if v.isReportedForBoth(e, root) || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) {
+		return true
+	}
+	return slices.ContainsFunc(s.views, func(other view) bool {
+		return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
+	})
 }
 
 // isReportedForBoth reports whether the upstream has served root for both boundaries. That holds for as long as root is
 // the candidate root of e, because a node that catches up names another old head in some responses.
 func (v *view) isReportedForBoth(e *evidence, root duty.Root) bool {
-	return (len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root) ||
-		(root == e.candidate.Root && e.candidate.wasReportedForBoth)
+	isServedForBoth := len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root
+	return isServedForBoth || (root == e.candidate.Root && e.candidate.wasReportedForBoth)
 }
 
-// getRepeatedCount returns the number of responses in a row that must name a root before it replaces a final one. An
-// upstream that has contradicted itself in the last epoch does so at many probes, and one of them would pass the lower
-// number by chance.
+// getRepeatedCount returns the number of consecutive responses that must report a root before it replaces a final one.
+// An upstream that has contradicted itself in the last epoch does so at many probes, and one of them would reach
+// minRepeatedCount by chance.
 func (s *Views) getRepeatedCount(v *view) int {
 	contradictedAt := max(v.refutedAt, v.regression.at)
 	if contradictedAt != 0 && s.now < contradictedAt.Add(time.Duration(s.spec.SlotsPerEpoch)*s.spec.SlotDuration) {
@@ -174,41 +182,46 @@ func (s *Views) hasSeenLaterBlock(v *view, boundary duty.Epoch, root duty.Root) 
 // hasBeenBehind reports whether a header of the last lease duration has moved the view's head back before the boundary
 // of e.
 func (s *Views) hasBeenBehind(v *view, e *evidence) bool {
-	return v.regression.at != 0 && (e.root.IsZero() || e.root != v.regressedHead) &&
-		s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
+	isRecent := v.regression.at != 0 && s.now < v.regression.at.Add(s.GetLeaseDuration())
+	isRootRegressedHead := !e.root.IsZero() && e.root == v.regressedHead
+	return isRecent && !isRootRegressedHead && v.regression.slot < s.spec.FirstSlot(e.boundary)
 }
 
-// recordServedRoot records the root that a response names. Another root than the last one ends a row of probes.
+// recordServedRoot records the root of a response whose request was sent at sentAt. A root that differs from the last
+// one resets agreeingCount.
 func (e *evidence) recordServedRoot(root duty.Root, sentAt clock.Instant) {
 	e.wasServed = e.wasServed || root == e.root
 	e.wasContradicted = e.wasContradicted || (e.isFinal && root != e.root)
 	if root != e.servedRoot {
 		e.agreeingCount, e.isUnconfirmed, e.servedSince = 0, false, sentAt
 	}
-	if e.servedRoot, e.servedAt = root, sentAt; root != e.probedRoot {
+	e.servedRoot, e.servedAt = root, sentAt
+	if root != e.probedRoot {
 		e.probedRoot = duty.Root{}
 	}
 }
 
-// requestOtherRoot adds the other boundary to the probe if isIncorrectRoot needs its response to judge the last root
-// served for e. That boundary's lease can outlast the repetitions for e.
+// requestOtherRoot adds the other boundary to the probe if isIncorrectRoot needs its response to check e.servedRoot.
+// That boundary's lease can last longer than the repeated requests for e, so it would not be probed otherwise.
 func (s *Views) requestOtherRoot(v *view, e *evidence) {
 	earlier, other := &v.evidence[0], &v.evidence[0]
 	if e == earlier {
 		other = &v.evidence[len(v.evidence)-1]
 	}
-	mayBeIncorrectRoot := earlier.isFinal && e.servedRoot != e.root && (e == earlier || e.servedRoot == earlier.root)
+	affectsEarlierRoot := e == earlier || e.servedRoot == earlier.root
+	mayBeIncorrectRoot := earlier.isFinal && e.servedRoot != e.root && affectsEarlierRoot
 	if mayBeIncorrectRoot && other.servedAt < e.servedSince && !other.isRootPending {
 		other.isRootPending, v.probeRequestedAt = true, s.now
 	}
 }
 
-// isIncorrectRoot reports whether the last root that the upstream has served for e fits no chain. The view's root of
-// the earlier boundary precedes both boundaries. It can only be that of the later one too if it stays that of the
-// earlier one, and if the head is not between the two. Some servers name each root one boundary late.
+// isIncorrectRoot reports whether e.servedRoot is impossible on any chain. Some servers report R(b-1) for boundary b.
+// R(b) equals R(b-1) only if epoch b-1 is empty, so that is impossible if the upstream also serves another root for
+// b-1, or if its head is in epoch b-1.
 func (s *Views) isIncorrectRoot(v *view, e *evidence) bool {
 	earlier, later := &v.evidence[0], &v.evidence[len(v.evidence)-1]
-	if !earlier.isFinal || later.servedRoot != earlier.root || later.root == earlier.root || e.servedRoot == e.root {
+	servesEarlierRootForLater := earlier.isFinal && later.servedRoot == earlier.root && later.root != earlier.root
+	if !servesEarlierRootForLater || e.servedRoot == e.root {
 		return false
 	}
 	hasOtherEarlierRoot := !earlier.servedRoot.IsZero() && earlier.servedRoot != earlier.root

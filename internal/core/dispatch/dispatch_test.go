@@ -333,7 +333,8 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoTaskIsForgotten(t *test
 					}
 					sentAt[r.ID] = f.now
 				}
-				if f.sent = nil; hedgeCount > 6+successCount/2 {
+				f.sent = nil
+				if hedgeCount > 6+successCount/2 {
 					t.Fatalf("%d extra attempts follow %d successes", hedgeCount, successCount)
 				}
 				err := f.dispatcher.CheckInvariants()

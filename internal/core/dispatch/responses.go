@@ -59,7 +59,8 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	a.timeoutAt = now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
 	a.longestPartWait = max(a.longestPartWait, now.Sub(max(a.SentAt, a.lastPartAt)))
 	a.lastPartAt = now
-	if a.partCount++; a.partCount == 1 {
+	a.partCount++
+	if a.partCount == 1 {
 		a.firstPartAt, a.yieldsAt = now, a.timeoutAt
 	}
 	for _, other := range d.attempts {
@@ -98,7 +99,8 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 		// arrived, and no evidence of the upstream counts until the identity does.
 		isIdentity := (j.key.kind == exchange.FetchGenesis || j.key.kind == exchange.FetchSpec) &&
 			!j.backoffs[attempt.Upstream].followsSuccess
-		if response.Err == nil && (c.isUnresponsive || (isIdentity && attempt.Kind == exchange.FetchHead)) {
+		isIdentityAfterHead := isIdentity && attempt.Kind == exchange.FetchHead
+		if response.Err == nil && (c.isUnresponsive || isIdentityAfterHead) {
 			j.backoffs[attempt.Upstream] = Backoff{}
 		}
 	}
@@ -109,8 +111,8 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 		// The task for a header outlasts its answer. When many processes start, its duplicates would lengthen the
 		// upstream's queue.
 		for _, other := range d.attempts {
-			other.isSuperseded = other.isSuperseded ||
-				(other.isUnmeasured && other.taskState == attempt.taskState && other.Kind == exchange.FetchHead)
+			isDuplicateHead := other.isUnmeasured && other.taskState == attempt.taskState && other.Kind == exchange.FetchHead
+			other.isSuperseded = other.isSuperseded || isDuplicateHead
 		}
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
 		c.addRejection()

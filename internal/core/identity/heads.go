@@ -69,7 +69,8 @@ func (t *Tracker) IsCurrentInScheduleConflict(upstream int, now *clock.Reading) 
 // fits a longer duration by chance, so it counts only an epoch after the last head that was current.
 func (t *Tracker) refutesSlotDuration(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	isLate := !isCurrent(h, t.spec, now) && h.slot > t.newestCurrentSlot+duty.Slot(spec.SlotsPerEpoch)
-	return h.isKnown && isCurrent(h, spec, now) && (isLate || !isPast(h, t.spec, now))
+	isCurrentUnderSpec := h.isKnown && isCurrent(h, spec, now)
+	return isCurrentUnderSpec && (isLate || !isPast(h, t.spec, now))
 }
 
 // NeedsForeignHead reports whether the head of an upstream that has no view can decide the slot duration.

@@ -125,7 +125,8 @@ func (t *Tracker) followElection(e election, now *clock.Reading) (isReplaced boo
 		isReplaced = t.selectUnboundChain(e, now)
 	}
 	isGenesisInUse := t.isBound && t.reported != nil && NewChain(e.leader).getGenesis().matches(t.spec)
-	t.isConfirmed = t.isConfirmed || (isGenesisInUse && (t.isMajority(e.genesisCount) || t.isGenesisGiven()))
+	confirmsGenesis := isGenesisInUse && (t.isMajority(e.genesisCount) || t.isGenesisGiven())
+	t.isConfirmed = t.isConfirmed || confirmsGenesis
 	return isReplaced
 }
 
@@ -205,8 +206,9 @@ func (t *Tracker) canReplaceBoundChain(e election, now *clock.Reading) bool {
 // isOutvoted reports whether a majority has another genesis than the unconfirmed one in use. A sole upstream is no such
 // majority, because one wrong URL must change nothing.
 func (t *Tracker) isOutvoted(e election) bool {
-	return t.isBound && !t.isConfirmed && e.genesisCount > 1 && t.isMajority(e.genesisCount) &&
-		!NewChain(e.leader).getGenesis().matches(t.spec)
+	isReplaceable := t.isBound && !t.isConfirmed
+	hasMajority := e.genesisCount > 1 && t.isMajority(e.genesisCount)
+	return isReplaceable && hasMajority && !NewChain(e.leader).getGenesis().matches(t.spec)
 }
 
 // FindOverrulingChain returns the chain of a majority that cannot replace the chain in use, while a minority still

@@ -13,32 +13,36 @@ var unknownRoot = duty.Root{31: 1}
 
 // getCandidateRoot returns the root by which unconfirmed evidence of r contradicts next, or zero.
 func getCandidateRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
-	switch candidate := &r.Candidate; {
+	candidate := &r.Candidate
+	// The depth of a chain_reorg can be too large, so a root that the upstream has served since is not orphaned.
+	hasOrphanedNext := r.IsOrphaned && cmp.Or(r.Root, next.Root) == next.Root && r.RootAfterReorg != next.Root
+	hasOnlyLateEvents := r.WasNeverLeased && r.IsFinal && r.Root != next.Root
+	isBehind := candidate.IsProvisional && next.IsFinal && !r.IsReorged
+	isCatchingUp := candidate.MayBeOldHead && candidate.HeadSlot+OutOfSyncSlots <= next.winnerHeadSlot
+	wasBehind := !r.IsFinal && !candidate.IsProvisional && !candidate.Root.IsZero()
+	hasLeftNext := cmp.Or(r.Root, next.Root) != next.Root
+	switch {
 	case candidate.Root == next.Root && !candidate.Root.IsZero():
-	case r.IsOrphaned && (r.Root == next.Root || r.Root.IsZero()) &&
-		r.RootAfterReorg != next.Root: // A depth can overstate the reach.
+	case hasOrphanedNext:
 		return unknownRoot
-	case r.WasNeverLeased && r.IsFinal && r.Root != next.Root && next.VotesFor == 0: // Late events are the only evidence.
+	case hasOnlyLateEvents && next.VotesFor == 0:
 		return r.Root
-	case candidate.IsProvisional && next.IsFinal && !r.IsReorged: // The upstream is behind.
-	case candidate.MayBeOldHead &&
-		candidate.HeadSlot+OutOfSyncSlots <= next.winnerHeadSlot: // The upstream is catching up.
-	case !r.IsFinal && next.VotesFor == 0 && !candidate.IsProvisional &&
-		!candidate.Root.IsZero(): // The view was only behind.
+	case isBehind, isCatchingUp:
+	case wasBehind && next.VotesFor == 0:
 		return candidate.Root
-	case !r.Root.IsZero() && r.Root != next.Root &&
-		(candidate.MayBeOldHead || candidate.Root == r.Root): // The view has left already.
+	case hasLeftNext && (candidate.MayBeOldHead || candidate.Root == r.Root):
 	default:
 		return candidate.Root
 	}
 	return duty.Root{}
 }
 
-// hasEvidenceConflict reports whether another root than winner would win if each view voted for its candidate root and
-// each lag were confirmed, or whether next descends from a root with an evidence conflict. Beside a healthy winning
-// view, the candidate root of a flagged or inconsistent view causes only a pending conflict. A view that has lost its
-// vote while it keeps naming a candidate root counts if no other is left. So does one that catches up, against a
-// provisional root that it has passed.
+// hasEvidenceConflict reports whether next descends from a root with an evidence conflict, or whether another root than
+// winner would win if each view voted for its candidate root and each lag were confirmed.
+//
+//   - If a healthy view votes for next, the candidate root of a flagged or inconsistent view does not count.
+//   - If no view votes for next, a view counts that has timed out but still reports a candidate root.
+//   - If no view votes for a provisional next, a view counts that is catching up and has passed it.
 func (e *Election) hasEvidenceConflict(votes []vote, winner duty.Root, next *Choice) bool {
 	var buffer [32]vote
 	assumed, hasVoteAgainst, hasPendingVote := append(buffer[:0], votes...), false, false
@@ -51,17 +55,21 @@ func (e *Election) hasEvidenceConflict(votes []vote, winner duty.Root, next *Cho
 			(isValidatedAndConsistent(&e.Reports[index]) || !hasHealthyVoteFor) {
 			assumed[index].root = root
 			r := &e.Reports[index]
-			isNamed := (r.IsCandidateRecent && root == r.Candidate.Root) || (r.WasNeverLeased && root == r.Root)
-			hasVoteAgainst = hasVoteAgainst || (r.LeaseState == chainview.Unreachable && !r.IsFailing && isNamed)
+			isRecentCandidate := r.IsCandidateRecent && root == r.Candidate.Root
+			isStillReported := isRecentCandidate || (r.WasNeverLeased && root == r.Root)
+			hasTimedOut := r.LeaseState == chainview.Unreachable && !r.IsFailing
+			hasVoteAgainst = hasVoteAgainst || (hasTimedOut && isStillReported)
 		}
 		r := &e.Reports[index]
-		if r.IsCatchingUp && cmp.Or(r.Root, next.Root) != next.Root && !next.IsFinal && next.VotesFor == 0 &&
-			!e.isReportedFrom(next.Root, r.HeadSlot) {
+		isCatchingUpOnOtherRoot := r.IsCatchingUp && cmp.Or(r.Root, next.Root) != next.Root
+		isUnconfirmedProvisional := !next.IsFinal && next.VotesFor == 0
+		if isCatchingUpOnOtherRoot && isUnconfirmedProvisional && !e.isReportedFrom(next.Root, r.HeadSlot) {
 			return true
 		}
 		hasPendingVote = hasPendingVote || (e.isVotePending(votes, index) && assumed[index].root == next.Root)
 	}
-	return e.Earlier.State == EvidenceConflict || (hasVoteAgainst && next.VotesFor == 0 && !hasPendingVote) ||
+	hasOnlyVotesAgainst := hasVoteAgainst && next.VotesFor == 0 && !hasPendingVote
+	return e.Earlier.State == EvidenceConflict || hasOnlyVotesAgainst ||
 		!slices.Contains([]duty.Root{winner, next.Root}, e.selectWinner(assumed))
 }
 
@@ -78,8 +86,10 @@ func (e *Election) dependsOnAmbiguousLag(votes []vote, winner duty.Root) bool {
 	assumed, isAmbiguous := append(buffer[:0], votes...), false
 	for index := range assumed {
 		r := &e.Reports[index]
-		if r.IsLagging && r.IsLagAmbiguous && !r.Root.IsZero() && r.Root != winner &&
-			(r.IsFinal || !e.Previous.IsFinal || e.Previous.State == EvidenceConflict) {
+		hasAmbiguousLag := r.IsLagging && r.IsLagAmbiguous
+		hasOtherRoot := !r.Root.IsZero() && r.Root != winner
+		canReplacePrevious := r.IsFinal || !e.Previous.IsFinal || e.Previous.State == EvidenceConflict
+		if hasAmbiguousLag && hasOtherRoot && canReplacePrevious {
 			assumed[index].root, assumed[index].isLagging, isAmbiguous = r.Root, false, true
 		}
 	}
@@ -103,16 +113,17 @@ func (e *Election) dependsOnSilentVoters(votes []vote, winner duty.Root) bool {
 }
 
 // isReportedOnlyByLaggingViews reports whether every view that holds the final root of next has a confirmed lag, while
-// one that keeps up holds another final root. That view is a minority or optimistic, so it can follow a fork as well as
-// a reorg.
+// one that is in sync holds another final root. That view is a minority or optimistic, so it can follow a fork as well
+// as a reorg.
 func (e *Election) isReportedOnlyByLaggingViews(next *Choice) bool {
 	isReported, hasVoteAgainst := false, false
 	for index := range e.Reports {
 		switch r := &e.Reports[index]; {
 		case r.LeaseState == chainview.Unreachable:
 		case cmp.Or(r.Root, next.Root) != next.Root:
-			hasVoteAgainst = hasVoteAgainst ||
-				(r.IsFinal && !r.IsLagging && !r.ReportsIncorrectRoots && r.HeadSlot+OutOfSyncSlots > next.winnerHeadSlot)
+			isInSync := !r.IsLagging && r.HeadSlot+OutOfSyncSlots > next.winnerHeadSlot
+			hasValidFinalRoot := r.IsFinal && !r.ReportsIncorrectRoots
+			hasVoteAgainst = hasVoteAgainst || (hasValidFinalRoot && isInSync)
 		case (r.IsLagConfirmed || r.IsOnLaggingBranch) && !r.IsLagInferred:
 			isReported = true
 		default:
@@ -141,13 +152,14 @@ func (e *Election) isReportedOnlyByFlaggedViews(votes []vote, next *Choice) (isF
 func (e *Election) isRewound(next *Choice) bool {
 	hasRewound := func(r chainview.UpstreamRoot) bool { return r.RewoundRoot == next.Root }
 	hasRootInUse := func(r chainview.UpstreamRoot) bool {
-		return r.Root == next.Root && r.Candidate.Root.IsZero() && !hasRewound(r) && r.LeaseState != chainview.Unreachable
+		isUncontradicted := r.Candidate.Root.IsZero() && !hasRewound(r)
+		return r.Root == next.Root && isUncontradicted && r.LeaseState != chainview.Unreachable
 	}
 	return next.IsFinal && slices.ContainsFunc(e.Reports, hasRewound) && !slices.ContainsFunc(e.Reports, hasRootInUse)
 }
 
 // isLeftByAllViews reports whether an upstream that answers has left the root of next, and none that answers holds it.
-// A lease outlasts the failure of its upstream, but confirms nothing against later evidence.
+// A failed upstream can still have a lease, but that is older than the other views' evidence, so it does not count.
 func (e *Election) isLeftByAllViews(next *Choice) (hasVoteAgainst bool) {
 	for index := range e.Reports {
 		switch r := &e.Reports[index]; {
@@ -170,8 +182,8 @@ func (e *Election) hasPendingConflict(votes []vote, next *Choice, winnerHeadSlot
 	for index := 0; index < len(votes) && !hasPendingConflict; index++ {
 		r := &e.Reports[index]
 		root := getCandidateRoot(r, next)
-		if r.LeaseState == chainview.Leased && hasLeftWinningRoot(r, next, winnerHeadSlot) &&
-			(!mayPrecede(r, next.Root) || !next.IsFinal) {
+		isOnlyBehind := mayPrecede(r, next.Root) && next.IsFinal
+		if r.LeaseState == chainview.Leased && hasLeftWinningRoot(r, next, winnerHeadSlot) && !isOnlyBehind {
 			root = r.Root
 		}
 		hasPendingConflict = !root.IsZero() && votes[index].isCounted && e.canPendingViewsElect(votes, root)
@@ -188,7 +200,7 @@ func (e *Election) hasCandidate(next *Choice) bool {
 // root, or orphaned its own.
 func (e *Election) hasValidatedCandidate(root duty.Root) bool {
 	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		hasOtherRoot := (!r.Root.IsZero() && r.Root != root) || (!r.Candidate.Root.IsZero() && r.Candidate.Root != root)
+		hasOtherRoot := cmp.Or(r.Root, root) != root || cmp.Or(r.Candidate.Root, root) != root
 		return r.Optimism != chainview.Optimistic && (hasOtherRoot || r.IsOrphaned)
 	})
 }
@@ -224,9 +236,10 @@ func (e *Election) retainsEvidenceConflict(next *Choice) bool {
 	return e.Previous.isContradicted || e.hasCandidate(next)
 }
 
-// hasViewLeftRoot reports whether a view has left root for one that no restart behind explains.
+// hasViewLeftRoot reports whether a view has left root for one that is not explained by a restart with an older head.
 func (e *Election) hasViewLeftRoot(root duty.Root) bool {
 	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		return (r.RewoundRoot == root && !root.IsZero()) || (!mayPrecede(&r, root) && cmp.Or(r.Root, root) != root)
+		hasRewound := r.RewoundRoot == root && !root.IsZero()
+		return hasRewound || (!mayPrecede(&r, root) && cmp.Or(r.Root, root) != root)
 	})
 }

@@ -39,32 +39,37 @@ func hasDefaultVote(r *chainview.UpstreamRoot) bool {
 	return r.LeaseState == chainview.Pending || r.LeaseState == chainview.Expired
 }
 
-// RetainUnreachableVotes precedes ChooseRoot. An outage is no evidence for a fork that has been outvoted, so it changes
-// the reports of unreachable views on the final root in use to Expired, for OutOfSyncSlots slots after their last
-// block. That block must follow every other view's switch to another root, and they must not have come from another
-// branch themselves. They must be most upstreams, or still announce heads that seem early.
+// RetainUnreachableVotes must be called before ChooseRoot. It prevents an outage from electing a fork that has been
+// outvoted: unreachable views on the final root in use are changed to Expired, so that they still vote, for
+// OutOfSyncSlots slots after their last block. That requires all of the following:
+//
+//   - That block is later than every other view's switch to another root.
+//   - The view has not reached the root in use from another final root.
+//   - These views are most upstreams, or the view still announces heads of future slots.
 func (e *Election) RetainUnreachableVotes() {
 	var switchSlot duty.Slot
 	for index := range e.Reports {
 		r := &e.Reports[index]
-		if r.LeaseState != chainview.Unreachable && (r.Root != e.Previous.Root || r.IsOrphaned) &&
-			(r.IsFinal || r.IsReorged) {
+		hasLeftRoot := r.Root != e.Previous.Root || r.IsOrphaned
+		hasPassedBoundary := r.IsFinal || r.IsReorged
+		if r.LeaseState != chainview.Unreachable && hasLeftRoot && hasPassedBoundary {
 			switchSlot = max(switchSlot, r.AdoptedSlot)
 		}
 	}
 	var viewsOnRoot UpstreamSet
 	for index := 0; index < len(e.Reports) && switchSlot != 0 && e.Previous.IsFinal; index++ {
 		r := &e.Reports[index]
-		hasRootInUse := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement && !r.IsOrphaned &&
-			r.RewoundRoot != r.Root && r.Candidate.Root.IsZero() && r.Optimism != chainview.Optimistic
+		hasOriginalRoot := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement
+		isContradicted := r.IsOrphaned || r.RewoundRoot == r.Root || !r.Candidate.Root.IsZero()
+		hasRootInUse := hasOriginalRoot && !isContradicted && r.Optimism != chainview.Optimistic
 		if slot := max(r.HeadSlot, r.EarlyEventSlot); hasRootInUse && switchSlot < slot && e.Slot < slot+OutOfSyncSlots {
 			viewsOnRoot |= 1 << index
 		}
 	}
 	for index := range e.Reports {
 		r := &e.Reports[index]
-		if viewsOnRoot.Contains(index) && r.LeaseState == chainview.Unreachable &&
-			(2*viewsOnRoot.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot) {
+		retainsVote := 2*viewsOnRoot.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot
+		if viewsOnRoot.Contains(index) && r.LeaseState == chainview.Unreachable && retainsVote {
 			r.LeaseState = chainview.Expired
 			if r.EarlyEventSlot < r.HeadSlot {
 				e.silentVoters |= 1 << index
@@ -75,7 +80,8 @@ func (e *Election) RetainUnreachableVotes() {
 
 // collectVotes appends a vote for each report.
 func (e *Election) collectVotes(votes []vote) []vote {
-	// If every view is suspect, the root in use loses whether or not the flags last, and waiting would fire its duties.
+	// If every view has left it under the optimistic flag, the root in use loses whether or not the flags last, and
+	// waiting would fire its duties.
 	topRank, hasUnflaggedView := rankOutOfSync, false
 	for index := range e.Reports {
 		hasUnflaggedView = hasUnflaggedView ||
@@ -123,7 +129,8 @@ func (e *Election) isValidated(root duty.Root) bool {
 }
 
 // hasReplacedAncestor reports whether the upstream holds another root of the previous boundary than the one in use.
-// Its root of this boundary then does not descend from that, whether it follows a fork or has restarted behind.
+// Its root of this boundary then does not descend from that, whether it follows a fork or has restarted with an older
+// head.
 func (e *Election) hasReplacedAncestor(upstream int) bool {
 	if e.EarlierReports == nil || e.Earlier.Root.IsZero() {
 		return false
@@ -144,18 +151,18 @@ func (e *Election) getRank(upstream int) rank {
 	}
 }
 
-// isBehind reports whether another view is OutOfSyncSlots slots ahead of r. A pending view can be at the current slot,
-// but one whose lease on the same root has expired, as a fallback's does in empty slots, does not count as ahead.
-// So can a view without a stream, which counts if it has kept the root in use by a block since r left it.
+// isBehind reports whether another view is OutOfSyncSlots slots ahead of r. Two kinds of view are assumed to be at the
+// current slot. One has a default vote, unless its lease on r.Root has expired, as a fallback's does in empty slots.
+// The other has confirmed the root in use by a block from after r left it: without a stream, its known head can be old.
 func (e *Election) isBehind(r *chainview.UpstreamRoot) bool {
 	for index := range e.Reports {
 		other := &e.Reports[index]
 		hasExpired := other.LeaseEnd != 0 && other.Root == r.Root && other.HeadSlot < r.HeadSlot+OutOfSyncSlots
-		hasLaterBlock := other.LeaseState == chainview.Leased && other.Root == e.Previous.Root && r.Root != other.Root &&
-			max(r.HeadSlot, r.AdoptedSlot) < other.HeadSlot
-		if isAhead(other, r) ||
-			(((hasDefaultVote(other) && !hasExpired) || (hasLaterBlock && other.Optimism == chainview.Validated)) &&
-				r.HeadSlot+OutOfSyncSlots <= e.Slot) {
+		confirmsRootInUse := other.LeaseState == chainview.Leased && other.Root == e.Previous.Root
+		hasLaterBlock := confirmsRootInUse && r.Root != other.Root && max(r.HeadSlot, r.AdoptedSlot) < other.HeadSlot
+		isUnanswered := hasDefaultVote(other) && !hasExpired
+		mayBeAtCurrentSlot := isUnanswered || (hasLaterBlock && other.Optimism == chainview.Validated)
+		if isAhead(other, r) || (mayBeAtCurrentSlot && r.HeadSlot+OutOfSyncSlots <= e.Slot) {
 			return true
 		}
 	}
@@ -172,8 +179,8 @@ func isAhead(other, r *chainview.UpstreamRoot) bool {
 }
 
 // hasFinalMajority reports whether most configured upstreams hold the root of r as final. Their old heads then do not
-// count against them, because the canonical chain can be sparse beside a dense fork. A degraded or lagging view counts
-// only for rootInUse, because it can be replaying an orphan.
+// count against them, because the canonical chain can have empty slots while a fork has blocks. A degraded or lagging
+// view counts only for rootInUse, because it can be replaying an orphan.
 func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoot, rootInUse duty.Root) bool {
 	count := 0
 	for index := range reports {
@@ -181,10 +188,10 @@ func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoo
 		if other.Root != rootInUse && (isDegraded(other) || other.IsLagging) {
 			continue
 		}
-		isSlow := other.LeaseState == chainview.Expired &&
-			!other.IsFailing // Its probe can take longer than the lead of the renewal.
-		if other.Root == r.Root && other.IsFinal &&
-			(other.LeaseState == chainview.Leased || other.LeaseState == chainview.Pending || isSlow) {
+		// A lease expires if the probe that renews it takes longer than the renewal's lead.
+		isSlow := other.LeaseState == chainview.Expired && !other.IsFailing
+		isReachable := other.LeaseState == chainview.Leased || other.LeaseState == chainview.Pending || isSlow
+		if other.Root == r.Root && other.IsFinal && isReachable {
 			count++
 		}
 	}

@@ -46,8 +46,8 @@ func (s *Schedule) RefetchFromOutvoted(now clock.Instant, votesFor, outvoted quo
 	}
 	// A later upstream's mismatch counts only if the earlier ones do not win the vote against it.
 	votesAgainst := r.mismatchSources & votesFor
-	if votesAgainst != 0 && (votesAgainst == votesFor || isDecisive(votesAgainst, s.upstreamCount)) &&
-		votesFor&^r.answered != 0 {
+	isContradicted := votesAgainst != 0 && (votesAgainst == votesFor || isDecisive(votesAgainst, s.upstreamCount))
+	if isContradicted && votesFor&^r.answered != 0 {
 		s.startRenewal(now)
 	}
 }

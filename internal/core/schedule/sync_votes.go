@@ -60,7 +60,8 @@ func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set,
 			}
 		}
 		lead := bits.OnesCount32(uint32(agreeing)) - bits.OnesCount32(uint32(votesFor))
-		if lead > 0 || (lead == 0 && winner != nil && winner.GetDutyCount() == 0) {
+		isWinnerEmpty := winner != nil && winner.GetDutyCount() == 0
+		if lead > 0 || (lead == 0 && isWinnerEmpty) {
 			winner, votesFor = set, agreeing
 		}
 	}
@@ -154,8 +155,9 @@ func (s *Schedule) ElectSyncCommittees(
 	for _, duties := range s.duties {
 		v, registry := duties.syncVotes, s.validators.registry
 		existing := duties.activeSet
-		if v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch && existing != nil && !existing.CoversRegistry(registry) &&
-			v.listVoters(registry) != 0 {
+		waitsForFirstVote := v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch
+		isIncomplete := waitsForFirstVote && existing != nil && !existing.CoversRegistry(registry)
+		if isIncomplete && v.listVoters(registry) != 0 {
 			v.votedAt = now // An earlier vote covers the list again, so its upstream is not asked.
 		}
 		if v == nil || v.votedAt == 0 {
@@ -198,8 +200,8 @@ func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
 		if existing != nil && len(existing.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
 			isMoreComplete := s.mayLackExitedMember(winner) && !s.mayLackExitedMember(existing.Set) &&
 				existing.AgreesOnSyncCommittee(winner)
-			if (!existing.HasSameSyncCommittee(winner) && !isMoreComplete) ||
-				(s.mayLackExitedMember(existing.Set) && !s.mayLackExitedMember(winner)) {
+			addsExitedMember := s.mayLackExitedMember(existing.Set) && !s.mayLackExitedMember(winner)
+			if (!existing.HasSameSyncCommittee(winner) && !isMoreComplete) || addsExitedMember {
 				duties.sets = nil
 			}
 		}

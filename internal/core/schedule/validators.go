@@ -140,7 +140,8 @@ func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) { s.addReche
 
 func (s *Schedule) addRecheck(indices []duty.ValidatorIndex, isUrgent bool) {
 	v := &s.validators
-	v.isRecheckUrgent = (v.isRecheckUrgent && len(v.recheck) > 0) || (isUrgent && len(indices) > 0)
+	wasUrgent := v.isRecheckUrgent && len(v.recheck) > 0
+	v.isRecheckUrgent = wasUrgent || (isUrgent && len(indices) > 0)
 	if len(indices) > len(v.recheck) {
 		v.recheck = indices
 	}
