@@ -45,6 +45,11 @@ It ended no stream without a change, and exactly 1,000 after 1,000 revocations.
 then publishes, so such a request now passes. Lodestar's client logged no refusal in six runs with a scoped token. Two of the four before that change lost one slot's duty each, which was not traced.
 The two after it lost none.
 
+## Clusters that no validator has
+
+A misspelled cluster gave its tenant an empty stream without a notice. An error would make a reload fail whenever a cluster leaves the list before its token is revoked.
+A warning in the status would reach `/readyz` and other tenants, so it could not name the cluster. The log and the response of a reload name it instead.
+
 ## Polling
 
 A signer's order of keys is not fixed, so the digest of a URL is that of the sorted list. The formats are those of the Keymanager API's specification and of

@@ -79,7 +79,30 @@ two releases, because only one supports replicas. Durability is checked only thr
 | 5 | An error redacted its own example URL, and a healthy start logged a warning. A slot without records replays with five `unconfirmed` events. | The first two are reported fixed. The events stay, and are documented. |
 | 6 | A replica that had left a fork was `voting`, but could not vote for the attestations that it had fired there. The loss of another replica then cost 456 attestations in two slots. | It is `conflicting` until the epoch ends |
 | 7 | Adding validators made all replicas `not_ready` until the epoch ended, which is the condition of the critical alert `DutydNoReplicaQuorum`. | They stay `voting` |
-| 8 | On the loaded host, four queries that began within 23 ms of a gateway's restart took 55 to 81 ms, and were `unresolved`. The cause is not traced. | Open |
+| 8 | On the loaded host, four queries that began within 23 ms of a gateway's restart took 55 to 81 ms, and were `unresolved`. | Two causes, [both fixed](#queries-after-a-start) |
+
+## Queries after a start
+
+Finding 8 had two causes. The gateway took an answer's replica ID from that replica's last status, so it dropped each answer before the first one. It now reads the
+response's header. And its heap goal began at 4 MiB, so `gctrace` showed seven collections in the first 85 ms, each of which stops every processor. A ballast of 64 MiB
+removes them. It is never touched, but garbage can add up to that much to the resident size.
+
+Each run started a gateway 20 times beside three replicas with 120,000 validators, and sent a query every 2 ms. The load average was 100 to 150 on 32 cores, and control
+requests to an idle node took up to 92 ms. The three versions ran alternately, twice. These are the queries that began 5 to 60 ms after the listener opened:
+
+| Version | Unresolved | p50 from 5 to 25 ms, in ms | Slowest, in ms |
+|-|-|-|-|
+| Before | 145 of 251; 135 of 267 | 69; 58 | 315; 247 |
+| The header's ID | 136 of 251; 120 of 255 | 72; 60 | 359; 317 |
+| The same with the ballast | 0 of 327; 14 of 288 | 15; 23 | 71; 135 |
+
+The header matters in the first 5 ms: 30 of 36 and 27 of 38 were unresolved before, and 11 of 33 and 17 of 41 with it. At a lower load, `GOGC=1000` in place of the
+ballast gave none unresolved, and at most 23 ms. With the later
+pipelined queries, at a load average of 107, none of 1,223 was unresolved, and the slowest took 67 ms beside control requests of 26 ms. No run had an idle host.
+
+**`unresolved_without_cause` in `replicas-large`** is the gateway's timeout of 30 ms. One run before these changes, at a load average of about 100, had 49. Outside
+the gateway's starts and the faults of two replicas, each of the 67 answers with reason `no_quorum` after the first slot took over 30 ms. They fell into eight slots,
+and in at least four of those a plain node took over 50 ms for a query too. A host that stalls for 30 ms thus costs an answer at a gateway, and only time at a node.
 
 ## Mistakes of the test
 

@@ -85,3 +85,41 @@ the old node's last duty of the slot until the command returns. Single runs.
 
 The codec took a receipt of 40,000 validators from 244 to 67 ms for one encoding and decoding, of which a move has two. With 4 s slots the new node has 0.35 to 2.3 s
 to fetch, and some of its first duties were late. I did not trace the move of 6 s, which includes a further slot's wait.
+
+## An answer within 1 s
+
+The command returns after the old node's last duty, which is up to a slot away. The alternative is that the old node stores the removal and answers at once, and
+then fires for a while from memory. The model has both forms, for proposals with one fault:
+
+| After its answer, the old node | Result |
+|-|-|
+| Fires the next slot too | Repeats. The operator takes step 4, the new node restarts before it has stored the receipt, and its fence covers only the slot in progress. |
+| Finishes the slot in progress | Safe in 70,000 states |
+
+So the new node's first slot is at the latest the next one, and it needs up to 3 s for the duties. A command that starts in the last 3 s of a slot must
+therefore wait, or make the next proposal late. No safe design of this kind returns within 1 s in each case.
+
+I did not build the safe form for the other three quarters of a slot. The old node would fire validators that its stored list lacks, which its key tables, stored
+assignments and locks all exclude today, and its attestations would need the receipt's root too. That is a new state in the code that prevents repeats, for a shorter
+wait and no duty. The command now says at once what it waits for.
+
+## Interruptions
+
+The old node must stop before the new one starts, and only the command connects them. So some last message can be lost, whatever the protocol. What a rule can remove
+is the command's own part:
+
+| Interruption | Before | Now |
+|-|-|-|
+| SIGINT, SIGTERM or SIGHUP between the release and the acceptance | Lost the slots until a second run | The command completes the move. |
+| The same after the edit of a polled list | Lost the rest of the epoch: 248 and 258 attestations of 400 in a trial | The same |
+| The new node is unreachable after the release | The command gave up after 2 s. | It repeats for 30 s, and loses only the slots of the outage. |
+| SIGKILL, a second signal, or the loss of the command's host | As in the first two rows | Unchanged. A second run before the deadline of the old node's last slot loses nothing, except after a polled edit. |
+
+The rule is that the edit of the old list commits the move. The command cannot see that list, so after a signal it sends a second request without a wait, which is
+refused or completes the release. My first idea was to cancel the waiting request and then send that one. A poll that has waited behind the first would run between
+them, so overlapping requests now share the lock that suspends polls.
+
+On real processes with 40,000 validators and polled lists, three moves of 400 got a signal 0.1, 1.5 and 4 s after the edit, and a fourth before it. Of 17,026 duties
+none was lost or repeated. The fourth ended after 0.12 s, and moved nothing.
+
+The restarts in `internal/handover` used to have no downtime fence, for the reason in [maintenance.md](maintenance.md#the-test-of-the-bound). They pass with it.

@@ -59,5 +59,9 @@ It counts a late duty as lost. In 1,200 cases no bound was exceeded. Of 12,277 p
 - In 1,000 cases, 6 had a late proposal at an epoch's start, minutes after the downtime, each before Fulu on a fast clock. That proposer is fetched inside its slot whether or not the
   node has stopped, so the test now requires only that it fires.
 
-Not covered: the status shows a set as resolved a few milliseconds before it is stored. A restart in that instant, across the epoch's start, would be fenced. A prefetch comes in an epoch's
-first minute, so that takes a downtime of over five minutes, or a reorg just before the stop.
+**A set is resolved before it is stored.** The prediction first counted each resolved set as stored. With syncs of 300 ms, a kill just after the next epoch's set had
+resolved, and a start in that epoch, lost 153 attestations, about twice the bound. The status now marks the sets that a restart would find, and the prediction uses only those.
+
+**The first test of that passed without the fix.** I blamed the write that continues after a stop inside a test, and then a start too early in the epoch. The cause was
+that virtual time begins in 2000, when the host's uptime is negative. The marker keeps the greatest uptime that it has seen, which was 0, so no restart saw a downtime.
+The 1,200 cases above thus checked the fences of reboots only. The fixture now starts after the host's boot, and 200 cases keep the bound.

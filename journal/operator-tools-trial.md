@@ -71,15 +71,21 @@ As plain processes with the chart's configuration keys, `await-init` ended 0.5 s
 | 2 | `quorum` with a scoped token for one operator printed "20514 lost" for duties that had three firings, and named no cause. With fewer URLs than the threshold, it printed "302876 lost". | Fixed: `unknown`, with the cause |
 | 3 | `explain` said "had no duty" for a slot in which the node did not list the validator, also for an attestation that a handover had lost. | Fixed: `unknown (no_record)`, or "no record" |
 | 4 | A restart applied a URL's 100 keys in place of 40,000, which a poll refuses. | Fixed: the stored list stays. |
-| 5 | If `handover --list-timeout` is interrupted after the edit, the old node's poll applies the removal at once. The repeated command fails, and step 4 fences the validators. | Kept, so that no duty fires twice. The manual warns of it. |
+| 5 | If `handover --list-timeout` is interrupted after the edit, the old node's poll applies the removal at once. The repeated command fails, and step 4 fences the validators. | Kept, so that no duty fires twice. A signal now [completes the move](handover.md#interruptions). |
 | 6 | `explain` silently used only the last of two `--validator` flags. | Fixed: an error |
 | 7 | `status` had no warning while polls failed. | Fixed: `poll_failed` |
 | 8 | After a revocation, `reload` printed only "0 added, 0 removed, 0 pending". | The text has a line for tokens and the certificate, even on a node without either. The JSON has nothing. |
 | 9 | Confusing messages: "Ready for only" all six types; "response of 127.0.0.1:1" for line 1; a "[redacted]" URL for commas in `quorum`; "URLs 3 and 4" of three in `maintenance` | Fixed |
 | 10 | `quorum` said "so any were lost" of the slots before `dutyd init`. | Reworded, according to its author; not retried |
-| 11 | A token with a misspelled cluster loads without a notice. | Open |
+| 11 | A token with a misspelled cluster loads without a notice. | Open. The log and `reload` now [name it](access.md#clusters-that-no-validator-has). |
 | 12 | `dutyd version` names no commit after `make build` in a git worktree. | Open |
 | 13 | The chart renders a misspelled key of `settings`. | Not retried |
+
+## A paused operator
+
+`quorum` waited 3 s for a paused operator, to call it down. A shorter timeout alone would call a distant one down: TLS needs three round trips, about 1 s across the globe.
+A single report now limits each round trip to 500 ms, and calls a silent operator `unknown`. Its clusters then show the margin without it, and the state `unknown`.
+With 40,000 validators, one of four operators paused and a load average of 100, `quorum` took 0.54 to 0.57 s in four runs, and `maintenance` 0.59 s. The author measured that.
 
 ## Where the manual was unclear
 

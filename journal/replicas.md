@@ -68,6 +68,43 @@ empties the cache of rebuilds, so that a later subscriber gets the whole slot.
 Replica seeds 3,001 to 3,300 (200 slots) reveal none of these faults: before and after, three fail in a node and none in the gateway. The signer
 performed 344,326 duties before and 344,339 after.
 
+## The first slot, and a pause
+
+Replica seeds 4,001 to 6,600 (200 slots, on successive commits) had three failures at the gateway, and six in a node. None reported a performed duty as `missed`, so I derived that case from
+the one place where the product left the model: in a process's first slot, it trusted a reachable replica that had not ended the slot. A written plan then showed it.
+
+| Defect | Found by | Rule now |
+|-|-|-|
+| A voter is wiped while the gateway restarts, and its `history_unknown` comes after the count. The performed duty read `missed`. | A written plan | A replica that has not ended the slot can have voted. |
+| A stream that begins inside a slot has no upcoming notice of it. Its replica counted as complete, so behind a stalled link or a slow clock, lost duties had no event. | Seeds 6142 and 6185 | It is complete only for the types whose due time its events have passed. |
+| After a pause, one replica's backlog left a slot, which discarded its votes. The gateway then started that slot, and duties with two votes read `missed`. | Seed 5674 | The gateway keeps each slot that its clock can be in. |
+
+For the second, the model's rule is simpler: only a replica that has ended the slot is complete. But a gateway whose clock is 50 ms ahead of two replicas would then
+report every type as unknown after each start. Each defect has a plan in `internal/sim/deterministic/testdata/replicas`. All totals of seeds 4,001 to 4,300 are the same
+with the first and the third rule, and with the model's form of the second.
+
+## The deadline with short slots
+
+A gateway's deadline is `max-drift` before the slot's end on its own clock. The last duty is due a third of a slot before the end, or a quarter from Gloas on. So it is
+lost if the gateway's clock leads the second replica's by that part of a slot minus `max-drift`: 167 ms with 2 s slots. In the simulator, a lead of 100 ms lost nothing,
+and one of 200 ms lost 240 of 520 duties. With clocks at ±500 ms, slots must be longer than 4.5 s, or 6 s from Gloas on.
+
+Is that more than safety needs? The gateway could also bound true time by the second slowest replica's clock, which one wrong clock cannot make too slow.
+`experiments/replicamodel/deadline_test.go` tries every combination of errors in steps of 100 ms:
+
+| Deadline | 2 s slots: combinations that lose the last duty | The same with one replica down | Two replicas are 2 s slow |
+|-|-|-|-|
+| The gateway's clock (in use) | 5,355 of 14,641 | 705 of 1,331 | Never late |
+| Also the replicas' clocks | 0 | 570 of 1,331 | Can be late in each combination, also with 12 s slots |
+
+So the loss without a fault is not inherent. With one replica down it is, for a gateway that one wrong clock must not make late:
+
+> The gateway and replica A are 500 ms fast, replica B is 500 ms slow, and B's vote comes 1,833 ms into the slot. The gateway has the same input if it and A are 500 ms
+> slow, B is 1,500 ms slow, and the vote comes at 2,833 ms, after the slot's end.
+
+I kept the deadline. The other rule gains nothing with slots over 6 s, still loses with the fault that replicas exist for, and would let a time server that two replicas
+share make a gateway with a right clock late. I had expected it to lose beside one wrong clock too, and the model shows that it does not.
+
 ## Queries
 
 Each query goes to all three replicas. With 120,000 validators, one client that asked for whole sets took the gateway to 878 MB, because the
