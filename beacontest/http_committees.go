@@ -27,7 +27,7 @@ func (n *Node) parseCommitteesRequest(r *http.Request) (int, encodeFunc, error) 
 }
 
 // encodeCommittees writes the committees that GetCommittee describes. An inactive validator keeps its position there,
-// so an index beyond the registry stands in for it.
+// so an index beyond the registry replaces it.
 func (d Duties) encodeCommittees(e *encoder) error {
 	slotCount, committeeCount := d.chain.config.SlotsPerEpoch, d.getCommitteeCount()
 	var row []byte

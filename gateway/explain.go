@@ -65,7 +65,7 @@ func (g *Gateway) collectExplanations(
 	var responses []replicas.Answer[response]
 	waitContext, endWait := context.WithCancel(ctx)
 	defer endWait()
-	_ = askReplicas(waitContext, g, request[response]{ // checkAvailable repeats its error, unless endWait has caused it.
+	_ = queryReplicas(waitContext, g, request[response]{ // checkAvailable repeats its error, unless endWait has caused it.
 		timeout: explainTimeout,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[response]) error {
 			answer.Value.Explanation, answer.Value.err = replica.Explain(ctx, slot, options)

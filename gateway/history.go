@@ -50,7 +50,7 @@ func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (his
 	})
 	limitFetches := func(timeout time.Duration) { time.AfterFunc(timeout, cancelFetches) }
 	var failed []replicas.Voter
-	for awaited := replicas.ListVoters(status); len(awaited) > 0; {
+	for pendingVoters := replicas.ListVoters(status); len(pendingVoters) > 0; {
 		live := g.liveSlot.Load()
 		if timeout, isLimited := live.GetRebuildTimeout(slot, g.clock.Now().Wall, failed); isLimited {
 			limitFetches(timeout)
@@ -58,7 +58,7 @@ func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (his
 		select {
 		case history := <-answers:
 			isSender := func(voter replicas.Voter) bool { return voter.Index == history.Index }
-			awaited = slices.DeleteFunc(awaited, isSender)
+			pendingVoters = slices.DeleteFunc(pendingVoters, isSender)
 			failed = slices.DeleteFunc(failed, isSender)
 			if history.ID == "" || history.IsPartial {
 				failed = append(failed, history.Voter)

@@ -31,12 +31,12 @@ type request[T any] struct {
 	isSufficient func([]replicas.Answer[T]) bool
 }
 
-// askReplicas returns once the answers are sufficient, all replicas have answered or failed, or the request times out.
-// The other requests continue until that timeout, because cancelling one closes its connection.
-func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) error {
-	answers, pendingCount := question.sendToAll(g)
+// queryReplicas returns once the answers are sufficient, all replicas have answered or failed, or the request times
+// out. The other requests continue until that timeout, because cancelling one closes its connection.
+func queryReplicas[T any](ctx context.Context, g *Gateway, query request[T]) error {
+	answers, pendingCount := query.sendToAll(g)
 	var received []replicas.Answer[T]
-	for timeout := time.After(question.timeout); pendingCount > 0; pendingCount-- {
+	for timeout := time.After(query.timeout); pendingCount > 0; pendingCount-- {
 		select {
 		case answer := <-answers:
 			if answer.ID == "" {
@@ -48,7 +48,7 @@ func askReplicas[T any](ctx context.Context, g *Gateway, question request[T]) er
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if question.isSufficient(received) {
+		if query.isSufficient(received) {
 			break
 		}
 	}
@@ -107,7 +107,7 @@ func mergeAnswers[T any](
 	send func(context.Context, *client.Client) (T, error), merge func([]replicas.Answer[T]) (T, bool),
 ) (T, error) {
 	merged, _ := merge(nil)
-	err := askReplicas(ctx, g, request[T]{
+	err := queryReplicas(ctx, g, request[T]{
 		timeout: timeout, pipelinedPath: pipelinedPath,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[T]) (err error) {
 			answer.Value, err = send(ctx, replica)

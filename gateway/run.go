@@ -83,7 +83,7 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	return effects.WakeAt
 }
 
-// sendInput hands input to the machine, unless Run has stopped.
+// sendInput passes input to the machine, unless Run has stopped.
 func (g *Gateway) sendInput(input replicas.Input) {
 	select {
 	case g.inputs <- input:

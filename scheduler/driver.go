@@ -124,7 +124,7 @@ func (d *driver) receiveInput() core.Input {
 	return core.Wakeup{}
 }
 
-// sendInput hands input to the actor, unless that has stopped.
+// sendInput passes input to the actor, unless that has stopped.
 func (d *driver) sendInput(input core.Input) {
 	select {
 	case d.inputs <- input:

@@ -122,8 +122,8 @@ func (h *handoverState) findTicket(id string) *issuedTicket {
 	return nil
 }
 
-// applyListChange follows each replacement of the list, under Scheduler.mutex. A validator that has returned can fire
-// here or move on, so no earlier receipt is repeated.
+// applyListChange is called after each replacement of the list, under Scheduler.mutex. A validator that has returned
+// can fire here or move on, so no earlier receipt is repeated.
 func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
 	h.unlistedCount.Store(0)
 	h.accepted = nil
@@ -134,8 +134,8 @@ func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
 	}
 }
 
-// waitForAcceptedLookup precedes a reload. Until their lookup, accepted validators are known only by one name, so a
-// list that has the other would add them again, with the fence of an addition.
+// waitForAcceptedLookup must be called before a reload. Until their lookup, accepted validators are known only by one
+// name, so a list that has the other would add them again, with the fence of an addition.
 func (s *Scheduler) waitForAcceptedLookup() {
 	for time.Since(s.handovers.acceptedAt) < acceptedLookupTimeout && s.actor.GetSnapshot().Registry.IsLookupPending() {
 		select {

@@ -79,8 +79,8 @@ type HeaderProvider interface {
 	GetHeader(ctx context.Context, root duty.Root) (Header, error)
 }
 
-// StateLookupProvider is an optional extension of Client, under the same rules. With it, the scheduler can tell a
-// validator without a deposit from one that the frozen backend of a load balancer lacks.
+// StateLookupProvider is an optional extension of Client, under the same rules. With it, the scheduler can distinguish
+// a validator without a deposit from one that the frozen backend of a load balancer lacks.
 type StateLookupProvider interface {
 	// PostStateValidators is PostValidators for /beacon/states/{stateRoot}/validators. A node that does not have the
 	// state answers with status 404.

@@ -177,9 +177,9 @@ func TestReloadRotatesCredentialsUnderOpenStreams(t *testing.T) {
 	harness.AssertContains(t, n.runFailingCommand("status --tls-ca-file other.crt"), "set --tls-ca-file")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	kept, keptErr := newTLSClient(t, first, url, "reader").Connect(ctx, duty.SubscribeOptions{})
+	retained, retainedErr := newTLSClient(t, first, url, "reader").Connect(ctx, duty.SubscribeOptions{})
 	revoked, revokedErr := newTLSClient(t, first, url, "tenant").Subscribe(ctx, duty.SubscribeOptions{})
-	require.NoError(t, errors.Join(keptErr, revokedErr))
+	require.NoError(t, errors.Join(retainedErr, revokedErr))
 
 	// A key that does not fit its certificate must not delay the revocation, or the new admin token.
 	n.writeFile("access.yaml", "- {token-file: admin, role: admin}\n"+readerEntry)
@@ -197,8 +197,8 @@ func TestReloadRotatesCredentialsUnderOpenStreams(t *testing.T) {
 	process.WaitForOutput("certificate replaced")
 	status := decodeJSON[duty.NodeStatus](t, n.runCommand("status --json --auth-token-file reader"))
 	for event := (duty.Event{}); event.Slot <= status.Slot; {
-		event, keptErr = kept.ReadEvent()
-		require.NoError(t, keptErr)
+		event, retainedErr = retained.ReadEvent()
+		require.NoError(t, retainedErr)
 	}
 	process.Stop(syscall.SIGTERM)
 }

@@ -23,7 +23,7 @@ func FollowCommittees(ctx context.Context, source duty.Source, subscribeToSubnet
 		}
 		for _, epoch := range slices.Sorted(maps.Keys(pendingEpochs)) {
 			if err := readCommittees(ctx, source, epoch, subscribeToSubnets); errors.Is(err, duty.ErrUnavailable) {
-				return nil // The daemon can be restarting. If the source has stopped for good, the subscription ends.
+				return nil // The daemon can be restarting. If the source has stopped permanently, the subscription ends.
 			} else if err != nil {
 				return err
 			}

@@ -66,8 +66,8 @@ func (a *attempt) markStarted() {
 	a.hasRows = true
 }
 
-// saveProgress follows a failed batch. progress holds a builder with the rows of all batches so far. If the failed
-// batch has added rows, their dependent root is unknown, and only the progress from before this attempt remains.
+// saveProgress is called after a failed batch. progress holds a builder with the rows of all batches so far. If the
+// failed batch has added rows, their dependent root is unknown, and only the progress from before this attempt remains.
 func (a *attempt) saveProgress(progress exchange.Progress) {
 	switch {
 	case a.rowErr != nil:

@@ -106,8 +106,8 @@ func (s *batchSender[ID]) countRejection(
 	return 0, nil
 }
 
-// saveSearch follows a failure. Only a rate limit keeps the search: after another failure, the route itself can have
-// caused the rejections.
+// saveSearch is called after a failure. Only a rate limit keeps the search: after another failure, the route itself can
+// have caused the rejections.
 func (s *batchSender[ID]) saveSearch(err error) {
 	if s.progress.Search.SuspectCount == 0 || s.attempt.hasRows {
 		return

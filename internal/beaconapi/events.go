@@ -18,7 +18,7 @@ const (
 	maxTopicCount = 64
 	// subscriberQueueLength is the number of unread events at which a client's stream is closed.
 	subscriberQueueLength = 4096
-	// keepAliveInterval is also how long an idle stream can outlast its token.
+	// keepAliveInterval is also how long an idle stream can stay open after its token is revoked.
 	keepAliveInterval = 5 * time.Second
 	eventWriteTimeout = 30 * time.Second
 )
@@ -46,7 +46,8 @@ func parseTopics(target route) ([]string, error) {
 	return topics, nil
 }
 
-// serveEvents answers 200 while the upstreams are down, because an error status ends a stock EventSource for good.
+// serveEvents answers 200 while the upstreams are down, because an error status ends a standard EventSource
+// permanently.
 func (h *handler) serveEvents(
 	writer http.ResponseWriter, request *http.Request, target route, clusterIDs []string,
 ) error {

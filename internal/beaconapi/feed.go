@@ -69,7 +69,7 @@ func (f *feed) relayEvents(ctx context.Context) {
 	}
 }
 
-// updateStreams follows a reload of the upstreams, and a change of an upstream's chain.
+// updateStreams is called after a reload of the upstreams, and a change of an upstream's chain.
 func (f *feed) updateStreams(ctx context.Context, view *View) {
 	upstreams := view.listUpstreams(rankSameChain)
 	for client, stream := range f.streams {

@@ -145,7 +145,8 @@ func (h *handler) forwardCall(ctx context.Context, c *call) (*reply, error) {
 	if !c.isMerged {
 		return h.sendWithFailover(ctx, c)
 	}
-	// The head is part of the key, so that a client that has been told of a block gets no answer from before it.
+	// The head is part of the key, so that a client that has received the event of a block gets no answer from before
+	// it.
 	key := fmt.Sprintf("%s %s?%s %q %x %s", c.method, c.path, c.query.Encode(), c.header, sha256.Sum256(c.body),
 		h.Node.GetView().Head.Root)
 	for ctx.Err() == nil {
@@ -174,7 +175,7 @@ func (h *handler) forwardCall(ctx context.Context, c *call) (*reply, error) {
 // errFlightCancelled means that the client whose request was shared has left, so another one must send it.
 var errFlightCancelled = errors.New("the shared request was cancelled")
 
-// reserveSharedReply counts a shared body again, because it can outlast the request that has read it.
+// reserveSharedReply counts a shared body again, because it can stay in memory after the request that has read it.
 func (h *handler) reserveSharedReply(ctx context.Context, r *reply, isShared bool) error {
 	if !isShared {
 		return nil

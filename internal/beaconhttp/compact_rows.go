@@ -120,8 +120,8 @@ func (r rowAlignedReader) Read(buffer []byte) (int, error) {
 	return r.source.Discard(copy(buffer, buffered))
 }
 
-// readCompactRows follows the decoder's read of a row. It calls addRow for each buffered row that has layout, and hides
-// those rows from the decoder, which reads all other input and reports all errors.
+// readCompactRows is called after the decoder's read of a row. It calls addRow for each buffered row that has layout,
+// and hides those rows from the decoder, which reads all other input and reports all errors.
 func (r rowAlignedReader) readCompactRows(layout *compactRow, addRow func() error) error {
 	for {
 		buffered, _ := r.source.Peek(r.source.Buffered())

@@ -65,32 +65,32 @@ func newHeadQuery(block duty.Root, minSlot duty.Slot) checkQuery {
 // receiveV1ProposerSet accepts v1 proposers of an epoch e that depend on R(e-1). The response names R(e), the head or
 // R(e-1) itself, and the schedule keys it by that block's ancestry.
 func (m *Machine) receiveV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) {
-	upstream, boundary, named := attempt.Upstream, attempt.Epoch-1, set.DependentRoot
-	if viewRoot := m.views.GetUpstreamRoot(upstream, attempt.Epoch); viewRoot.IsFinal && !m.isRootKnown(named) {
-		m.views.ApplyBufferedRoot(upstream, attempt.Epoch, named, attempt.SentAt) // It is none of the three.
+	upstream, boundary, reportedRoot := attempt.Upstream, attempt.Epoch-1, set.DependentRoot
+	if viewRoot := m.views.GetUpstreamRoot(upstream, attempt.Epoch); viewRoot.IsFinal && !m.isRootKnown(reportedRoot) {
+		m.views.ApplyBufferedRoot(upstream, attempt.Epoch, reportedRoot, attempt.SentAt) // It is none of the three.
 	}
-	link := rootLink{boundary, cmp.Or(attempt.Root, m.views.GetUpstreamRoot(upstream, boundary).Root), named}
-	query, isAhead := m.newRootQuery(attempt.Epoch, named), attempt.Epoch > m.getEpoch()
+	link := rootLink{boundary, cmp.Or(attempt.Root, m.views.GetUpstreamRoot(upstream, boundary).Root), reportedRoot}
+	query, isAhead := m.newRootQuery(attempt.Epoch, reportedRoot), attempt.Epoch > m.getEpoch()
 	if isAhead {
 		// A head before the boundary is its own R(boundary), so it is not of the branch of link.ancestor.
-		query = newHeadQuery(named, m.spec.FirstSlot(boundary))
+		query = newHeadQuery(reportedRoot, m.spec.FirstSlot(boundary))
 	}
-	if named == link.ancestor || m.findAncestor(boundary, named) == named {
+	if reportedRoot == link.ancestor || m.findAncestor(boundary, reportedRoot) == reportedRoot {
 		// For the current epoch, the response names R(e), and so claims that the previous epoch is empty.
-		claim := m.newClaim(attempt, min(attempt.Epoch, m.getEpoch()), named)
+		claim := m.newClaim(attempt, min(attempt.Epoch, m.getEpoch()), reportedRoot)
 		m.receiveClaimedSet(claim, set, m.spec.FirstSlot(boundary))
 		return
 	}
 	getQuery := func() (_ checkQuery, canCheck bool) {
 		for other := 0; isAhead && other < len(m.upstreams); other++ {
-			if other != upstream && m.views.GetHead(other).Block != named {
+			if other != upstream && m.views.GetHead(other).Block != reportedRoot {
 				m.views.RequestProbe(other)
 			}
 		}
 		return query, !link.ancestor.IsZero() && (!isAhead || !m.views.GetHead(upstream).Block.IsZero())
 	}
 	m.resolveLink(upstream, attempt, link, getQuery, func(hasPassedCheck bool) {
-		isKeyed := hasPassedCheck && m.isBlockElected(upstream, attempt.Epoch, named)
+		isKeyed := hasPassedCheck && m.isBlockElected(upstream, attempt.Epoch, reportedRoot)
 		if isKeyed {
 			set = set.ReplaceDependentRoot(link.ancestor)
 		}

@@ -90,7 +90,8 @@ type Machine struct {
 	views *chainview.Views
 	// votes holds those of the previous and the current epoch's boundary. It is empty until a clock is in use.
 	votes []rootVote
-	// blocks outlasts the upstreams and the chain. headerRequests holds the headers that are needed for it.
+	// blocks is retained when the upstreams or the chain are replaced. headerRequests holds the headers that are needed
+	// for it.
 	blocks         blocktree.Tree
 	headerRequests []headerRequest
 

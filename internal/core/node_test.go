@@ -359,7 +359,9 @@ func (n *node) buildLookupResponse(request *exchange.Request) exchange.Response 
 }
 
 // getDutyRoots returns the root that determines the requested duties, and the one that the response names.
-func (n *node) getDutyRoots(request *exchange.Request, head *block, clockEpoch duty.Epoch) (actual, named duty.Root) {
+func (n *node) getDutyRoots(
+	request *exchange.Request, head *block, clockEpoch duty.Epoch,
+) (actual, reportedRoot duty.Root) {
 	epoch, isForkPTC := request.Epoch, request.Endpoint == dutyset.PTCEndpoint && request.Epoch == n.spec.GloasForkEpoch
 	actual = n.getBoundaryRoot(head, epoch, 1)
 	if isForkPTC || (request.Endpoint == dutyset.ProposerEndpoint && epoch <= n.spec.FuluForkEpoch) {
@@ -389,7 +391,7 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 	if request.Indices != nil {
 		registry = registry.SelectValidators(request.Indices)
 	}
-	actual, named := n.getDutyRoots(request, head, clockEpoch)
+	actual, reportedRoot := n.getDutyRoots(request, head, clockEpoch)
 	validators, slotCount := []duty.ValidatorIndex{getBranchValidator(actual[0])}, duty.Slot(1)
 	switch request.Endpoint {
 	case dutyset.AttesterEndpoint:
@@ -420,7 +422,7 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 			}
 		}
 	}
-	set := mustGetValue(builder.BuildSet(named))
+	set := mustGetValue(builder.BuildSet(reportedRoot))
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
 		return request.Base.Merge(set, request.Registry), nil
 	}

@@ -12,8 +12,8 @@ import (
 // maxBranchLength bounds reportedHead.branch. An upstream that is further behind has no vote on the head.
 const maxBranchLength = 2 * quorum.OutOfSyncSlots
 
-// reportedHead tells which of an upstream's heads the status can name. A header becomes the view's head without a proof
-// of the chain, and an address without an event stream can start to lead to another chain unnoticed.
+// reportedHead selects which of an upstream's heads the status can show. A header becomes the view's head without a
+// proof of the chain, and an address without an event stream can start to lead to another chain unnoticed.
 type reportedHead struct {
 	// latest is the view's head since changedAt.
 	latest    duty.Block

@@ -96,7 +96,7 @@ type credentials struct {
 	files *AccessOptions
 }
 
-// loadFiles precedes openListener.
+// loadFiles must be called before openListener.
 func (c *credentials) loadFiles(options *AccessOptions) error {
 	policy, policyErr := options.readPolicy()
 	certificate, certificateErr := options.readCertificate()

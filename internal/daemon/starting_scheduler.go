@@ -107,7 +107,7 @@ func (s *startingScheduler) ListValidators(clusterIDs []string) (iter.Seq[duty.V
 	return current.ListFilteredValidators(clusterIDs), nil
 }
 
-// Subscribe waits for the scheduler, because an error status would end a stock EventSource for good.
+// Subscribe waits for the scheduler, because an error status would end a standard EventSource permanently.
 func (s *startingScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {
 	current, err := s.waitForScheduler()
 	if err != nil {

@@ -20,7 +20,7 @@ type polledScheduler interface {
 	PollValidators(func() ([]duty.Validator, [32]byte, error)) (duty.ValidatorChanges, error)
 }
 
-// pollList applies the list if it has changed, and is complete as far as that can be told.
+// pollList applies the list if it has changed, and appears to be complete.
 func (l *validatorLoader) pollList(ctx context.Context, target polledScheduler) error {
 	source := l.getSource()
 	firstDigest := source.readDigest(ctx, l.release)

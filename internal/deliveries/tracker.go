@@ -74,7 +74,7 @@ func (t *Tracker) extendStagedRun(staged *run, id duty.EventID) {
 	t.slotEvent = duty.EventID{}
 }
 
-// DiscardStagedEvents follows a read whose events are not written.
+// DiscardStagedEvents is called after a read whose events are not written.
 func (t *Tracker) DiscardStagedEvents() {
 	if t != nil {
 		t.expired = run{}

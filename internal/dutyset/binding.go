@@ -13,7 +13,7 @@ import (
 // binding is what follows from a set and a registry together. It is computed once per pair, so that a change of the
 // validator list does not change the cost of a query.
 type binding struct {
-	// registryToken does not keep the registry in memory, which a set can outlast by two epochs.
+	// registryToken does not keep the registry in memory, because a set can be in use for two epochs longer.
 	registryToken *byte
 	// uncovered holds the confirmed validators whose duties the set does not determine, in increasing index.
 	uncovered         []duty.ValidatorIndex

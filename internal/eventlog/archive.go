@@ -69,7 +69,8 @@ func (c *slotCache) readSlot(slot duty.Slot) slotEvents {
 	return events
 }
 
-// DropCachedSlots follows a change of slots that the archive may have returned. The publisher calls it, after Start.
+// DropCachedSlots is called after a change of slots that the archive may have returned. The publisher calls it, after
+// Start.
 func (l *Log) DropCachedSlots() {
 	c := &l.chain.cache
 	c.mutex.Lock()

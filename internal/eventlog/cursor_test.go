@@ -173,7 +173,7 @@ func TestRestoredBackupRepeatsNoFiredEvent(t *testing.T) {
 	publishSlots(node, 7, 7)
 	cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 7, Incarnation: 3, Sequence: 1}})
 	if event := expectEvent(t, cursor, duty.DutyEvent, 7, duty.Fired, ""); event.ID.Incarnation != 2 {
-		t.Errorf("received event %s, expected that of incarnation 2", event.ID)
+		t.Errorf("received event %s, expected that of process generation 2", event.ID)
 	}
 	expectNoEvent(t, cursor, nil)
 }
@@ -189,7 +189,7 @@ func TestAdoptedRecordsOfALaterProcessAreReplayedOnce(t *testing.T) {
 	expectEvent(t, cursor, duty.DutyEvent, 7, duty.Expired, "")
 	last := expectEvent(t, cursor, duty.DutyEvent, 7, duty.Expired, "")
 	if last.ID.Incarnation != 2 {
-		t.Errorf("received event %s, expected that of incarnation 2", last.ID)
+		t.Errorf("received event %s, expected that of process generation 2", last.ID)
 	}
 	expectNoEvent(t, cursor, io.EOF)
 	expectNoEvent(t, openCursor(t, node, duty.SubscribeOptions{Cursor: last.ID, ToSlot: new(duty.Slot(7))}), io.EOF)

@@ -30,7 +30,8 @@ func NewDutyID(slot duty.Slot, dutyType duty.Type, validator duty.ValidatorIndex
 	return duty.EventID{Slot: slot, Incarnation: uint64(validator) + 1, Sequence: uint32(dutyType) + 1}
 }
 
-// discardIncompleteSlots precedes the appending of header. It keeps the slots in memory consecutive and complete.
+// discardIncompleteSlots must be called before header is appended. It keeps the slots in memory consecutive and
+// complete.
 func (s *snapshot) discardIncompleteSlots(header *duty.Event) {
 	if header.Kind == duty.SlotEvent && header.ID.Slot > s.headSlot+1 {
 		s.headSlot = header.ID.Slot

@@ -156,9 +156,9 @@ func (b *batch) loadSlot(ctx context.Context) error {
 	return nil
 }
 
-// recordFailedRead follows the report of b.events.err to the subscriber. Damage is permanent, so the cursor goes on
-// with the readable records. A failed read is repeated, but only until the next slot starts: a bad
-// sector must not keep a signer from the live duties.
+// recordFailedRead is called after the report of b.events.err to the subscriber. Damage is permanent, so the cursor
+// goes on with the readable records. A failed read is repeated, but only until the next slot starts: a bad sector must
+// not keep a signer from the live duties.
 func (b *batch) recordFailedRead() {
 	b.position.retryUntilSlot = cmp.Or(b.position.retryUntilSlot, b.current.headSlot+1)
 	isPermanent := errors.Is(b.events.err, codec.ErrCorrupt) || errors.Is(b.events.err, errNotStored)

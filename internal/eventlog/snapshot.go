@@ -102,8 +102,8 @@ func (s *snapshot) appendRecord(published *record.Record) {
 	}
 }
 
-// skipSlots precedes the slot event of endSlot. Slots before an earlier skip are in memory only if the store has
-// refused them.
+// skipSlots must be called before the slot event of endSlot. Slots before an earlier skip are in memory only if the
+// store has refused them.
 func (s *snapshot) skipSlots(endSlot duty.Slot) {
 	if oldestSlot := s.getOldestSlot(); oldestSlot < s.skippedStart {
 		s.droppedStart, s.droppedEnd = oldestSlot, s.skippedStart

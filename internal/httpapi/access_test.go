@@ -66,7 +66,7 @@ func TestRouteWithoutARoleNeedsAnUnscopedAdmin(t *testing.T) {
 	var added route
 	for _, grant := range []access.Grant{{Role: access.Read}, {Role: access.Admin, Clusters: []string{"alpha"}}} {
 		if grant.CheckRoute(added.role, added.appliesScope) == nil {
-			t.Errorf("grant %+v is admitted", grant)
+			t.Errorf("grant %+v is authorized", grant)
 		}
 	}
 }

@@ -102,7 +102,7 @@ func restrictSubscribers(subscribers []duty.SubscriberStatus, grant *access.Gran
 }
 
 // hideName replaces the name of a subscriber that also reads other clusters. It keeps the prefix by which
-// "dutyd quorum" tells a command from a signer, and the names that dutyd's commands interpret.
+// "dutyd quorum" distinguishes a command from a signer, and the names that dutyd's commands interpret.
 func hideName(name string) string {
 	if name == duty.GatewaySubscriber || strings.HasPrefix(name, duty.MaintenancePrefix) {
 		return name

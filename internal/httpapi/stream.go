@@ -20,7 +20,7 @@ const (
 	// retryField shortens a stock EventSource's reconnection delay from about 3 s. It joins the first event's fields.
 	retryField       = "retry: 250\n"
 	heartbeatComment = ": heartbeat\n"
-	// endComment tells the end of the requested range from a lost connection.
+	// endComment distinguishes the end of the requested range from a lost connection.
 	endComment = ": end\n"
 )
 

@@ -12,7 +12,7 @@ var requiredTypes = newTypeMask(duty.Proposer, duty.Attester)
 
 // agreement divides the ready members of a cluster by whether they are on the most common chain and root.
 type agreement struct {
-	agreeing, dissenting *operatorSet
+	agreeing, conflicting *operatorSet
 	// enabledTypes exist in the epoch, and at least one of agreeing has not disabled them.
 	enabledTypes typeMask
 }
@@ -37,7 +37,7 @@ func (q *Quorum) summarizeClusters(f *fleet) {
 		available, withoutSigner := f.findFewestAvailable(source, agreed)
 		cluster := Cluster{
 			ID: source.id, Margin: len(available.members) - q.Threshold, Operators: source.members.listURLs(),
-			Available: available.listURLs(), Dissenting: agreed.dissenting.listURLs(),
+			Available: available.listURLs(), Dissenting: agreed.conflicting.listURLs(),
 			WithoutSigner: withoutSigner.listURLs(),
 		}
 		cluster.State = getClusterState(cluster.Margin, unlistedCount+source.hiddenCount)
@@ -71,17 +71,17 @@ func (f *fleet) findAgreement(members *operatorSet, epoch duty.Epoch) agreement 
 			ready = append(ready, m.node)
 		}
 	}
-	agreeing := deleteDissenters(slices.Clone(ready), (*nodeState).getGenesisRoot)
+	agreeing := deleteMinorityNodes(slices.Clone(ready), (*nodeState).getGenesisRoot)
 	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
-		agreeing = deleteDissenters(agreeing, func(node *nodeState) duty.Root { return node.findRoot(dutyType, epoch) })
+		agreeing = deleteMinorityNodes(agreeing, func(node *nodeState) duty.Root { return node.findRoot(dutyType, epoch) })
 	}
-	result := agreement{agreeing: f.empty, dissenting: f.empty}
+	result := agreement{agreeing: f.empty, conflicting: f.empty}
 	for _, node := range ready {
 		if slices.Contains(agreeing, node) {
 			result.agreeing = result.agreeing.addNode(node)
 			result.enabledTypes |= node.getEnabledTypes(epoch)
 		} else {
-			result.dissenting = result.dissenting.addNode(node)
+			result.conflicting = result.conflicting.addNode(node)
 		}
 	}
 	return result
@@ -98,8 +98,8 @@ func (n *nodeState) getEnabledTypes(epoch duty.Epoch) typeMask {
 	return enabled
 }
 
-// deleteDissenters deletes the nodes that hold another root than the most common one.
-func deleteDissenters(nodes []*nodeState, getRoot func(*nodeState) duty.Root) []*nodeState {
+// deleteMinorityNodes deletes the nodes that hold another root than the most common one.
+func deleteMinorityNodes(nodes []*nodeState, getRoot func(*nodeState) duty.Root) []*nodeState {
 	counts, pluralityRoot := map[duty.Root]int{}, duty.Root{}
 	for _, node := range nodes {
 		if root := getRoot(node); !root.IsZero() {

@@ -217,7 +217,7 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	q.DutiesWithoutQuorum = joined.listShortfalls(q.Threshold)
 }
 
-// summarizeOperators follows summarizeClusters.
+// summarizeOperators is called after summarizeClusters.
 func (q *Quorum) summarizeOperators(nodes []*nodeState) {
 	for _, node := range nodes {
 		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)

@@ -33,21 +33,21 @@ type downtime struct {
 	chainKind string
 }
 
-func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+func chooseWindow[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
 func newDowntime(seed uint64) *downtime {
 	random := rand.New(rand.NewPCG(seed, 1))
-	d := &downtime{random: random, commitLead: choose(random, 0, 0, second, 10*second)}
-	d.latency = choose(random, 50*time.Millisecond, 400*time.Millisecond, second)
+	d := &downtime{random: random, commitLead: chooseWindow(random, 0, 0, second, 10*second)}
+	d.latency = chooseWindow(random, 50*time.Millisecond, 400*time.Millisecond, second)
 	d.IsRestartOnly = random.IntN(2) == 0
-	limit := choose(random, second, 5*second, 30*second, 120*second, 420*second)
+	limit := chooseWindow(random, second, 5*second, 30*second, 120*second, 420*second)
 	d.Duration = time.Duration(1+random.Int64N(limit.Milliseconds())) * time.Millisecond
 	if random.IntN(2) == 0 { // The start is then just before a slot's, where each margin of the prediction decides.
 		d.Duration = d.Duration.Truncate(slotDuration) + time.Duration(500+random.IntN(1500))*time.Millisecond
 	}
-	d.chainKind = choose(random, "fulu", "fulu", "gloas", "electra", "unjustified")
+	d.chainKind = chooseWindow(random, "fulu", "fulu", "gloas", "electra", "unjustified")
 	for index := range d.clockErrors {
-		d.clockErrors[index] = choose(random, -490*time.Millisecond, 0, 490*time.Millisecond)
+		d.clockErrors[index] = chooseWindow(random, -490*time.Millisecond, 0, 490*time.Millisecond)
 	}
 	if d.IsRestartOnly {
 		d.clockErrors[1] = d.clockErrors[0]
@@ -88,10 +88,10 @@ func (d *downtime) runWindow(f *fixture, window *Window) losses {
 		require.NoError(f.t, os.RemoveAll(f.config.RuntimeDir))
 	}
 	longest := time.Until(window.RunningBy) - d.clockErrors[0]
-	time.Sleep(choose(d.random, longest, longest, time.Duration(d.random.Int64N(int64(longest)))))
+	time.Sleep(chooseWindow(d.random, longest, longest, time.Duration(d.random.Int64N(int64(longest)))))
 	f.setClockError(d.clockErrors[1])
 	f.startProcess()
-	return f.measureLosses(fromSlot, f.getSpec().SlotAt(window.ResumesAt)+choose[duty.Slot](d.random, 3, 3, 3, 40))
+	return f.measureLosses(fromSlot, f.getSpec().SlotAt(window.ResumesAt)+chooseWindow[duty.Slot](d.random, 3, 3, 3, 40))
 }
 
 func (d *downtime) String() string {

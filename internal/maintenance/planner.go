@@ -162,7 +162,7 @@ func (p *Planner) pollPlan(ctx context.Context) (plan Plan, isDue bool) {
 	return plan, plan.IsSafe && plan.WaitSeconds == 0 && !plan.Window.AssumesLock
 }
 
-// fetchPlanOrObstacle lets a wait outlast a failed request.
+// fetchPlanOrObstacle lets a wait continue after a failed request.
 func (p *Planner) fetchPlanOrObstacle(ctx context.Context, checked Plan) Plan {
 	plan, err := p.fetchNodePlan(ctx, checked)
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package record holds the values that the state machine hands to the store and to the event log.
+// Package record holds the values that the state machine passes to the store and to the event log.
 package record
 
 import (

@@ -78,7 +78,7 @@ func (m *Machine) canLackSecondVote() bool {
 	return false
 }
 
-// getWakeTime follows findStartedSlot.
+// getWakeTime is called after findStartedSlot.
 func (m *Machine) getWakeTime() time.Time {
 	switch start := m.spec.SlotStart(m.nextSlot); {
 	case !m.now.Earliest.Before(start), !m.now.Latest.Before(start) && m.isAnnounced(m.spec.SlotAt(m.now.Latest)):

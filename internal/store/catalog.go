@@ -88,11 +88,11 @@ func (c *catalog) removeSegment(removed *segment) error {
 			return err
 		}
 	}
-	c.forgetSegment(removed)
+	c.unlistSegment(removed)
 	return nil
 }
 
-func (c *catalog) forgetSegment(removed *segment) {
+func (c *catalog) unlistSegment(removed *segment) {
 	c.runLocked(func() {
 		c.segments = slices.DeleteFunc(c.segments, func(candidate *segment) bool { return candidate == removed })
 	})

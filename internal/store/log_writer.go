@@ -28,7 +28,7 @@ func (s *Store) createLog() (*logWriter, error) {
 	created := s.catalog.appendSegment()
 	writer, err := s.directory.createFile(fileID{created.Number, logFile}.getName())
 	if err != nil {
-		s.catalog.forgetSegment(created)
+		s.catalog.unlistSegment(created)
 		return nil, err
 	}
 	return &logWriter{

@@ -137,8 +137,8 @@ func (s *segment) getUsedFraction(pruneBefore duty.Slot) float64 {
 }
 
 // getNextLogSize returns DurableLength / getUsedFraction, the length that this log would have at its limits, but at
-// most twice DurableLength and typicalLogSize. The new log's last quarter must outlast one Maintain interval, so it
-// also holds minFramesPerLog times this log's largest frame, up to maxLogSize.
+// most twice DurableLength and typicalLogSize. The new log's last quarter must last longer than one Maintain interval,
+// so it also holds minFramesPerLog times this log's largest frame, up to maxLogSize.
 func (s *segment) getNextLogSize(pruneBefore duty.Slot) int64 {
 	size := min(int64(float64(s.DurableLength)/min(max(s.getUsedFraction(pruneBefore), 0.5), 1)), typicalLogSize)
 	for _, header := range s.index[logFile] {

@@ -21,7 +21,7 @@ const (
 	positionBlockSize = sha256.Size + 4*8 + codec.ChecksumSize
 	uptimeBlockSize   = 8 + codec.ChecksumSize
 	markerSize        = positionBlockSize + uptimeBlockSize
-	// emptiedMarkerSize tells an emptied marker from the file of size 0 that a crash can leave.
+	// emptiedMarkerSize distinguishes an emptied marker from the file of size 0 that a crash can leave.
 	emptiedMarkerSize = 1
 )
 
@@ -130,7 +130,8 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber,
 		m.durable.logID, uint64(m.durable.offset)), 0)
 	content = appendUptime(content, m.uptime)
-	// A marker must not outlast the record of removals. A deletion of both after the files are open leaves no marker.
+	// A marker must not remain once the record of removals is lost. A deletion of both after the files are open leaves
+	// no marker.
 	err := m.visitFiles(func(file *markerFile) error { return file.useWriter(func() error { return nil }) })
 	if m.removals.restoreFile() != nil {
 		err = m.emptyFiles(m.removals.requiredGeneration)
@@ -200,8 +201,8 @@ type markerFile struct {
 	writer vfs.Writer
 }
 
-// checkAbsent returns an error if the file exists, even torn.
-func (f *markerFile) checkAbsent() error {
+// checkNotExists returns an error if the file exists, even torn.
+func (f *markerFile) checkNotExists() error {
 	_, err := f.readContent(markerSize)
 	if err == nil {
 		return fmt.Errorf(

@@ -79,7 +79,7 @@ func TestFiltersReadOnlyTheSegmentsThatCanMatch(t *testing.T) {
 		n.reopenStore()
 		n.loadStart()
 	}
-	key, absentKey := &duty.Validator{
+	key, missingKey := &duty.Validator{
 		PublicKey: newRows(0, 1).Definitions[0].PublicKey,
 	}, &duty.Validator{
 		PublicKey: duty.PublicKey{1},
@@ -90,7 +90,7 @@ func TestFiltersReadOnlyTheSegmentsThatCanMatch(t *testing.T) {
 	}{
 		{Filter{Slot: new(duty.Slot(64)), Validator: key}, 1}, {Filter{Epoch: new(duty.Epoch(2)), Cluster: "odd"}, 1},
 		{Filter{Type: new(duty.Proposer)}, 1}, {Filter{Status: new(duty.Missed)}, 1},
-		{Filter{Validator: absentKey}, 0}, {Filter{Cluster: "absent"}, 0}, {Filter{Validator: &duty.Validator{Index: 7}}, 0},
+		{Filter{Validator: missingKey}, 0}, {Filter{Cluster: "absent"}, 0}, {Filter{Validator: &duty.Validator{Index: 7}}, 0},
 	} {
 		readLogs := map[string]bool{}
 		n.disk.SetHook(func(_ memfs.Operation, path string) error {

@@ -109,7 +109,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		}
 	}
 	m.KeyTables = append(saver.keyTables.ListIDs(), saver.inheritedTableIDs...)
-	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m, s.withdrawalLength),
+	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m, s.orphanedSetsLength),
 		s.removeUnusedFiles(sets))
 }
 

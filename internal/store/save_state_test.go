@@ -106,7 +106,7 @@ func TestOrphanedSetsFileThatCannotBeClearedMatchesNoLaterManifest(t *testing.T)
 		n.disk.SetHook(refuseAllWrites)
 		state.Sets[0].Root = duty.Root{9}
 		requireErrorText(t, n.SaveState(state).Err, syscall.ENOSPC.Error())
-		n.failOperationIn(n.withdrawal.path, memfs.OpenWriter, syscall.EACCES)
+		n.failOperationIn(n.orphanedSetsFile.path, memfs.OpenWriter, syscall.EACCES)
 		for range saveCount {
 			state.HeadSlot++
 			requireEqual(t, "number of saved sets", len(n.SaveState(state).Sets), 1)
@@ -132,7 +132,7 @@ func TestSetThatAFailedSaveOrphansStaysOutOfUseAfterAReboot(t *testing.T) {
 	state.Sets[0].IsOrphaned = true
 	requireErrorText(t, n.SaveState(state).Err, syscall.ENOSPC.Error())
 	n.disk.SetHook(nil)
-	n.disk.RestoreSnapshot(filepath.Dir(n.withdrawal.path), nil)
+	n.disk.RestoreSnapshot(filepath.Dir(n.orphanedSetsFile.path), nil)
 	n.disk.SetBootID("second boot")
 	n.reopenStore()
 	if sets := n.loadStart().Sets; len(sets) > 0 && !sets[0].IsOrphaned {

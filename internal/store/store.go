@@ -24,7 +24,7 @@ type Store struct {
 	catalog                 *catalog
 	markers                 *markerSet
 	clockRecord, listRecord *runtimeFile
-	withdrawal              *runtimeFile
+	orphanedSetsFile        *runtimeFile
 
 	// Open sets these.
 	historyLoss string
@@ -56,9 +56,9 @@ type Store struct {
 	hasOutcomeFiles bool
 	outcomeFiles    [2]*runtimeFile
 
-	// Only Load, SaveState and adoptDirectory access saver and withdrawalLength.
-	saver            stateSaver
-	withdrawalLength int64
+	// Only Load, SaveState and adoptDirectory access saver and orphanedSetsLength.
+	saver              stateSaver
+	orphanedSetsLength int64
 
 	// shared is guarded by the mutex of catalog.
 	shared sharedState
@@ -101,15 +101,15 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	}
 	directory := &dataDirectory{fileSystem: fileSystem, path: configuredPath} // A symbolic link can get another target.
 	return &Store{
-		directory:    directory,
-		catalog:      &catalog{directory: directory},
-		markers:      newMarkerSet(baseFile, configuredPath),
-		clockRecord:  baseFile.appendExtension(clockRecordExtension),
-		listRecord:   baseFile.appendExtension(listRecordExtension),
-		withdrawal:   baseFile.appendExtension(withdrawalExtension),
-		outcomeFiles: listRuntimeOutcomeFiles(baseFile),
-		state:        frame.State{StoreID: fileSystem.GenerateID()},
-		saver:        newStateSaver(0),
+		directory:        directory,
+		catalog:          &catalog{directory: directory},
+		markers:          newMarkerSet(baseFile, configuredPath),
+		clockRecord:      baseFile.appendExtension(clockRecordExtension),
+		listRecord:       baseFile.appendExtension(listRecordExtension),
+		orphanedSetsFile: baseFile.appendExtension(orphanedSetsExtension),
+		outcomeFiles:     listRuntimeOutcomeFiles(baseFile),
+		state:            frame.State{StoreID: fileSystem.GenerateID()},
+		saver:            newStateSaver(0),
 	}, nil
 }
 
@@ -129,7 +129,7 @@ func (s *Store) createEmptyStore(uptime time.Duration) error {
 	if err := s.directory.lockEmptyDirectory(); err != nil {
 		return err
 	}
-	if err := s.markers.visitFiles((*markerFile).checkAbsent); err != nil {
+	if err := s.markers.visitFiles((*markerFile).checkNotExists); err != nil {
 		return err
 	}
 	s.state.ListOrigin = stored.ListNeverUsed

@@ -91,7 +91,7 @@ func (s *Store) importRuntimeOutcomes() error {
 	return nil
 }
 
-// removeOutcomeFiles follows a commit, which has their outcomes. After an error the next commit tries again.
+// removeOutcomeFiles is called after a commit, which has their outcomes. After an error the next commit tries again.
 func (s *Store) removeOutcomeFiles() {
 	if !s.hasOutcomeFiles {
 		return

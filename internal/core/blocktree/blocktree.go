@@ -16,7 +16,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// retainedBlockCount is the number of most recently named blocks that outlast pruning. It covers two epochs of 32
+// retainedBlockCount is the number of most recently referenced blocks that pruning retains. It covers two epochs of 32
 // slots on four branches.
 const retainedBlockCount = 256
 
@@ -47,7 +47,8 @@ type Tree struct {
 type node struct {
 	// header is zero until an upstream has served it.
 	header Header
-	// endSlot is a slot that the block precedes by at most an epoch, or zero. It outlasts the links.
+	// endSlot is a slot that the block precedes by at most an epoch, or zero. It is retained when the links are
+	// removed.
 	endSlot   duty.Slot
 	links     []skipLink
 	updatedAt uint64
@@ -60,7 +61,7 @@ type skipLink struct {
 	upstreams UpstreamSet
 }
 
-// AddHeader adds header, unless its Block is zero, as in the sync status that stands in for a head's header.
+// AddHeader adds header, unless its Block is zero, as in the sync status that replaces a head's header.
 func (t *Tree) AddHeader(header Header) {
 	if !header.Block.IsZero() {
 		t.updateNode(header.Block).header = header

@@ -38,11 +38,11 @@ func (t *Tree) AddEvent(spec *duty.ChainSpec, upstream int, event Event) {
 // their boundaries, and that no complete chain of headers gives another root. With Unknown, missing lacks its header.
 func (t *Tree) CheckEvent(spec *duty.ChainSpec, event Event) (_ Verdict, missing duty.Root) {
 	previousSlot, currentSlot := event.getBoundarySlots(spec)
-	isRefuted := func(block duty.Root, endSlot duty.Slot, named duty.Root) bool {
-		header, isKnown := t.FindHeader(named)
+	isRefuted := func(block duty.Root, endSlot duty.Slot, reportedRoot duty.Root) bool {
+		header, isKnown := t.FindHeader(reportedRoot)
 		root, _ := t.FindLastBefore(block, endSlot, HeadersOnly)
 		isAfterEnd := isKnown && header.Slot >= max(endSlot, 1)
-		return isAfterEnd || (!root.IsZero() && root != named)
+		return isAfterEnd || (!root.IsZero() && root != reportedRoot)
 	}
 	if isRefuted(event.Block, currentSlot, event.CurrentRoot) ||
 		isRefuted(event.CurrentRoot, previousSlot, event.PreviousRoot) {

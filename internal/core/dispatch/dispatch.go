@@ -48,7 +48,7 @@ type Task struct {
 	IsOrdered bool
 }
 
-// Scope tells tasks with the same arguments apart. A task with another scope starts without attempts or backoff.
+// Scope distinguishes tasks with the same arguments. A task with another scope starts without attempts or backoff.
 type Scope struct {
 	// Upstream is the subject of a probe or of an identity request.
 	Upstream int

@@ -108,7 +108,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	switch {
 	case response.Err == nil:
 		c.addSuccess(max(now.Sub(attempt.SentAt)-getSizeLatency(&attempt.Request), 0))
-		// The task for a header outlasts its answer. When many processes start, its duplicates would lengthen the
+		// The task for a header remains after its answer. When many processes start, its duplicates would lengthen the
 		// upstream's queue.
 		for _, other := range d.attempts {
 			isDuplicateHead := other.isUnmeasured && other.taskState == attempt.taskState && other.Kind == exchange.FetchHead
@@ -133,7 +133,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 		backoff.followsSuccess = response.Err == nil
 	}
 	if attempt.Kind == exchange.ProbeRoot && response.Err == nil {
-		attempt.Registry = nil // The caller can keep a first probe for good, and its list takes 70 bytes per validator.
+		attempt.Registry = nil // The caller can keep a first probe indefinitely, and its list takes 70 bytes per validator.
 	}
 	return advice
 }

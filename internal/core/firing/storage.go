@@ -20,7 +20,8 @@ const (
 	idleRetryDelay  = 500 * time.Millisecond
 )
 
-// listState follows the validator list into the store. The state writer makes a list durable, and a commit names it.
+// listState tracks which generation of the validator list the store has. The state writer makes a list durable, and a
+// commit names it.
 type listState struct {
 	// generation counts the changes of the list, and savedGeneration is that of the list that id names.
 	generation, savedGeneration uint64

@@ -26,9 +26,10 @@ func ParseNetwork(text string) (chain Chain, err error) {
 		return chain, nil
 	}
 	root := strings.ToLower(text)
-	if named, isNamed := namedNetworks[root]; isNamed {
-		root, chain = named.genesisValidatorsRoot, Chain{
-			GenesisUnixSeconds: named.genesisUnixSeconds, SlotDuration: named.slotDuration, SlotsPerEpoch: named.slotsPerEpoch,
+	if reportedRoot, isNamed := namedNetworks[root]; isNamed {
+		root, chain = reportedRoot.genesisValidatorsRoot, Chain{
+			GenesisUnixSeconds: reportedRoot.genesisUnixSeconds, SlotDuration: reportedRoot.slotDuration,
+			SlotsPerEpoch: reportedRoot.slotsPerEpoch,
 		}
 	}
 	if chain.GenesisValidatorsRoot.UnmarshalText([]byte(root)) != nil || chain.GenesisValidatorsRoot.IsZero() {

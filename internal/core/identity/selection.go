@@ -11,7 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
-// selectionTimeout is how long a first start waits for a majority of the upstreams to name one chain.
+// selectionTimeout is how long a first start waits for a majority of the upstreams to report one chain.
 const selectionTimeout = 3 * time.Second
 
 // defaultSyncPeriodEpochs is EPOCHS_PER_SYNC_COMMITTEE_PERIOD of the mainnet preset.
@@ -141,14 +141,14 @@ func (t *Tracker) hasReached(now *clock.Reading, instant clock.Instant) bool {
 // useNamedNetwork binds a named network whose spec no upstream has provided in time. Slots need only the parameters
 // that its name determines. No duty is fetched under the others, because the first upstream's spec replaces them.
 func (t *Tracker) useNamedNetwork(now *clock.Reading) {
-	named := t.config.Required
-	if t.spec != nil || named.SlotDuration == 0 || !t.hasReached(now, t.selectionDeadline) {
+	reportedRoot := t.config.Required
+	if t.spec != nil || reportedRoot.SlotDuration == 0 || !t.hasReached(now, t.selectionDeadline) {
 		return
 	}
 	t.isBound = true
 	t.spec = &duty.ChainSpec{
-		GenesisTime: time.Unix(named.GenesisUnixSeconds, 0), GenesisValidatorsRoot: named.GenesisValidatorsRoot,
-		SlotDuration: named.SlotDuration, SlotsPerEpoch: named.SlotsPerEpoch,
+		GenesisTime: time.Unix(reportedRoot.GenesisUnixSeconds, 0), GenesisValidatorsRoot: reportedRoot.GenesisValidatorsRoot,
+		SlotDuration: reportedRoot.SlotDuration, SlotsPerEpoch: reportedRoot.SlotsPerEpoch,
 		EpochsPerSyncCommitteePeriod: defaultSyncPeriodEpochs, GloasForkEpoch: duty.FarFutureEpoch,
 	}
 }

@@ -39,7 +39,7 @@ func NewResolver(start *stored.Start) *Resolver {
 	}
 }
 
-// SetGap precedes the other methods.
+// SetGap must be called before the other methods.
 func (r *Resolver) SetGap(spec *duty.ChainSpec, gap Gap) {
 	r.spec = spec
 	r.endEpoch = spec.EpochOf(gap.EndSlot)

@@ -24,7 +24,7 @@ const (
 	priorityPerValidator = 100 * time.Microsecond
 )
 
-// renewalScope is the Fetch.Upstream that tells a renewal apart from another lookup.
+// renewalScope is the Fetch.Upstream that distinguishes a renewal from another lookup.
 const renewalScope = 1
 
 // Fetch is a request that the schedule needs.
@@ -33,7 +33,7 @@ type Fetch struct {
 	DueAt   clock.Instant
 	// Since is when the validator list was replaced. A change of it cancels the lookup of the old list.
 	Since clock.Instant
-	// Upstream tells apart the requests that ask several upstreams for the same data.
+	// Upstream distinguishes the requests that ask several upstreams for the same data.
 	Upstream int
 	// Answered holds the upstreams that must not be asked, such as those whose response another is to confirm.
 	Answered quorum.UpstreamSet
@@ -99,7 +99,7 @@ func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 	case previous != nil && previous.epoch == s.epoch && previous.activeSet == nil:
 		return false // The current epoch's committee will serve this one too.
 	default:
-		// A first set is requested beside the probes. If it overtakes them, they tell whether it is canonical.
+		// A first set is requested beside the probes. If it arrives first, they still decide whether it is canonical.
 		choice := s.chain.GetChoice(duties.Boundary)
 		return duties.sets == nil || choice.CanFire(choice.Root)
 	}

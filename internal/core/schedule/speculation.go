@@ -10,7 +10,8 @@ import (
 // sets are requested for the validators that it has found. They answer no query and fire nothing before a lookup is in
 // use, because only a registry selects their rows.
 
-// SetSpeculativeLookup names the result of a lookup that waits for the vote, or nil. It precedes each AppendFetches.
+// SetSpeculativeLookup sets the result of a lookup that waits for the vote, or nil. It must be called before each
+// AppendFetches.
 func (s *Schedule) SetSpeculativeLookup(result *dutyset.Registry) {
 	v := &s.validators
 	v.speculative = nil

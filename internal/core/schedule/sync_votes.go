@@ -15,8 +15,8 @@ import (
 // minSyncVoterCount is the number of upstreams from which the others can outvote the first.
 const minSyncVoterCount = 3
 
-// syncVotes is the vote on one sync committee. A committee names no root, so only a comparison of the rows lets a
-// majority override the first upstream. An entry that reuses a committee shares its vote.
+// syncVotes is the vote on one sync committee. A committee has no dependent root, so only a comparison of the rows lets
+// a majority override the first upstream. An entry that reuses a committee shares its vote.
 type syncVotes struct {
 	// sets holds each upstream's committee, or nil. It is empty until the first vote.
 	sets []*dutyset.Set
@@ -146,8 +146,8 @@ func (s *Schedule) RestoreSyncSet(epoch duty.Epoch, set *dutyset.Set, isConfirme
 }
 
 // ElectSyncCommittees adds the winner of each vote that has a new response, once no expected response can change it.
-// One is expected from each of pending, whose roots are unknown, and for chainview.AnswerTimeout from each of
-// winning views. It returns when that timeout next ends.
+// One is expected from each of pending, whose roots are unknown, and for chainview.AnswerTimeout from each of votesFor.
+// It returns when that timeout next ends.
 func (s *Schedule) ElectSyncCommittees(
 	now clock.Instant, votesFor, pending quorum.UpstreamSet,
 ) (nextDeadline clock.Instant) {
@@ -209,7 +209,7 @@ func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
 	}
 }
 
-// removeSyncVotes removes the votes of upstreams, and has the others counted again.
+// removeSyncVotes removes the votes of upstreams, and schedules a recount of the others.
 func (s *Schedule) removeSyncVotes(upstreams quorum.UpstreamSet, now clock.Instant) {
 	for _, duties := range s.duties {
 		v := duties.syncVotes
@@ -233,8 +233,8 @@ func (s *Schedule) RemoveSyncVoters(upstream int) {
 	}
 }
 
-// ReopenSyncVotes follows a change of the root of the current epoch's attestations. The committees whose voters are
-// unknown, as after a start, can be of another branch. Each stays in use until its new vote ends.
+// ReopenSyncVotes must be called after a change of the root of the current epoch's attestations. The committees whose
+// voters are unknown, as after a start, can be of another branch. Each stays in use until its new vote ends.
 func (s *Schedule) ReopenSyncVotes() {
 	for _, duties := range s.duties {
 		if v := duties.syncVotes; v != nil && v.sets == nil {
@@ -243,7 +243,7 @@ func (s *Schedule) ReopenSyncVotes() {
 	}
 }
 
-// RepeatSyncVotes has upstream vote again on each committee, because a reorg may have changed its answer.
+// RepeatSyncVotes requests each committee from upstream again, because a reorg may have changed its answer.
 func (s *Schedule) RepeatSyncVotes(upstream int, now clock.Instant) {
 	s.removeSyncVotes(1<<upstream, now)
 	s.ReopenSyncVotes()

@@ -84,8 +84,8 @@ func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Regist
 }
 
 // ApplyOvertakingLookup is ApplyLookup for the response of another upstream than the preferred one, or of one with a
-// backend that is behind. Its rows count, but its omissions prove nothing: earlier ones keep their timestamp, and after
-// a new one the lookup is repeated at once.
+// backend that is behind. Its rows are used, but a validator that it omits may still exist: earlier ones keep their
+// timestamp, and after a new one the lookup is repeated at once.
 func (s *Schedule) ApplyOvertakingLookup(
 	request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant,
 ) {
@@ -134,8 +134,8 @@ func hasNewOmission(previous, result *dutyset.Registry) bool {
 	return false
 }
 
-// RecheckValidators has these confirmed validators looked up again, because their lifetimes can be wrong. indices is
-// sorted.
+// RecheckValidators schedules another lookup of the confirmed validators in indices, because their lifetimes can be
+// wrong. indices is sorted.
 func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) { s.addRecheck(indices, true) }
 
 func (s *Schedule) addRecheck(indices []duty.ValidatorIndex, isUrgent bool) {

@@ -124,7 +124,7 @@ func (c *component) scheduleQuery(targetCount int, findTarget func() queryTarget
 	})
 }
 
-// queryAllSets follows each event that can make an answer stale, which random queries would rarely hit.
+// queryAllSets is called after each event that can make an answer stale, which random queries would rarely hit.
 func (p *process) queryAllSets() {
 	if slot := p.chain.GetSlot(p.now); p.plan.Scenario.Queries.Rate > 0 && p.ctx.Err() == nil {
 		for _, dutyType := range [...]duty.Type{duty.Proposer, duty.Attester} {

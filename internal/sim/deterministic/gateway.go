@@ -106,7 +106,7 @@ func (g *gateway) superviseProcess() {
 	p, config := &gatewayProcess{gateway: g, reads: make([]*call, len(g.subscribers))}, replicas.Config{MaxDrift: maxDrift}
 	for index, replica := range g.replicas {
 		config.Names[index] = replica.plan.Operators[index].Name
-		p.links[index] = &link{gatewayProcess: p, replica: replica, heardAt: g.now}
+		p.links[index] = &link{gatewayProcess: p, replica: replica, lastReceivedAt: g.now}
 		p.scheduleAction(g.now, p.links[index].pollStatus)
 	}
 	p.machine = replicas.New(config)
@@ -216,7 +216,7 @@ func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 	var histories []replicas.SlotHistory
 	var failed []replicas.Voter
 	isCancelled := false // The deadline then cancels the requests, whose partial histories count.
-	awaited, regainedCount := replicas.ListVoters(&status), p.regainedCount
+	pendingVoters, regainedCount := replicas.ListVoters(&status), p.regainedCount
 	for pending := p.shuffleVoters(replicas.ListHistorySources(&status)); ; {
 		if regainedCount != p.regainedCount {
 			pending, failed, regainedCount = append(pending, failed...), nil, p.regainedCount
@@ -236,14 +236,14 @@ func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 				}
 			}
 			if !isPending {
-				awaited = slices.DeleteFunc(awaited, func(other replicas.Voter) bool { return other == voter })
+				pendingVoters = slices.DeleteFunc(pendingVoters, func(other replicas.Voter) bool { return other == voter })
 				if answer == nil {
 					failed = append(failed, voter)
 				}
 			}
 			return !isPending
 		})
-		isDone := len(awaited) == 0 || p.now >= deadline
+		isDone := len(pendingVoters) == 0 || p.now >= deadline
 		if isDone && !p.isPaused() || read.SleepUntil(context.Background(), p.now+historyPollInterval) != nil {
 			return replicas.RebuildSlot(p.spec, slot, histories)
 		}

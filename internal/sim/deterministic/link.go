@@ -27,8 +27,8 @@ type link struct {
 	server *process
 	cursor *eventlog.Cursor
 	// inFlight holds what the replica has written and the gateway has not read.
-	inFlight []replicas.Input
-	heardAt  time.Duration
+	inFlight       []replicas.Input
+	lastReceivedAt time.Duration
 }
 
 // scheduleLinkFault applies a fault of the links to this replica.
@@ -70,7 +70,7 @@ func (l *link) isSilent() bool {
 func (l *link) pollStatus() {
 	switch server := l.findServer(); {
 	case server != nil:
-		l.heardAt = l.now
+		l.lastReceivedAt = l.now
 		server.updateNotices()
 		status, delay := server.getStatus(), replicas.RetryDelay
 		l.stepMachine(replicas.StatusReport{Index: server.index, ID: server.getVoter().ID, Status: status})
@@ -78,13 +78,13 @@ func (l *link) pollStatus() {
 			delay = replicas.PollInterval
 		}
 		l.scheduleAction(l.now+delay, l.pollStatus)
-	case l.isSilent() && l.now < l.heardAt+replicas.PollInterval+replicas.ResponseTimeout:
+	case l.isSilent() && l.now < l.lastReceivedAt+replicas.PollInterval+replicas.ResponseTimeout:
 		l.scheduleAction(l.now+replicas.RetryDelay, l.pollStatus)
 	default:
 		l.stepMachine(replicas.StatusReport{Index: l.replica.index, Error: "no answer"})
 		l.scheduleAction(l.now+replicas.RetryDelay, l.pollStatus)
 	}
-	if l.server != nil && l.now > l.heardAt+silenceTimeout {
+	if l.server != nil && l.now > l.lastReceivedAt+silenceTimeout {
 		l.closeStream()
 		l.inFlight = nil
 		l.receiveInput(replicas.Disconnected{Index: l.replica.index, Error: "silent"})
@@ -103,7 +103,7 @@ func (l *link) openStream() {
 		l.failRun("subscribe to a replica", err)
 		return
 	}
-	l.server, l.cursor, l.heardAt = server, cursor, l.now
+	l.server, l.cursor, l.lastReceivedAt = server, cursor, l.now
 	l.replica.links = append(l.replica.links, l)
 	l.sendInput(replicas.Connected(server.getVoter()))
 	server.scheduleAction(l.now, server.updateNotices)

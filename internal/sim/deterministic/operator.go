@@ -116,7 +116,7 @@ func (o *operator) changeHost(kind plan.FaultKind, backup memfs.Snapshot) {
 	}
 }
 
-// notifyProcess follows the start or end of a fault of kind.
+// notifyProcess is called after the start or end of a fault of kind.
 func (o *operator) notifyProcess(kind plan.FaultKind) {
 	o.host.updateSuspension()
 	if p := o.process; p != nil {

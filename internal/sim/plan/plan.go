@@ -27,7 +27,7 @@ type Plan struct {
 	// Faults are ordered by Start, and include reorgs.
 	Faults Faults
 	// Gateways is nil without replicas. It has each gateway host as an operator with its own clients and faults, so
-	// that the code which runs and judges a node also applies to a gateway. Its primary subscribers are one signer.
+	// that the code which runs and checks a node also applies to a gateway. Its primary subscribers are one signer.
 	Gateways *Plan
 }
 

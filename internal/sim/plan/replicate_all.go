@@ -8,7 +8,7 @@ import (
 
 // ReplicateOperators turns each of the plan's n operators into three replicas and a gateway. Replica r of operator i is
 // Operators[r*n+i], on the r-th next machine of its site. The gateways take over the operators' subscribers and
-// queries. A fault of an operator extends to every replica on its machine. The checker cannot judge the result.
+// queries. A fault of an operator extends to every replica on its machine. The checker cannot verify the result.
 func (p *Plan) ReplicateOperators() {
 	random, topology := rand.New(rand.NewPCG(p.Scenario.Seed, 6)), p.Scenario.Topology
 	gateways := &Plan{

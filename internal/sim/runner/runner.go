@@ -1,5 +1,5 @@
 // Package runner executes a plan with real dutyd and beacon node processes, and writes what it observes
-// to a history. It judges nothing: that is the checker's job.
+// to a history. Only the checker evaluates that history.
 package runner
 
 import (
@@ -29,7 +29,8 @@ const (
 	upstreamStartupTime = 200 * time.Millisecond
 	// drainTime is how long the daemons run after the slowest clock has ended the last checked slot.
 	drainTime = 750 * time.Millisecond
-	// remoteStopTime is how long a shard's clients and upstreams outlast the start of the other shards' shutdown.
+	// remoteStopTime is how long a shard's clients and upstreams keep running after the start of the other shards'
+	// shutdown.
 	remoteStopTime = 3 * time.Second
 )
 

@@ -14,7 +14,7 @@ import (
 // LockFileName is the empty file whose lock excludes other hosts.
 const LockFileName = "lock"
 
-// LockDirectory implements FileSystem with two flocks. That of the directory excludes release 0.1.0 and outlasts a
+// LockDirectory implements FileSystem with two flocks. That of the directory excludes release 0.1.0 and survives a
 // deletion of the lock file, but NFS keeps it local to each host. NFS sends that of a writable file to the server.
 func (OS) LockDirectory(path string) (Directory, error) {
 	root, err := os.OpenRoot(path)

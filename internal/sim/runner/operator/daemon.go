@@ -100,8 +100,8 @@ func (s *Supervisor) startDaemon() error {
 	return err
 }
 
-// handleExit aborts the run if a daemon without a fault exits by itself during the warmup. Other exits are the
-// checker's to judge.
+// handleExit aborts the run if a daemon without a fault exits by itself during the warmup. The checker evaluates all
+// other exits.
 func (s *Supervisor) handleExit(exitCode int, unexpectedExit error) {
 	s.recordAction(history.ProcessExited, exitCode)
 	if now := s.shard.Clock.Now(); now < s.shard.Plan.Scenario.GetStartTime() && len(s.faults.ListStarted(now)) == 0 {

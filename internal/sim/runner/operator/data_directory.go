@@ -139,7 +139,7 @@ func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error
 }
 
 // isListingErrorInjected reports whether a fault before readAt explains the message of `dutyd records`. A daemon that
-// starts on an empty disk can be killed before it creates its store, and injected corruption can outlast a start.
+// starts on an empty disk can be killed before it creates its store, and injected corruption can persist after a start.
 func (s *Supervisor) isListingErrorInjected(message string, readAt time.Duration) bool {
 	faults := s.faults.ListStarted(readAt)
 	isExpectedLoss := faults.CanLoseStore() && strings.Contains(message, "has no store")

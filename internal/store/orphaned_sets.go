@@ -7,10 +7,10 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// withdrawalExtension ends the name of a runtime file whose length names the manifest's sets that have since gone out
+// orphanedSetsExtension ends the name of a runtime file whose length names the manifest's sets that have since gone out
 // of use. Bit 0 is the manifest's parity, and each further bit stands for one of its sets in use, in their order. The
 // save that replaces the manifest can fail or hang, and a start in an outage would then fire the orphan's duties.
-const withdrawalExtension = ".withdrawn"
+const orphanedSetsExtension = ".withdrawn"
 
 // getParity returns bit 0 of the length of an orphaned-sets file that refers to m.
 func (m *manifest) getParity() int64 {
@@ -20,7 +20,7 @@ func (m *manifest) getParity() int64 {
 	return int64(m.sequence & 1)
 }
 
-// saveOrphanedSets precedes the save of sets. It writes nothing while the manifest's roots stay in use.
+// saveOrphanedSets must be called before the save of sets. It writes nothing while the manifest's roots stay in use.
 func (s *Store) saveOrphanedSets(sets []stored.Set) error {
 	var length int64
 	synced := slices.DeleteFunc(slices.Clone(s.saver.manifest.syncedSets), func(set manifestSet) bool {
@@ -33,24 +33,24 @@ func (s *Store) saveOrphanedSets(sets []stored.Set) error {
 			length |= 2<<index | s.saver.manifest.syncedParity
 		}
 	}
-	if length == s.withdrawalLength {
+	if length == s.orphanedSetsLength {
 		return nil
 	}
-	if err := s.withdrawal.writeLength(length); err != nil {
+	if err := s.orphanedSetsFile.writeLength(length); err != nil {
 		return fmt.Errorf("record the orphaned sets in the runtime directory: %w", err)
 	}
-	s.withdrawalLength = length
+	s.orphanedSetsLength = length
 	return nil
 }
 
 // applyOrphanedSets returns the sets of m, and marks those as orphaned that the orphaned-sets file names.
 func (s *Store) applyOrphanedSets(m *manifest) []manifestSet {
 	s.saver.manifest.syncedParity = m.getParity()
-	s.withdrawalLength, _ = s.withdrawal.readLength()
-	if s.withdrawalLength&1 != m.getParity() {
+	s.orphanedSetsLength, _ = s.orphanedSetsFile.readLength()
+	if s.orphanedSetsLength&1 != m.getParity() {
 		return m.Sets
 	}
-	sets, mask := slices.Clone(m.Sets), s.withdrawalLength
+	sets, mask := slices.Clone(m.Sets), s.orphanedSetsLength
 	for index := range sets {
 		if set := &sets[index]; !set.IsOrphaned {
 			if mask >>= 1; mask&1 != 0 {
