@@ -11,7 +11,9 @@ dist:
 	set -e; for platform in $(PLATFORMS); do \
 		name=dutyd-$$platform; \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -buildvcs=auto -ldflags="-s -w" -o dist/$$name/ ./cmd/...; \
-		cp -R docs deploy dist/$$name/; \
+		cp -R README.md CHANGELOG.md docs deploy dist/$$name/; \
+		mkdir -p dist/$$name/examples/signer; \
+		cp examples/signer/*.js examples/signer/*.json dist/$$name/examples/signer/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done
@@ -99,7 +101,7 @@ $(TSC): examples/signer/package.json
 	touch $@
 test-signer: $(TSC)
 	$(TSC) --project examples/signer
-	node --test examples/signer/signer.test.js
+	node --test examples/signer/*.test.js
 
 # The first run installs Lodestar (410 MB), which needs Node.js 24.
 LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-2.2.0

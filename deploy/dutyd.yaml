@@ -1,8 +1,9 @@
 # /etc/dutyd/dutyd.yaml, for the systemd unit and the container. Each key is a flag: see docs/configuration.md.
 beacon-nodes:
   - http://127.0.0.1:5052
-  # The fallback: a node on another host, preferably of another client. Replace this address, or delete the line.
-  - http://fallback.example:5052
+  # Two more, on other hosts and preferably of other clients. Replace these addresses.
+  - http://beacon2.example:5052
+  - http://beacon3.example:5052
 # Name the chain, so that a beacon node of another one is never used:
 # network: mainnet
 validators: /etc/dutyd/validators

@@ -1,4 +1,4 @@
-description: 40,000 validators on 16 operators cross an epoch boundary, a reorg that changes every duty, and a crash.
+description: 40,000 validators on 16 operators cross an epoch boundary, a reorg that changes every duty, and a crash. Misses after the reorg are expected.
 first_slot: 122
 slot_count: 16
 warmup: 11s

@@ -19,7 +19,8 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy the store of a running or stopped node, with every record that was saved before the command started.
 If the store is corrupt, the command keeps the copy, names each corrupt file and exits with status 1.
 
-To restore it, stop the node and replace the content of its data directory with the copy.`,
+To restore it, stop the node and replace the content of its data directory with the copy.
+The node's user must own the restored files.`,
 		Example: "  dutyd backup --data-dir /var/lib/dutyd --output-dir /srv/backup/dutyd-monday",
 		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {

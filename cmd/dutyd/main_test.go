@@ -82,7 +82,8 @@ func TestReloadAppliesAValidListAndKeepsTheOldOneOnError(t *testing.T) {
 	harness.WaitForOK(t, url+"/readyz")
 
 	n.writeFile("validators.txt", "0,alpha\n1,alpha\n2,beta\n77,gamma\n")
-	harness.AssertContains(t, n.runCommand("reload"), "1 added, 1 removed, 1 pending", "added    77", "pending  77")
+	harness.AssertContains(t, n.runCommand("reload"),
+		"1 added, 1 removed, 1 not confirmed by the chain yet", "added        77", "unconfirmed  77")
 
 	n.writeFile("validators.txt", "0\nseven\n")
 	harness.AssertContains(t, n.runFailingCommand("reload"), "validators.txt:2:", "previous validator list stays")

@@ -14,4 +14,4 @@ scrape_configs:
   - job_name: dutyd-quorum
     scrape_interval: 3s
     static_configs:
-      - targets: ["127.0.0.1:3701"]
+      - targets: ["127.0.0.1:3702"]

@@ -4,15 +4,38 @@ import { parseArgs } from "node:util";
 import { buildHeaders, followDutyEvents } from "./events.js";
 import { Signer } from "./signer.js";
 
-const { values: flags } = parseArgs({
-  options: {
-    url: { type: "string", default: "http://127.0.0.1:3700" },
-    "auth-token-file": { type: "string" },
-    types: { type: "string", default: "proposer,attester,aggregator" },
-    "state-file": { type: "string", default: "signer-state.json" },
-    "combiner-url": { type: "string" },
-  },
-});
+const USAGE = `Usage: node main.js [flags]
+
+  --url URL               dutyd's HTTP API (default http://127.0.0.1:3700)
+  --auth-token-file FILE  the file with the bearer token, if dutyd needs one
+  --types TYPE,...        the duty types to perform (default: all)
+  --state-file FILE       the file with the IDs of completed duties (default signer-state.json)
+  --combiner-url URL      the server to which each duty is posted; without it, the duty is only printed
+  -h, --help              prints this text`;
+
+/** Exits with status 0 after --help, and with status 2 for an invalid command line. */
+function parseFlags() {
+  try {
+    const { values } = parseArgs({
+      options: {
+        url: { type: "string", default: "http://127.0.0.1:3700" },
+        "auth-token-file": { type: "string" },
+        types: { type: "string" },
+        "state-file": { type: "string", default: "signer-state.json" },
+        "combiner-url": { type: "string" },
+        help: { type: "boolean", short: "h" },
+      },
+    });
+    if (!values.help) return values;
+    console.log(USAGE);
+    process.exit(0);
+  } catch (error) {
+    console.error(`${/** @type {Error} */ (error).message}\n\n${USAGE}`);
+    process.exit(2);
+  }
+}
+
+const flags = parseFlags();
 
 /** @type {string[]} The lines that share the next write to stdout, which blocks. */
 const pendingLines = [];
@@ -49,5 +72,6 @@ async function readLatestTime(signal) {
 }
 
 const signer = new Signer({ statePath: flags["state-file"], maxDriftMs: 500, readLatestTime, performDuty });
-const url = new URL(`${baseUrl}/v1/events?${new URLSearchParams({ types: flags.types, subscriber: "signer" })}`);
+const url = new URL(`${baseUrl}/v1/events?subscriber=signer`);
+if (flags.types) url.searchParams.set("types", flags.types);
 await followDutyEvents({ url, token, idleTimeoutMs: 10_000, signal: new AbortController().signal }, (event) => void signer.handleEvent(event));

@@ -13,7 +13,7 @@ const maxChangeRows = 50
 
 // FormatChanges returns the outcome of a reload.
 func FormatChanges(changes duty.ValidatorChanges) string {
-	summary := fmt.Sprintf("%d added, %d removed, %d pending\n",
+	summary := fmt.Sprintf("%d added, %d removed, %d not confirmed by the chain yet\n",
 		len(changes.Added), len(changes.Removed), len(changes.Pending))
 	if len(changes.RestartRequired) > 0 {
 		summary += formatTable([][]string{{"Not in use until a restart:", strings.Join(changes.RestartRequired, ", ")}})
@@ -23,8 +23,8 @@ func FormatChanges(changes duty.ValidatorChanges) string {
 			len(ids), ids[:min(len(ids), maxChangeRows)])
 	}
 	return summary + formatTable(slices.Concat(
-		listChangeRows("added", changes.Added), listChangeRows("removed", changes.Removed), listChangeRows("pending",
-			changes.Pending)))
+		listChangeRows("added", changes.Added), listChangeRows("removed", changes.Removed),
+		listChangeRows("unconfirmed", changes.Pending)))
 }
 
 func listChangeRows(change string, validators []duty.Validator) (rows [][]string) {

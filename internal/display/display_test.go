@@ -42,7 +42,7 @@ Slot         unknown until an upstream answers
 Clock        1970-01-01T00:00:00.000Z ± 500ms, not in use
 Validators   0: 0 active, 0 pending, 0 exited, 0 unknown
 Subscribers  2
-Store        1.5 MiB, 2.0 GiB free; runtime-dir is not on tmpfs; history unknown, all firing resumes at 1970-01-01T00:01:00.000Z
+Store        1.5 MiB, 2.0 GiB free; runtime-dir is not on tmpfs; fenced, all firing resumes at 1970-01-01T00:01:00.000Z
 Reboot       costs only the duties of the downtime if dutyd runs again by 1970-01-01T00:01:30.000Z
 
 SUBSCRIBER  SLOT  LAG IN SLOTS
@@ -56,13 +56,20 @@ func TestFormatChangesTruncatesLongLists(t *testing.T) {
 		Added: make([]duty.Validator, 60), Removed: []duty.Validator{{Index: 5, Cluster: "c"}},
 	})
 	assertText(t, text,
-		"60 added, 1 removed, 0 pending\n"+strings.Repeat("added    0\n",
+		"60 added, 1 removed, 0 not confirmed by the chain yet\n"+strings.Repeat("added    0\n",
 			50)+"added    and 10 more\nremoved  5            c\n")
 }
 
 func TestDisabledTypeNamesTheSettings(t *testing.T) {
 	actual := FormatStatus(duty.NodeStatus{DisabledTypes: []duty.Type{duty.PayloadAttester}})
-	if expected := "[payload_attester]: offset and max-drift leave no window"; !strings.Contains(actual, expected) {
+	if expected := "  payload_attester: offset and max-drift leave no window"; !strings.Contains(actual, expected) {
+		t.Errorf("text:\n%s\nexpected it to contain %q", actual, expected)
+	}
+}
+
+func TestReadyTypesAreSeparatedByCommas(t *testing.T) {
+	actual := FormatStatus(duty.NodeStatus{ReadyTypes: []duty.Type{duty.Proposer, duty.Aggregator}})
+	if expected := "only proposer, aggregator\n"; !strings.Contains(actual, expected) {
 		t.Errorf("text:\n%s\nexpected it to contain %q", actual, expected)
 	}
 }

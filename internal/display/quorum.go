@@ -35,7 +35,7 @@ func listTotalRows(quorum *inspect.Quorum) [][]string {
 	}
 	duties := fmt.Sprintf("%d lost, %d unknown", totals.LostDutyCount, totals.UnknownDutyCount)
 	if totals.UnknownBatchCount > 0 {
-		duties += fmt.Sprintf(", and %d batches that no operator can name", totals.UnknownBatchCount)
+		duties += fmt.Sprintf(", and %d rows whose validators no operator knows", totals.UnknownBatchCount)
 	}
 	operators := fmt.Sprintf("%d: %d up, %d ready, %d without a signer", len(quorum.Operators), totals.UpCount,
 		totals.ReadyCount, totals.WithoutSignerCount)

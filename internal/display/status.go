@@ -47,11 +47,11 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 	}
 	count := len(status.ReadyTypes)
 	if !status.Ready && count > 0 && count+len(status.DisabledTypes) < int(duty.TypeCount) {
-		rows = slices.Insert(rows, 1, []string{"Ready for", fmt.Sprintf("only %v", status.ReadyTypes)})
+		rows = slices.Insert(rows, 1, []string{"Ready for", "only " + formatTypes(status.ReadyTypes)})
 	}
 	if len(status.DisabledTypes) > 0 {
 		rows = append(rows,
-			[]string{"Disabled", fmt.Sprintf("%v: offset and max-drift leave no window", status.DisabledTypes)})
+			[]string{"Disabled", formatTypes(status.DisabledTypes) + ": offset and max-drift leave no window"})
 	}
 	for _, warning := range status.Warnings {
 		rows = append(rows, []string{"Warning", fmt.Sprintf("%s: %s", warning.Kind, warning.Message)})
@@ -81,13 +81,21 @@ func describeClock(clock *duty.ClockStatus) string {
 	return text
 }
 
+func formatTypes(types []duty.Type) string {
+	names := make([]string, len(types))
+	for index, dutyType := range types {
+		names[index] = dutyType.String()
+	}
+	return strings.Join(names, ", ")
+}
+
 func describeStore(store *duty.StoreStatus) string {
 	text := fmt.Sprintf("%.1f MiB, %.1f GiB free", float64(store.SizeBytes)/(1<<20), float64(store.FreeBytes)/(1<<30))
 	if store.IsMarkerOnDisk {
 		text += "; runtime-dir is not on tmpfs"
 	}
 	if !store.FencedUntil.IsZero() {
-		text += "; history unknown, all firing resumes at " + formatTime(store.FencedUntil)
+		text += "; fenced, all firing resumes at " + formatTime(store.FencedUntil)
 	}
 	if store.Error != "" {
 		text += "; " + store.Error

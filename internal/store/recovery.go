@@ -9,7 +9,7 @@ import (
 
 // The causes of a history loss.
 const (
-	lossWiped     = "the data directory has no store: it was wiped or never initialized"
+	lossWiped     = "the data directory had no store at the start: it was wiped or never initialized"
 	lossCorrupt   = "the store is corrupt, or a power loss has torn its last commit"
 	lossUnwritten = "the store lacks a part of a commit: it was copied while the node ran, or a power loss has torn it"
 	lossReplaced  = "the rollback marker names another store: the data directory was replaced or restored"

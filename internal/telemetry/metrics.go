@@ -36,7 +36,7 @@ func newMetrics(status *statusCollector) *metrics {
 	m.unconfirmed = m.addCounter("dutyd_duties_unconfirmed_total",
 		"Duties that were saved ahead, and whose outcome is not stored.", "type")
 	m.lostProposals = m.addCounter("dutyd_proposals_lost_unresolved_total",
-		"Managed proposals of slots that were missed as unresolved, counted once their epoch resolves.")
+		"Listed validators' proposals in slots that were missed as unresolved, counted once their epoch resolves.")
 	m.unknownProposers = m.addCounter("dutyd_proposer_unknown_slots_total",
 		"Slots that ended with an unknown proposer, in an outage or in a gap.")
 	m.rootChanges = m.addCounter("dutyd_dependent_root_changes_total", "Resolved duty sets that a reorg replaced.", "type")

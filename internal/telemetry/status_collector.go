@@ -64,12 +64,12 @@ func (c *statusCollector) addStoreGauges() {
 		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Store.IsMarkerOnDisk) })
 	c.addGauge("dutyd_store_failing", "1 while writes fail or a sync is stalled.",
 		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Store.Error != "") })
-	c.addGauge("dutyd_store_fenced", "1 while duties that an earlier process could have fired are barred.",
+	c.addGauge("dutyd_store_fenced", "1 while duties that an earlier process could have fired are fenced.",
 		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(!s.Store.FencedUntil.IsZero()) })
 }
 
 func (c *statusCollector) addDutyGauges() {
-	c.addGaugeVector("dutyd_validators", "Managed validators, by state on the chain.",
+	c.addGaugeVector("dutyd_validators", "Listed validators, by state on the chain.",
 		func(s *duty.NodeStatus, emit emitFunc) {
 			emit(float64(s.Validators.Active), "active")
 			emit(float64(s.Validators.Pending), "pending")

@@ -124,7 +124,7 @@ func startPrometheus(t *testing.T, operators ...*operator) prometheusServer {
 	directory, address := t.TempDir(), harness.FindFreeAddress(t)
 	config := strings.ReplaceAll(readRepositoryFile(t, "deploy/prometheus/prometheus.yaml"), "127.0.0.1:3700",
 		strings.Join(targets, `", "`))
-	config = strings.ReplaceAll(config, "127.0.0.1:3701", exporterAddress)
+	config = strings.ReplaceAll(config, "127.0.0.1:3702", exporterAddress)
 	harness.WriteFile(t, directory, "alerts.yaml",
 		scaleDurations(t, readRepositoryFile(t, "deploy/prometheus/alerts.yaml")))
 	harness.StartProcess(t,

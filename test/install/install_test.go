@@ -61,6 +61,9 @@ func TestArchivesRunWithoutTheCheckout(t *testing.T) {
 	require.NoError(t, os.RemoveAll(clone))
 	binaryDirectory := filepath.Join(installation, fmt.Sprintf("dutyd-%s-%s", runtime.GOOS, runtime.GOARCH))
 	harness.AssertContains(t, harness.RunCommand(t, binaryDirectory, "./dutyd", "version"), "dutyd v")
+	harness.AssertContains(t, harness.ReadFile(t, filepath.Join(binaryDirectory, "README.md")), "## Promises")
+	harness.AssertContains(t, harness.ReadFile(t, filepath.Join(binaryDirectory, "CHANGELOG.md")), "## Upgrading")
+	harness.AssertContains(t, harness.ReadFile(t, filepath.Join(binaryDirectory, "examples/signer/main.js")), "--url")
 	runSimulation(t, binaryDirectory)
 }
 

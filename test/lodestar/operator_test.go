@@ -109,7 +109,7 @@ func (o *operator) powerOff() {
 
 func (o *operator) startSigner() {
 	command := exec.Command("node", "--import", "./clock_offset.js", "../../examples/signer/main.js",
-		"--url", o.source.url, "--auth-token-file", o.tokenPath,
+		"--url", o.source.url, "--auth-token-file", o.tokenPath, "--types", "proposer,attester,aggregator",
 		"--state-file", o.signerStatePath, "--combiner-url", o.combinerURL)
 	command.Env = append(os.Environ(), fmt.Sprint("CLOCK_OFFSET_MS=", o.clockOffset.Milliseconds()))
 	o.signer = harness.StartProcess(o.t, command)

@@ -93,7 +93,21 @@ func TestJSONHasNumbersByDutyType(t *testing.T) {
 func TestSummaryNamesTheViolatedPromise(t *testing.T) {
 	summary := newSampleReport().FormatSummary()
 	for _, expected := range []string{
-		"40,000 validators", "ok   P1", "FAIL P2", "P2 fired_twice: 7", "slot 9, operator-3",
+		"40,000 validators", "ok   P1", "FAIL P2", "P2 fired_twice: 7", "slot 9, operator-3", "result: FAILED",
+	} {
+		if !strings.Contains(summary, expected) {
+			t.Errorf("summary lacks %q:\n%s", expected, summary)
+		}
+	}
+}
+
+func TestSummaryOfAPassedRunExplainsItsStaleAnswersAndMisses(t *testing.T) {
+	r := &Report{MissedFirings: map[string]int{"moved_attestation": 3}, Faults: []Fault{{Description: "unjustified"}}}
+	r.Totals.StaleAnswerCount = 1
+	summary := r.FormatSummary()
+	for _, expected := range []string{
+		"stale answers: 1; P3 permits", "only the avoidable loss fails a run: moved_attestation 3",
+		"the run ended first", "result: passed",
 	} {
 		if !strings.Contains(summary, expected) {
 			t.Errorf("summary lacks %q:\n%s", expected, summary)
