@@ -1,6 +1,3 @@
-// Package clock turns raw clock samples into an interval that contains true time. It performs no I/O.
-//
-// Invariant: the interval covers the wall clock ± MaxDrift. The top of estimator.go explains the algorithm.
 package clock
 
 import "time"
