@@ -89,7 +89,7 @@ Each keeps its fault.
 | `upstream_that_has_lost_a_boundary_has_no_vote_on_the_next` | 3 | A tie without the first upstream is unresolved |
 | `outvoted_fork_does_not_win_a_short_outage_of_the_majority`, and the pattern of `absent-majority-suspends-a-split` | 3 | A silent majority's duties end one slot earlier, 3 s after its leases |
 | `header_that_was_sent_before_an_event_does_not_move_the_head` | 2 | A late head event keeps the probe in flight, which a reorg no longer does. It fails without the rule. |
-| `final_root_does_not_fire_after_a_silent_return_to_before_the_boundary`, `candidate_root_of_an_upstream_that_has_lost_its_vote_blocks_a_root_without_a_winning_view`, `announced_block_that_becomes_the_final_root_is_believed_after_one_lease`, `old_head_does_not_fire_at_a_start_before_a_slow_upstream_has_answered`, `fork_inside_a_gap_does_not_override_the_first_upstream`, `lag_inside_a_gap_of_the_other_upstreams_events_supplies_no_provisional_root` | 2 | They assert the waiting that headers now end, so their nodes refuse headers by root. New scripts cover the same kinds of input with headers. |
+| `final_root_does_not_fire_after_a_silent_return_to_before_the_boundary`, `candidate_root_of_an_upstream_that_has_lost_its_vote_blocks_a_root_without_a_winning_view`, `announced_block_that_becomes_the_final_root_is_accepted_after_one_lease`, `old_head_does_not_fire_at_a_start_before_a_slow_upstream_has_answered`, `fork_inside_a_gap_does_not_override_the_first_upstream`, `lag_inside_a_gap_of_the_other_upstreams_events_supplies_no_provisional_root` | 2 | They assert the waiting that headers now end, so their nodes refuse headers by root. New scripts cover the same kinds of input with headers. |
 | The known bugs `final-root-outlives-an-unseen-reorg`, `lower-head-in-a-reconnect`, `stall-inside-a-gap`, `balancers-outvote-a-healthy-upstream` | | Fixed with headers by root; the expected failures refuse them |
 | The known bug `stored-suspension-outlives-another-chain` | | Its plan no longer reached the bug in 40 seeds, and is now an ordinary plan. A script reproduces the bug. |
 | The scripts' node | | A move to a lower slot loses the later blocks, unless it has `keeps-blocks` |

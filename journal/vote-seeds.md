@@ -112,7 +112,7 @@ Each keeps its fault. Kind 3 is a behaviour that the design gives up: firing whe
 
 | Test | Kind | Change |
 |-|-|-|
-| `stall_suspends_the_root_after_one_second_and_replaces_it_after_three`, `stalled_first_upstream_loses_a_tie`, `stall_that_precedes_a_restart_or_reload_loses_a_later_tie`, `upstream_that_has_lost_a_tie_by_a_stall_is_polled` (all renamed), `duty_waits_while_a_lag_that_decides_a_tie_is_unconfirmed`, `pause_does_not_end_a_lag`, `restart_or_reload_does_not_end_a_lag`, `lag_on_the_root_in_use_outlasts_a_reorg_during_a_restart_or_reload`, `lagging_upstream_that_follows_the_reorg_without_an_event_does_not_restore_the_orphan`, `lagging_upstream_that_has_caught_up_during_a_restart_wins_the_tie`, `upstream_that_imports_each_block_slots_late_does_not_keep_an_orphan`, `upstream_that_is_four_slots_late_does_not_keep_an_orphan`, `frozen_upstream_without_the_header_endpoint_counts_as_lagging`, `TestFrozenUpstreamLosesItsVote`, `TestVoteFollowsTheCanonicalRoot/first_is_frozen_before_a_reorg` | 3 | Neither root is used until the stalled upstream follows or is 8 slots behind. |
+| `stall_suspends_the_root_after_one_second_and_replaces_it_after_three`, `stalled_first_upstream_loses_a_tie`, `stall_that_precedes_a_restart_or_reload_loses_a_later_tie`, `upstream_that_has_lost_a_tie_by_a_stall_is_polled` (all renamed), `duty_waits_while_a_lag_that_decides_a_tie_is_unconfirmed`, `pause_does_not_end_a_lag`, `restart_or_reload_does_not_end_a_lag`, `lag_on_the_root_in_use_survives_a_reorg_during_a_restart_or_reload`, `lagging_upstream_that_follows_the_reorg_without_an_event_does_not_restore_the_orphan`, `lagging_upstream_that_has_caught_up_during_a_restart_wins_the_tie`, `upstream_that_imports_each_block_slots_late_does_not_keep_an_orphan`, `upstream_that_is_four_slots_late_does_not_keep_an_orphan`, `frozen_upstream_without_the_header_endpoint_counts_as_lagging`, `TestFrozenUpstreamLosesItsVote`, `TestVoteFollowsTheCanonicalRoot/first_is_frozen_before_a_reorg` | 3 | Neither root is used until the stalled upstream follows or is 8 slots behind. |
 | `reorg_beside_a_hung_or_slow_stalled_upstream_is_followed_at_once` (renamed) | 3 | It is followed once that upstream's probe has timed out. |
 | `outvoted_fork_does_not_win_a_short_outage_of_the_majority` | 3 | A majority that refuses requests loses its duties, as one that hangs did. |
 | `only_upstream_is_used_whatever_its_flag` (renamed) | 3 | The flag begins after a validated head. A new script expects no firing under a flag that precedes a first start. |

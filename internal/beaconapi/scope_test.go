@@ -32,7 +32,7 @@ func (f *fixture) findProposal(clusterID string) duty.Slot {
 	return slot
 }
 
-func TestScopedClientCannotTellAnotherClusterFromUnlistedValidators(t *testing.T) {
+func TestScopedClientCannotDistinguishAnotherClusterFromUnlistedValidators(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newTenantFixture(t, false)
 		f.expectUpstreamAnswer(getAttesterPath(startEpoch), `["0","2"]`)

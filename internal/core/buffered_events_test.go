@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestStreamIsClosedWhenTooManyEventsAwaitTheProofOfTheChain(t *testing.T) {
+func TestStreamIsClosedWhenTooManyEventsWaitForTheProofOfTheChain(t *testing.T) {
 	s := &script{}
 	for text := range strings.Lines("init 1\nhold all\nclose-stream 0\nadvance 1s\nreset\n" +
 		strings.Repeat("send-head 0 x340\n", 256) +

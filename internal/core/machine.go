@@ -1,6 +1,8 @@
 // Package core is the scheduler's state machine. Step takes a clock sample and an input and returns effects.
 // It has no I/O, lock, goroutine or clock of its own, so a seeded simulation can drive the production logic.
 //
+// Invariant: the effects depend only on the Config, which includes the seed, and on the sequence of samples and inputs.
+//
 // The machine only connects its subpackages, which cannot see each other's state:
 //
 //	identity   which upstreams serve this chain, and its spec

@@ -1,4 +1,6 @@
 // Package dutyset holds the managed validators and their duties in immutable columns.
+//
+// Invariant: the validators of a Registry and the duties of a Set never change once they are built.
 package dutyset
 
 import (

@@ -1,6 +1,8 @@
 // Package eventlog holds the node's one append-only event log. A subscriber is a cursor into it, with no queue of
 // its own. Recent slots come from memory and older ones from the archive. The publisher shares no lock with cursors.
 // A log whose cursors only call Poll starts no goroutine and reads no clock but readClock.
+//
+// Invariant: a cursor returns events in the order of the log, and publishing never waits for a cursor.
 package eventlog
 
 import (

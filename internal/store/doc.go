@@ -1,6 +1,9 @@
 // Package store keeps what one node must remember: its duty records in a preallocated segment log, and the state that
 // a start needs. It detects a data directory that has lost history. docs/store.md lists its files.
 //
+// Invariant: a commit that has returned without an error survives a power loss. Until its records expire, the next
+// start either loads it or reports a history loss.
+//
 // It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain and SaveState, and
 // none waits for another. Load precedes them. The other methods are safe for concurrent use, and only Close waits for a
 // write or a sync. So does a commit that finds the data directory changed.

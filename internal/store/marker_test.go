@@ -297,7 +297,7 @@ func TestOnlyAnUptimeRefreshesTheMarker(t *testing.T) {
 	requireAge(time.Minute)
 }
 
-func TestStatusTellsAMarkerOnDiskFromOneOnTmpfs(t *testing.T) {
+func TestStatusDistinguishesAMarkerOnDiskFromOneOnTmpfs(t *testing.T) {
 	for _, parent := range []string{"/dev/shm", "."} {
 		volume, err := vfs.OS{}.GetVolume(parent)
 		if err != nil {

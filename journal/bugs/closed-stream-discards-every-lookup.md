@@ -6,4 +6,4 @@
 - **Fix:** The repetition of a voided request is not voided again.
 - **Rejected:** Keeping the first result, which can hold another chain's indices.
 - **Cost:** Such a first start still takes two lookups: the first duty fired after 142 s, against 72 s in 0.2.0. A second brief switch during the repetition goes unnoticed.
-- **Test:** `lookup_that_outlasts_each_connection_of_the_stream_is_voided_only_once`.
+- **Test:** `lookup_that_is_longer_than_each_connection_of_the_stream_is_discarded_only_once`.

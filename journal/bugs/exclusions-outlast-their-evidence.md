@@ -5,4 +5,4 @@
 - **Cause:** An event that a probe had overtaken did not end its branch's withdrawal. A lower head stayed marked as a frozen backend's until a child of it appeared.
 - **Fix:** Every head event ends the withdrawal of its branch. The mark ends when that head's roots replace final ones.
 - **Cost:** None known.
-- **Test:** `late_event_ends_the_withdrawal_of_its_branch`, `lower_head_whose_branch_is_in_use_becomes_the_next_root` in `internal/core/testdata/contradictions.txt`.
+- **Test:** `late_event_ends_the_orphaned_state_of_its_branch`, `lower_head_whose_branch_is_in_use_becomes_the_next_root` in `internal/core/testdata/contradictions.txt`.

@@ -5,4 +5,4 @@
 - **Cause:** Only a timeout removed them.
 - **Fix:** The stream is closed at 256 held inputs. Probes stand in for it.
 - **Cost:** None.
-- **Test:** `TestStreamIsClosedWhenTooManyEventsAwaitTheProofOfTheChain` in `internal/core`.
+- **Test:** `TestStreamIsClosedWhenTooManyEventsWaitForTheProofOfTheChain` in `internal/core`.

@@ -10,6 +10,6 @@
 - **Rejected:** Always repeating the lookup, which can name thousands of keys. Naming a slot in its path, which changes `upstream.Client`.
 - **Cost:** 8 requests for the head per epoch while a listed key has no deposit. After a new omission, the queries that cover it are `unresolved` for one more round trip.
 - **Open:** The frozen backend can answer the lookup and none of the 8: once in 512 lookups with two evenly used backends, and more often with more backends, or if one of the 8 fails, which ends the check. The node then has the same input as for a key without a deposit (`lookup-from-a-frozen-backend`).
-- **Test:** `omission_of_a_frozen_backend_is_not_believed` and the two scripts after it, and the plan `lookup_beside_a_frozen_backend`.
+- **Test:** `omission_of_a_frozen_backend_is_not_accepted` and the two scripts after it, and the plan `lookup_beside_a_frozen_backend`.
 
 Release 0.4.0 addresses the open part: see [the block tree](../block-tree.md).

@@ -8,4 +8,4 @@
 - **Rejected:** Adding it to the running process's stalled branches. A healthy third upstream would count as stalled whenever it imports a block a moment after the second.
 - **Cost:** Two writes of the manifest per stall.
 - **Changed test:** `head_with_the_highest_slot_number_changes_nothing` now also accepts the true head of slot 341 as stored, which those writes carry.
-- **Test:** `lag_on_the_root_in_use_outlasts_a_reorg_during_a_restart_or_reload` and the next in `internal/core/testdata/degraded_voters.txt`.
+- **Test:** `lag_on_the_root_in_use_survives_a_reorg_during_a_restart_or_reload` and the next in `internal/core/testdata/degraded_voters.txt`.
