@@ -103,8 +103,12 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	for name, beforeRestart := range map[string]func(f *fixture){
-		"no reload":             func(*fixture) {},
-		"reload on a full disk": func(f *fixture) { f.setFaults(`{"disk_full": true}`); reload(f) },
+		"no reload": func(*fixture) {},
+		"reload on a full disk": func(f *fixture) {
+			f.lossBudget += 95 // The marker is not refreshed for 2 s, so the next start has the fence of a downtime.
+			f.setFaults(`{"disk_full": true}`)
+			reload(f)
+		},
 		"start without upstreams": func(f *fixture) {
 			f.stopScheduler()
 			require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff}))
@@ -126,6 +130,7 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 				f.config.Validators = all
 				beforeRestart(f)
 				f.stopScheduler()
+				synctest.Wait() // The stop's last refresh of the marker precedes the end of the faults.
 				f.setFaults(`{}`)
 				f.nodes[0].ClearFaults()
 				f.startScheduler()
