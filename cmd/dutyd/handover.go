@@ -79,7 +79,8 @@ func newHandoverCommand() *cobra.Command {
 	addCAFlag(flags, &caFile)
 	addJSONFlag(flags, &session.isJSON)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if from.url == "" || to.url == "" || selectionFile == "" && len(move.Selection.Clusters) == 0 {
+		hasSelection := selectionFile != "" || len(move.Selection.Clusters) > 0
+		if from.url == "" || to.url == "" || !hasSelection {
 			return errors.New("handover needs --from, --to, and --cluster or --selection")
 		}
 		if move.Wait < 0 {

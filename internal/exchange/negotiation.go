@@ -105,8 +105,8 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 // waitsForRecheck reports whether request is an epoch's first fallback that omits every exited validator. One lookup
 // finds all new exits, where a search takes 20 requests for each.
 func (n *Negotiation) waitsForRecheck(request *Request) bool {
-	return request.Kind == FetchDuties && request.IsFallback && request.Endpoint != dutyset.SyncEndpoint &&
-		request.Epoch >= n.nextUnsearchedEpoch[request.Endpoint]
+	isDutyFallback := request.Kind == FetchDuties && request.IsFallback && request.Endpoint != dutyset.SyncEndpoint
+	return isDutyFallback && request.Epoch >= n.nextUnsearchedEpoch[request.Endpoint]
 }
 
 // findProgress returns the progress of an earlier request for the same list of validators, or nil.
@@ -202,12 +202,14 @@ func (n *Negotiation) splitBatches(request *Request, failedIDCount int, now time
 // A proxy can answer 404 to everything while its node restarts. That must not leave the lookup's fallback selected,
 // which takes minutes for a long list.
 func (n *Negotiation) switchVariant(request *Request, now time.Duration) Advice {
-	if request.Kind == FetchGenesis || request.Kind == FetchSpec || (request.IsFallback && request.Kind != FetchDuties) {
+	isIdentity := request.Kind == FetchGenesis || request.Kind == FetchSpec
+	if isIdentity || (request.IsFallback && request.Kind != FetchDuties) {
 		n.isRefusingAll = true
 		delete(n.variants, route{kind: LookUpValidators})
 	}
 	isProposerV2 := request.Kind == FetchDuties && !request.IsProposerV1()
-	hasFallback := request.Kind == FetchHead || (request.Kind == LookUpValidators && !n.isRefusingAll) || isProposerV2
+	hasLookupFallback := request.Kind == LookUpValidators && !n.isRefusingAll
+	hasFallback := request.Kind == FetchHead || hasLookupFallback || isProposerV2
 	isFallbackNext := hasFallback && !request.IsFallback
 	n.setVariant(request, variant{isFallback: isFallbackNext}, now)
 	if isFallbackNext {

@@ -218,7 +218,10 @@ func (m *Machine) isSlotInUse(slot duty.Slot) bool {
 	current := m.getCurrentSlot()
 	isNewest := func(sender replica) bool { return sender.isOpen && (slot == sender.slot || slot == sender.slot+1) }
 	canBePresent := m.spec.SlotAt(m.now.Earliest) <= slot && slot <= m.spec.SlotAt(m.now.Latest)
-	return slot >= current && (slot <= current+1 || canBePresent || slices.ContainsFunc(m.replicas[:], isNewest))
+	if slot < current {
+		return false
+	}
+	return slot <= current+1 || canBePresent || slices.ContainsFunc(m.replicas[:], isNewest)
 }
 
 func (m *Machine) removeUnusedSlots() {

@@ -132,8 +132,8 @@ func (f *Firer) listUnfiredDuties(dutyType duty.Type, reason duty.Reason) (unfir
 		unknown.UnresolvedClusters = duties.Set.ListUnresolvedClusters(registry, f.schedule.IsLookupRecent())
 	}
 	if !f.hasUnknownDuties(dutyType, duties) {
-		if dutyType == duty.Proposer && f.hasDuties(dutyType, slot) ||
-			f.fencer.precedesHandover(slot) { // A slot has one proposer.
+		// A slot has one proposer.
+		if dutyType == duty.Proposer && f.hasDuties(dutyType, slot) || f.fencer.precedesHandover(slot) {
 			return unfired
 		}
 		unknown.Reason = duty.ReasonHistoryUnknown
