@@ -137,9 +137,9 @@ test-upgrade: build bin/0.1.0/dutyd bin/0.2.0/dutyd bin/0.3.0/dutyd
 test-install:
 	go test -tags install -count 1 -timeout 30m ./test/install
 
-# CI does not run this: it takes 4 minutes, many idle cores and 20 GiB. For example: HISTORY_FLAGS="-run TestHistory/node"
+# CI does not run this: it takes 4 minutes, many idle cores and 30 GiB. For example: HISTORY_FLAGS="-run TestHistory/node"
 test-history: build
-	go test -tags history -count 1 -timeout 40m -parallel 40 -v ./test/history $(HISTORY_FLAGS) \
+	go test -tags history -count 1 -timeout 40m -parallel 60 -v ./test/history $(HISTORY_FLAGS) \
 		-bin-dir "$(CURDIR)/bin" -output-dir "$(CURDIR)/bin/history"
 
 # Linux only. For example: make bench BENCH_FLAGS="-cases stream-40k -slots 32"

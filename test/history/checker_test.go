@@ -20,12 +20,14 @@ type checker struct {
 	violations violations
 	// firingIDs has the ID under which any client received each duty as fired or expired, by slashing key.
 	firingIDs map[dutyKey]string
+	// firingTimes has the fired_at of each ID at a plain node.
+	firingTimes map[string]string
 	// voteTimes has the time at which each replica delivered each duty, in increasing order.
 	voteTimes map[dutyKey][]time.Time
 }
 
 func checkRecord(r *record) violations {
-	c := &checker{r, violations{}, map[dutyKey]string{}, collectVoteTimes(r.Votes)}
+	c := &checker{r, violations{}, map[dutyKey]string{}, map[string]string{}, collectVoteTimes(r.Votes)}
 	for _, s := range r.Streams {
 		c.checkSlots(s)
 		c.checkFirings(s)
@@ -39,6 +41,12 @@ func checkRecord(r *record) violations {
 	for _, exitTime := range r.ExitTimes {
 		c.expect(exitTime <= maxExitTime, "P4/slow_exit", "%s", exitTime)
 	}
+	if r.Handover != nil {
+		c.checkHandover(r.Handover)
+	}
+	c.checkBackups()
+	c.checkTenantAnswers()
+	c.checkBeaconAnswers()
 	return c.violations
 }
 
@@ -101,11 +109,18 @@ func (c *checker) checkSlots(s *stream) {
 func (c *checker) checkFirings(s *stream) {
 	lastConnections := map[dutyKey]int{}
 	for _, e := range s.Events {
+		for _, key := range e.listKeys() {
+			c.expect(s.selects(key), "API/filter", "%s: %v", s.Name, key)
+		}
 		if !e.isFiring() {
 			continue
 		}
+		if c.Votes == nil { // A second firing after a restore could have the first one's ID.
+			firedAt, isKnown := c.firingTimes[e.ID]
+			c.expect(!isKnown || firedAt == e.FiredAt, "P2/changed_record", "%s: %s at %s", s.Name, e.ID, e.FiredAt)
+			c.firingTimes[e.ID] = e.FiredAt
+		}
 		for index, key := range e.listKeys() {
-			c.expect(s.selects(key), "API/filter", "%s: %v", s.Name, key)
 			id, isKnown := c.firingIDs[key.getSlashingKey()]
 			c.expect(!isKnown || id == e.ID, "P2/two_ids", "%s: %v has %s and %s", s.Name, key, id, e.ID)
 			c.firingIDs[key.getSlashingKey()] = e.ID
@@ -170,11 +185,16 @@ func (c *checker) checkCompleteness(s *stream) {
 			if !s.selects(key) || !set.Canonical.overlaps(interval{window.Start, window.Start.Add(1)}) {
 				continue
 			}
+			if c.Handover.hasMoved(key, window) {
+				continue // checkHandover checks it.
+			}
 			status := statuses[key]
 			isCovered := statuses[dutyKey{key.Type, key.Slot, allValidators}]+
 				statuses[dutyKey{"", key.Slot, allValidators}] != ""
-			c.expect(status != "" || isCovered, "P1/unreported_duty", "%s: %v", s.Name, key)
 			id := c.firingIDs[key.getSlashingKey()]
+			// After a restore and a reorg, neither the store nor the chain has a firing of the orphaned branch.
+			isDiscarded := !s.IsPrompt && id != "" && c.Backups != nil && set != c.DutySets[len(c.DutySets)-1]
+			c.expect(status != "" || isCovered || isDiscarded, "P1/unreported_duty", "%s: %v", s.Name, key)
 			isFalseMiss := status == "missed" && id != "" && len(c.DutySets) == 1
 			c.expect(!isFalseMiss, "P2/fired_and_missed", "%s: %v fired as %s", s.Name, key, id)
 			if s.IsPrompt && status != "fired" {
@@ -206,7 +226,8 @@ func (c *checker) checkQuery(q query) {
 	case "assigned":
 		c.expect(c.isCorrect(q.Duty, &q.Definition, q.Interval), "P3/wrong_answer", "%+v", q)
 	case "not_assigned":
-		c.expect(c.isCorrect(q.Duty, nil, q.Interval), "P3/wrong_answer", "%+v", q)
+		hasMoved := q.Reason == "unknown_validator" && c.Handover.hasMoved(q.Duty, q.Interval)
+		c.expect(hasMoved || c.isCorrect(q.Duty, nil, q.Interval), "P3/wrong_answer", "%+v", q)
 	default:
 		c.expect(q.Status == "unresolved", "P3/no_result", "%+v", q)
 	}
@@ -235,6 +256,12 @@ func summarizeRecord(r *record) string {
 	for _, q := range r.Queries {
 		counts["query:"+q.Status+":"+q.Reason]++
 		queryTimes = append(queryTimes, q.Interval.End.Sub(q.Interval.Start))
+	}
+	for _, answer := range r.TenantAnswers {
+		counts[fmt.Sprint("tenant:", answer.StatusCode)]++
+	}
+	for _, answer := range r.BeaconAnswers {
+		counts[fmt.Sprint("beacon_api:", answer.StatusCode)]++
 	}
 	for _, lag := range lags {
 		lagTimes = append(lagTimes, lag)

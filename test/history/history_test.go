@@ -58,13 +58,10 @@ var nodeFaults = map[string]func(n *node) func(){
 		return func() {}
 	},
 	"restore": func(n *node) func() {
-		t, directory := n.operator.t, n.operator.directory
-		harness.RunCommand(t, directory, getBinary("dutyd"), "backup", "--data-dir", n.name, "--output-dir", "backup")
+		n.saveBackup()
 		return func() {
 			n.terminate()
-			require.NoError(t, os.RemoveAll(filepath.Join(directory, n.name)))
-			require.NoError(t, os.Rename(filepath.Join(directory, "backup"), filepath.Join(directory, n.name)))
-			n.start()
+			n.restoreBackup()
 		}
 	},
 	"stalled_disk": injectFaults(faults{"sync_stalled": true}),
@@ -155,7 +152,7 @@ func (o *operator) restartGateway(stop func(), downtime time.Duration) {
 	stop()
 	time.Sleep(downtime)
 	o.gateway.start()
-	harness.WaitForOK(o.t, o.getURL()+"/livez")
+	o.waitForOK("/livez")
 	o.Downtimes = append(o.Downtimes, interval{start, time.Now()})
 }
 
@@ -240,13 +237,7 @@ var gatewayScenarios = map[string]func(o *operator){
 		// Attestations that the reorg moves can be lost until the epoch ends, unless both replicas fire them.
 		o.addOutage(recoverySlot, nextEpochSlot-1)
 		o.waitUntil(recoverySlot, 2*time.Second)
-		start := time.Now()
-		for _, url := range []string{o.nodes[0].upstream.getURL(), o.nodes[1].upstream.getURL(), o.referenceURL} {
-			reorg := faults{"depth": 70, "time": start.Add(time.Second / 2)}
-			require.NoError(o.t, fetchJSON(o.t.Context(), url+"/admin/reorgs", reorg, nil))
-		}
-		time.Sleep(time.Second)
-		o.recordDutySet(start.Add(time.Second / 2))
+		o.injectReorg()
 	},
 }
 
@@ -276,6 +267,16 @@ func TestHistory(t *testing.T) {
 	for name, scenario := range gatewayScenarios {
 		runScenario(t, "replicas/"+name, topology{nodeCount: 3}, scenario)
 	}
+	for name, scenario := range restoreScenarios {
+		runScenario(t, "node/"+name, topology{nodeCount: 1}, scenario)
+	}
+	for name, scenario := range beaconAPIScenarios {
+		runScenario(t, "beacon_api/"+name, topology{nodeCount: 1, hasBeaconAPI: true}, scenario)
+	}
+	for name, scenario := range handoverScenarios {
+		runScenario(t, "handover/"+name, topology{nodeCount: 2, hasProxies: true}, scenario)
+	}
+	runScenario(t, "access/rotation", topology{nodeCount: 3, hasTLS: true}, rotateTokensWithoutSpare)
 }
 
 func runScenario(t *testing.T, name string, layout topology, scenario func(o *operator)) {
@@ -300,6 +301,9 @@ func recordHistory(t *testing.T, layout topology, scenario func(o *operator)) *o
 	o := startOperator(t, layout)
 	t.Cleanup(o.clients.Wait)
 	o.startClients()
+	if layout.hasBeaconAPI {
+		o.clients.Go(o.recordBeaconAnswers)
+	}
 	scenario(o)
 	o.waitUntil(lastSlot+1, time.Second)
 	replay := &stream{Name: "replay", FirstSlot: firstSlot, LastSlot: lastSlot}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,24 +24,26 @@ import (
 // operator is one node, or three replicas and a gateway, with their beacon nodes and the record of their clients.
 type operator struct {
 	record
-	t            *testing.T
-	directory    string
-	referenceURL string
-	nodes        []*node
-	gateway      *server // It is nil for a plain node.
+	t                *testing.T
+	layout           topology
+	directory        string
+	referenceURL     string
+	beaconAPIAddress string
+	nodes            []*node
+	gateway          *server // It is nil for a plain node.
 	// frontend is the server to which clients connect.
 	frontend atomic.Pointer[server]
 	clients  sync.WaitGroup
-	mutex    sync.Mutex // It guards Queries and ControlTimes.
+	mutex    sync.Mutex // It guards Queries, ControlTimes and TenantAnswers.
 }
 
 // server is a command that keeps its address and its log across restarts.
 type server struct {
 	*harness.Process
-	operator      *operator
-	name, address string
-	arguments     []string
-	clockError    time.Duration
+	operator              *operator
+	name, scheme, address string
+	arguments             []string
+	clockError            time.Duration
 }
 
 type node struct {
@@ -50,33 +53,29 @@ type node struct {
 }
 
 type topology struct {
-	nodeCount  int
-	hasProxies bool
+	nodeCount                        int // It is 1, 3 for replicas, or 2 for a handover to a node that lists no validator.
+	hasProxies, hasTLS, hasBeaconAPI bool
 }
 
 func startOperator(t *testing.T, layout topology) *operator {
-	o := &operator{t: t, directory: filepath.Join(*outputDirectory, t.Name())}
+	o := &operator{t: t, layout: layout, directory: filepath.Join(*outputDirectory, t.Name())}
 	require.NoError(t, os.RemoveAll(o.directory))
 	require.NoError(t, os.MkdirAll(o.directory, 0o700))
 	o.Genesis = time.Now().Truncate(time.Second).Add(-(firstSlot - 2) * slotDuration)
-	var list strings.Builder
-	for index := range *validatorCount {
-		cluster := fmt.Sprint("cluster-", index/4)
-		if index%clusterModulus == 0 {
-			cluster = "large"
-		}
-		fmt.Fprintf(&list, "%d,%s\n", index, cluster)
-	}
-	harness.WriteFile(t, o.directory, "validators.txt", list.String())
 	o.referenceURL = o.startBeaconNode("reference").getURL()
 	o.recordDutySet(o.Genesis)
 	for index, clockError := range []time.Duration{*maxClockError, -*maxClockError, 0}[:layout.nodeCount] {
 		name := fmt.Sprint("node", index)
 		upstream := o.startBeaconNode(name + "-upstream")
 		directories := []string{"--data-dir", name, "--runtime-dir", name + "-runtime"}
-		harness.RunCommand(t, o.directory, getBinary("dutyd"), append([]string{"init"}, directories...)...)
-		arguments := append([]string{"run", "--validators", "validators.txt", "--beacon-nodes", upstream.getURL()},
+		o.runCommand(append([]string{"init"}, directories...)...)
+		o.writeList(name, func(int) bool { return index == 0 || layout.nodeCount == 3 })
+		arguments := append([]string{"run", "--validators", name + ".txt", "--beacon-nodes", upstream.getURL()},
 			directories...)
+		if layout.hasBeaconAPI {
+			o.beaconAPIAddress = harness.FindFreeAddress(t)
+			arguments = append(arguments, "--beacon-api-listen", o.beaconAPIAddress)
+		}
 		daemon := o.startDaemon(name, clockError, arguments...)
 		o.nodes = append(o.nodes, &node{server: daemon, upstream: upstream})
 		if layout.hasProxies {
@@ -84,12 +83,53 @@ func startOperator(t *testing.T, layout topology) *operator {
 		}
 	}
 	o.frontend.Store(o.nodes[0].server)
-	if layout.nodeCount > 1 {
+	if layout.nodeCount == 3 {
 		o.gateway = o.startGateway("gateway", -*maxClockError)
 		o.frontend.Store(o.gateway)
 	}
-	harness.WaitForOK(t, o.getURL()+"/readyz")
+	o.waitForOK("/readyz")
 	return o
+}
+
+// writeList writes the selected validators to the file name.txt.
+func (o *operator) writeList(name string, isSelected func(validator int) bool) {
+	var list strings.Builder
+	list.WriteString("# index,cluster\n")
+	for index := range *validatorCount {
+		cluster := fmt.Sprint("cluster-", index/4)
+		if index%clusterModulus == 0 {
+			cluster = "large"
+		}
+		if isSelected(index) {
+			fmt.Fprintf(&list, "%d,%s\n", index, cluster)
+		}
+	}
+	harness.WriteFile(o.t, o.directory, name+".txt", list.String())
+}
+
+func (o *operator) waitForOK(path string) {
+	harness.WaitUntil(o.t, path+" answers 200", func() bool {
+		return fetchJSON(o.t.Context(), o.getURL()+path, nil, nil) == nil
+	})
+}
+
+// runCommand runs dutyd with arguments, requires exit status 0, and returns its output.
+func (o *operator) runCommand(arguments ...string) string {
+	return harness.RunCommand(o.t, o.directory, getBinary("dutyd"), arguments...)
+}
+
+// injectReorg replaces the duties of the record's epochs on every beacon node, half a second from now.
+func (o *operator) injectReorg() {
+	start := time.Now().Add(time.Second / 2)
+	urls := []string{o.referenceURL}
+	for _, n := range o.nodes {
+		urls = append(urls, n.upstream.getURL())
+	}
+	for _, url := range urls {
+		require.NoError(o.t, fetchJSON(o.t.Context(), url+"/admin/reorgs", faults{"depth": 70, "time": start}, nil))
+	}
+	time.Sleep(time.Second)
+	o.recordDutySet(start)
 }
 
 func getBinary(name string) string { return filepath.Join(*binaryDirectory, name) }
@@ -98,7 +138,8 @@ func (o *operator) getURL() string { return o.frontend.Load().getURL() }
 
 func (o *operator) newServer(name string, arguments ...string) *server {
 	address := harness.FindFreeAddress(o.t)
-	return &server{operator: o, name: name, address: address, arguments: append(arguments, "--listen", address)}
+	arguments = append(arguments, "--listen", address)
+	return &server{operator: o, name: name, scheme: "http", address: address, arguments: arguments}
 }
 
 func (o *operator) startBeaconNode(name string) *server {
@@ -112,6 +153,9 @@ func (o *operator) startBeaconNode(name string) *server {
 func (o *operator) startDaemon(name string, clockError time.Duration, arguments ...string) *server {
 	s := o.newServer(name, append(append([]string{"dutyd"}, arguments...), "--fault-file", name+".json")...)
 	s.clockError = clockError
+	if o.layout.hasTLS {
+		s.enableTLS()
+	}
 	s.writeFaults(faults{})
 	s.start()
 	return s
@@ -157,12 +201,16 @@ func (o *operator) saveRecord() {
 		harness.WriteFile(o.t, o.directory, name+".json", string(content))
 	}
 	writeJSON("record", &o.record)
-	for _, s := range append(o.Votes, o.Streams...) {
+	streams := slices.Concat(o.Votes, o.Streams)
+	if o.Handover != nil {
+		streams = append(streams, o.Handover.Signer)
+	}
+	for _, s := range streams {
 		writeJSON("events-"+s.Name, s.Events)
 	}
 }
 
-func (s *server) getURL() string { return "http://" + s.address }
+func (s *server) getURL() string { return s.scheme + "://" + s.address }
 
 func (s *server) start(extraArguments ...string) {
 	t, directory := s.operator.t, s.operator.directory

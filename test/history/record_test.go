@@ -41,6 +41,11 @@ type record struct {
 	Outages []interval
 	// Downtimes are the intervals in which no process serves the clients.
 	Downtimes []interval
+
+	Handover      *handover // It is nil unless validators move to a second node.
+	Backups       []backup
+	TenantAnswers []tenantAnswer
+	BeaconAnswers []beaconAnswer
 }
 
 type interval struct{ Start, End time.Time }
@@ -85,6 +90,8 @@ func (d definition) isEqual(other definition) bool { return fmt.Sprint(d) == fmt
 type dutySet struct {
 	Canonical interval
 	Duties    map[dutyKey]definition `json:"-"`
+	// Responses has the response for all validators by path, if the node serves the Beacon API.
+	Responses map[string]beaconDuties `json:"-"`
 }
 
 type stream struct {
@@ -94,12 +101,17 @@ type stream struct {
 	IsPrompt bool
 	// IsFiltered says that the client selects the attestations of the cluster "large".
 	IsFiltered bool
-	Events     []event `json:"-"`
+	// IsScoped says that the client's token covers only the cluster "large".
+	IsScoped bool
+	Events   []event `json:"-"`
 }
 
 func (s *stream) selects(key dutyKey) bool {
 	if key.Slot < s.FirstSlot || key.Slot > s.LastSlot {
 		return false
+	}
+	if s.IsScoped {
+		return key.Validator%clusterModulus == 0
 	}
 	return !s.IsFiltered || key.Type == "attester" && key.Validator%clusterModulus == 0
 }
@@ -113,6 +125,7 @@ type event struct {
 	Type        string       `json:"type"`
 	Status      string       `json:"status"`
 	Reason      string       `json:"reason"`
+	FiredAt     string       `json:"fired_at"`
 	Validators  []string     `json:"validators"`
 	Definitions []definition `json:"definitions"`
 }

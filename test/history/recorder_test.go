@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"strconv"
 	"time"
 
+	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -26,10 +28,18 @@ const (
 	queryWorkers   = 2
 )
 
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+// certificate serves all processes of a topology with TLS.
+var certificate, certificateError = harness.GenerateCertificate("history")
 
-// fetchJSON decodes the response into result. It sends a POST request if body is not nil.
-func fetchJSON(ctx context.Context, url string, body, result any) error {
+var httpClient = &http.Client{Transport: &http.Transport{
+	MaxIdleConnsPerHost: 8, TLSClientConfig: &tls.Config{RootCAs: certificate.NewRootCAs()},
+}}
+
+// operatorToken is the unscoped admin token of a topology with TLS. Other servers ignore it.
+const operatorToken = "operator-token"
+
+// sendRequest returns the response's status code and content. It sends a POST request if body is not nil.
+func sendRequest(ctx context.Context, url, token string, body any) (int, []byte, error) {
 	method, content := http.MethodGet, []byte(nil)
 	if body != nil {
 		method = http.MethodPost
@@ -37,20 +47,30 @@ func fetchJSON(ctx context.Context, url string, body, result any) error {
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(content))
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
 	content, err = io.ReadAll(response.Body)
 	if err != nil {
+		return 0, nil, err
+	}
+	return response.StatusCode, content, nil
+}
+
+// fetchJSON is sendRequest with operatorToken, and decodes the response into result.
+func fetchJSON(ctx context.Context, url string, body, result any) error {
+	statusCode, content, err := sendRequest(ctx, url, operatorToken, body)
+	if err != nil {
 		return err
 	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return fmt.Errorf("%s: HTTP %d: %s", url, response.StatusCode, content)
+	if statusCode >= http.StatusMultipleChoices {
+		return fmt.Errorf("%s: HTTP %d: %s", url, statusCode, content)
 	}
 	if result == nil {
 		return nil
@@ -64,10 +84,14 @@ func (o *operator) recordDutySet(start time.Time) {
 	for index := range indices {
 		indices[index] = strconv.Itoa(index)
 	}
+	responses := map[string]beaconDuties{}
 	fetchRows := func(route string, epoch int, body any) []definition {
-		var response struct{ Data []definition }
-		url := fmt.Sprintf("%s/eth/%s/%d", o.referenceURL, route, epoch)
-		require.NoError(o.t, fetchJSON(o.t.Context(), url, body, &response))
+		var response beaconDuties
+		path := fmt.Sprintf("/eth/%s/%d", route, epoch)
+		require.NoError(o.t, fetchJSON(o.t.Context(), o.referenceURL+path, body, &response))
+		if o.layout.hasBeaconAPI {
+			responses[path] = response
+		}
 		return response.Data
 	}
 	duties := map[dutyKey]definition{}
@@ -90,13 +114,14 @@ func (o *operator) recordDutySet(start time.Time) {
 	if count := len(o.DutySets); count > 0 {
 		o.DutySets[count-1].Canonical.End = start
 	}
-	o.DutySets = append(o.DutySets, &dutySet{interval{start, o.getSlotStart(2 * lastSlot)}, duties})
+	o.DutySets = append(o.DutySets, &dutySet{interval{start, o.getSlotStart(2 * lastSlot)}, duties, responses})
 }
 
 // subscriber follows a stream with a cursor, as docs/signers.md requires.
 type subscriber struct {
 	*stream
 	getURL     func() string
+	getToken   func() string // If it is nil, the token is operatorToken.
 	parameters string
 	// pause is the delay after each slot event.
 	pause time.Duration
@@ -128,6 +153,11 @@ func (s *subscriber) readConnection(ctx context.Context, connection int) bool {
 	defer silenceTimer.Stop()
 	url := fmt.Sprintf("%s/v1/events?from_slot=%d&to_slot=%d%s", s.getURL(), s.FirstSlot, s.LastSlot, s.parameters)
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil) // The URL is valid.
+	token := operatorToken
+	if s.getToken != nil {
+		token = s.getToken()
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
 	if s.cursor != "" {
 		request.Header.Set("Last-Event-ID", s.cursor)
 	}
