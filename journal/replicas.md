@@ -83,6 +83,10 @@ For the second, the model's rule is simpler: only a replica that has ended the s
 report every type as unknown after each start. Each defect has a plan in `internal/sim/deterministic/testdata/replicas`. All totals of seeds 4,001 to 4,300 are the same
 with the first and the third rule, and with the model's form of the second.
 
+Two later failures are not fixed. In seed 7778, a signer replays 16 slots while the third replica has just started and publishes nothing yet. Each slot waits 40 ms for it,
+which outlasts a live duty's window in a 2 s slot. Not waiting would lose the `expired` events that need a healthy third's vote, so this is a known issue with a plan.
+In seed 7860 the checker is wrong: it counts the vote of a replica on another chain, which the gateway ignores.
+
 ## The deadline with short slots
 
 A gateway's deadline is `max-drift` before the slot's end on its own clock. The last duty is due a third of a slot before the end, or a quarter from Gloas on. So it is
