@@ -146,12 +146,12 @@ func (f *fencer) addFenceMargin(latest time.Time) time.Time {
 }
 
 // getLatestAt returns the upper bound on true time at requestedAt. It adds lead, the lead of the Date headers, because
-// an old head can make the estimator accept a slow clock. After a history loss, the result also covers the times in the
+// an old head can make the estimator accept a slow clock. For a fence of this start, it also covers the times in the
 // store that are at most clock.GetMaxHeadAge ahead. A later stored time is attributed to a fast clock, and would block
 // duties until true time reached it.
 func (f *fencer) getLatestAt(requestedAt clock.Counter, lead time.Duration) time.Time {
 	latest := f.now.GetLatestAt(requestedAt)
-	if requestedAt != f.startedAt || !f.hasLostHistory() {
+	if requestedAt != f.startedAt {
 		return latest.Add(lead)
 	}
 	coverTime := func(stored time.Time) {

@@ -136,13 +136,6 @@ func (f *fencer) appendUnsaved(commit *record.Commit) {
 	}
 }
 
-// hasLostHistory reports whether this start has requested the fence of a history loss.
-func (f *fencer) hasLostHistory() bool {
-	return slices.ContainsFunc(f.fences, func(fence fence) bool {
-		return fence.IsOfHistoryLoss() && clock.Counter(fence.Clock.Counter) == f.startedAt
-	})
-}
-
 func (f *fencer) hasFenceWithoutTimes() bool {
 	return slices.ContainsFunc(f.fences, func(fence fence) bool { return !fence.hasTimes() })
 }

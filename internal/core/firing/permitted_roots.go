@@ -2,11 +2,9 @@ package firing
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -128,15 +126,6 @@ func (f *fencer) getRootPermission(fence *fence) rootPermission {
 // epoch.
 func (f *fencer) isPermissionPending(fence *fence) bool {
 	return fence.permission == permissionPending && fence.hasPermittedRoot() && f.coversEpoch(fence)
-}
-
-// waitsForRootConfirmation reports whether the duties of a type and slot can still fire once an upstream answers. They
-// are reported as missed only at their deadline.
-func (f *fencer) waitsForRootConfirmation(dutyType duty.Type, slot duty.Slot) bool {
-	return dutytable.IsUniquePerEpoch(dutyType) && slices.ContainsFunc(f.fences, func(fence fence) bool {
-		isAfterDowntime := fence.LastEpoch == f.spec.EpochOf(slot) && !f.spec.SlotStart(slot).Before(fence.DueBefore)
-		return isAfterDowntime && f.isPermissionPending(&fence)
-	})
 }
 
 // describeFence returns the cause of the fence, and what can end it early.

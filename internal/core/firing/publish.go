@@ -74,9 +74,6 @@ func (f *Firer) getFiringDelay(dutyType duty.Type, slot duty.Slot) time.Duration
 
 // getCommitDelay returns the time until the duties of a type and slot can be reserved.
 func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	if f.fencer.waitsForRootConfirmation(dutyType, slot) {
-		return f.getDeadlineDelay(slot)
-	}
 	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot),
 		f.fencer.getDateHeaderDelay(dutyType, slot), f.fencer.getTakeoverDelay())
 }
@@ -95,7 +92,7 @@ func (f *Firer) reserveRecords() {
 				continue
 			}
 			switch b := f.ensureBatch(dutyType, slot); {
-			case b.parts[notExcluded] == nil, !isAhead && slot != f.cursor.slot:
+			case b.parts[notExcluded] == nil:
 			case !canReserve:
 				f.storage.hasBlockedWrite = true
 			default:
@@ -142,11 +139,8 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		return false
 	case f.hasEvidenceConflictTimedOut(p):
 		return true
-	case p.isRecovered:
-		if registry := f.schedule.GetRegistry(); registry.IsLookupPending() && len(registry.GetIndices()) == 0 {
-			return false
-		}
-	case !p.IsAhead && p.reservedAt >= f.storage.pauseEndedAt && !f.hasVoteReopened(p):
+	case p.isRecovered || p.IsAhead:
+	case p.reservedAt >= f.storage.pauseEndedAt && !f.hasVoteReopened(p):
 		// It has waited for the vote before its sync. During the sync, the clock can have stepped back.
 		return f.getDueDelay(header.Type, header.Slot) <= 0
 	}

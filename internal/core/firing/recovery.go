@@ -25,8 +25,6 @@ type historyState struct {
 // read can overcome.
 func (f *Firer) applyHistory(result record.Result) error {
 	switch {
-	case f.history.isLoaded: // The records are of a replaced chain.
-		return nil
 	case errors.Is(result.Err, record.ErrIncompleteHistory):
 		// No lock exempts from this fence, because a lost record can be older than the lock and have another instant.
 		f.fencer.requestFence(record.Fence{}, f.startedAt, result.Err.Error())
