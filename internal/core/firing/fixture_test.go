@@ -49,7 +49,7 @@ type fixture struct {
 	operation                    *record.Operation
 	operationEnd                 time.Duration
 	operationErr                 error
-	durableIDs                   []duty.EventID
+	durableRecords               []record.Record
 
 	// events describes each published duty event.
 	events []string
@@ -136,12 +136,10 @@ func (f *fixture) cancelProcess() {
 
 func (f *fixture) completeOperation() {
 	if f.operationErr == nil {
-		for _, r := range f.operation.Commit.Records {
-			f.durableIDs = append(f.durableIDs, r.Header.ID)
-		}
+		f.durableRecords = append(f.durableRecords, f.operation.Commit.Records...)
 	}
 	f.operation = nil
-	f.firer.CompleteOperation(record.Result{Err: f.operationErr})
+	f.firer.CompleteOperation(record.Result{Err: f.operationErr, History: record.History{Records: f.durableRecords}})
 }
 
 func (f *fixture) applyEffects() {
@@ -164,9 +162,11 @@ func (f *fixture) applyEffects() {
 			continue
 		}
 		outcome := string(header.Reason)
-		if header.Status == duty.Fired {
+		if r.IsExpired {
+			outcome = "expired"
+		} else if header.Status == duty.Fired {
 			outcome = fmt.Sprint("fired at ", f.now)
-			if !slices.Contains(f.durableIDs, header.ID) {
+			if !slices.ContainsFunc(f.durableRecords, func(saved record.Record) bool { return saved.Header.ID == header.ID }) {
 				f.t.Errorf("record %s fired at %s, but is not durable", header.ID, f.now)
 			}
 		}
