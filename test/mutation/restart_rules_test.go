@@ -50,7 +50,7 @@ func listRestartMutants() []restartMutant {
 			{fenceTimes, "fence.Clock.ClockID != clockID", "fence.Clock.ClockID != clockID && fence.LastEpoch >= f.getEpoch()"},
 		}},
 		{"lock overrides a stored fence", "TestLockDoesNotOverrideAStoredFence", []replacement{
-			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
+			{fences, "range start.Fences {", "range start.Fences {\nentry.Exemption = f.findExemption()"},
 		}},
 		{"any later commit confirms the lock", "TestLockIsNotConfirmedOutsideItsEpoch", []replacement{
 			ignoreEpochStart, {locks, "l.Epoch == epoch && f.isDurable(l.commit)", "f.isDurable(l.commit)"},
