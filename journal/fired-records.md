@@ -76,6 +76,18 @@ assume that the disk keeps what a sync wrote. The checker accepts such a record 
 - **A hung maintenance** kept the idle commit from being requested, so readiness did not show a failing disk in slots without duties.
 - **A log that is a directory** reported a size of 2^63, and the search for the next frame ignored the read error.
 
+## A record that a reader loses
+
+| Found by | Cause | Fix |
+|-|-|-|
+| Restart plan 3360 (12 of 150 seeds of it), and long seed 50010861 | A kill left a frame unsynced. The next process replayed it as `expired` and synced it, but its checkpoint kept the shorter durable length. After a corruption of that frame, or the pruning of a log with no other frame, no reader saw a loss, and a `downtime` miss was derived. | The sync raises the durable length. None of the 150 fails, nor the seed. |
+| Restart plan 7502 | A bit of one public key in a key table was inverted. A replay needs no key, but `dutyd records` dropped each record of that validator, with all its other rows. | The record is listed without definitions, and the error is still reported. |
+
+The first guess for 7502 was the lost abort above, which that plan has too. The pruning in 50010861 is inferred from its faults and from the fix, and a unit test has that case.
+
+A disk that stays full until a stop leaves no live miss in the store, so its slots are a gap. They read `downtime` or `no_record`, where release 0.3.0 kept `store_error` in a runtime file.
+That is the cause of a gap, which this release gives up.
+
 ## Faults that stay
 
 - `many-hung-reads-block-replays`: after 16 hung reads of one log, 16 bad sectors and a hung disk give the same input. A seventeenth read serves the first and leaks a thread in the second,

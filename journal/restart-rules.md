@@ -123,7 +123,8 @@ Of the first 3,000, none has a repeat that the design does not give up, and 26 f
 
 With those fixes, plans 3,001 to 8,000 have no such repeat either, and 45 fail. Of 25 that were shrunk, 15 have a standby during which validators return to the list. The primary then
 fences them at its start, which the checker does not expect. Two more are the unsaved fence above. In 7502 a subscriber received an `expired` record that the listing of the
-corrupt store lacks, and in 3360 a corruption turned such a record into a miss. Neither was traced.
+corrupt store lacks, and in 3360 a corruption turned such a record into a miss. [Both are fixed](fired-records.md#a-record-that-a-reader-loses).
+Plans 8,001 to 10,500 then have no repeat and no lost record, and 14 fail.
 
 At `e6e95c97`, 629 seeds of 1,000 slots from 17001 have no repeat and no lost record. 26 fail, 5 of them with a wrong firing or answer. Only 17218 was shrunk: both upstreams
 are 1.2 s slow at 2 s slots, and the slots stop after the time source has failed. That is probably `slow-upstream-after-reboot`, long after the boot.
