@@ -22,6 +22,8 @@ type handover struct {
 	Outages []interval
 	// FenceEndSlot is the slot before which the moved validators' attestations may be lost.
 	FenceEndSlot int
+	// Without one of these faults, the manual permits no loss, whatever the command reports.
+	IsNodeKilled, IsCommandKilled bool
 }
 
 // handoverResult is the output of `dutyd handover --json`.
@@ -48,11 +50,14 @@ var handoverScenarios = map[string]func(o *operator){
 	// The reorg moves attestations that the old node has fired into the new node's slots.
 	"reorg": func(o *operator) {
 		o.finishHandover(o.beginHandover())
-		o.addOutage(recoverySlot, nextEpochSlot-1)
-		o.Handover.Outages = o.Outages
 		o.waitUntil(recoverySlot, 2*time.Second)
-		o.injectReorg()
+		o.injectHandoverReorg()
 	},
+	// The second run must not let the new node attest under another dependent root than the old one did.
+	"sigkill_and_reorg": interruptHandover(afterRelease, func(o *operator, command *handoverCommand) {
+		signalCommand(syscall.SIGKILL)(o, command)
+		o.injectHandoverReorg()
+	}),
 	"sigint_before_release":   interruptHandover(beforeRelease, signalCommand(syscall.SIGINT)),
 	"sigterm_before_accept":   interruptHandover(afterRelease, signalCommand(syscall.SIGTERM)),
 	"sigkill_before_accept":   interruptHandover(afterRelease, signalCommand(syscall.SIGKILL)),
@@ -69,18 +74,30 @@ type handoverCommand struct {
 }
 
 func signalCommand(signal syscall.Signal) func(*operator, *handoverCommand) {
-	return func(_ *operator, command *handoverCommand) { command.SendSignal(signal) }
+	return func(o *operator, command *handoverCommand) {
+		o.Handover.IsCommandKilled = signal == syscall.SIGKILL
+		command.SendSignal(signal)
+	}
+}
+
+// injectHandoverReorg replaces the dependent root, which costs the moved validators' attestations of the epoch.
+func (o *operator) injectHandoverReorg() {
+	o.addOutage(o.getSlot(time.Now()), nextEpochSlot-1)
+	o.Handover.FenceEndSlot = nextEpochSlot
+	o.injectReorg()
 }
 
 // restartOutageSlots is the number of slots after faultSlot in which a node that restarts at once may lose duties.
 const restartOutageSlots = 1
 
 func killOldNode(o *operator, _ *handoverCommand) {
+	o.Handover.IsNodeKilled = true
 	o.addOutage(faultSlot, faultSlot+restartOutageSlots)
 	o.interruptNode(func() { o.nodes[0].start() })
 }
 
 func killNewNode(o *operator, _ *handoverCommand) {
+	o.Handover.IsNodeKilled = true
 	o.nodes[1].Kill()
 	o.nodes[1].start()
 }
@@ -141,12 +158,12 @@ func (o *operator) awaitHandover(command *handoverCommand) bool {
 	o.logStep("dutyd handover: %s", strings.Join(strings.Fields(output), " "))
 	var result handoverResult
 	switch h := o.Handover; {
-	case strings.Contains(output, "not in use"):
+	case h.IsNodeKilled && strings.Contains(output, "not in use"):
 		// Step 4 follows at once, and its reload can take until the next slot's proposal.
 		h.Outages = append(h.Outages, interval{h.Start, o.getSlotStart(o.getSlot(time.Now()) + 1)})
 		h.FenceEndSlot = nextEpochSlot
 	case json.Unmarshal(command.stdout.Bytes(), &result) == nil:
-		if result.LostSlotCount > 0 {
+		if result.LostSlotCount > 0 && (h.IsNodeKilled || h.IsCommandKilled) {
 			h.Outages = append(h.Outages,
 				interval{o.getSlotStart(result.FirstSlot - result.LostSlotCount), o.getSlotStart(result.FirstSlot)})
 		}
