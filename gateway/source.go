@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clusterset"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/replicas"
 )
@@ -126,20 +127,17 @@ func (g *Gateway) ListFilteredValidators(ctx context.Context, clusterIDs []strin
 func (g *Gateway) fetchValidators(
 	ctx context.Context, replica *client.Client, clusterIDs []string,
 ) ([]duty.ValidatorStatus, error) {
-	var pages [][]duty.ValidatorStatus
 	validators := []duty.ValidatorStatus{}
+	if len(clusterIDs) == 0 { // A growing slice is copied without preemption, and a collection waits for that.
+		validators = slices.Grow(validators, min(max(g.status.Load().Validators.Total, 0), dutyset.MaxValidatorCount))
+	}
 	err := replica.VisitValidators(ctx, client.ValidatorQuery{Clusters: clusterIDs}, func(next *duty.ValidatorStatus) {
 		validators = append(validators, next.Clone())
-		if len(validators) == validatorsPerYield {
-			pages = append(pages, validators)
-			validators = make([]duty.ValidatorStatus, 0, validatorsPerYield)
+		if len(validators)%validatorsPerYield == 0 {
 			g.listWork.YieldProcessor()
 		}
 	})
-	if len(pages) == 0 {
-		return validators, err
-	}
-	return slices.Concat(append(pages, validators)...), err
+	return validators, err
 }
 
 func (g *Gateway) checkAvailable(ctx context.Context) error {
