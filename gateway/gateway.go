@@ -99,7 +99,8 @@ func New(config Config) (*Gateway, error) {
 		g.replicas[index].pipeline = g.newPipeline(baseURL)
 	}
 	var err error
-	if g.faults, err = fault.Load(config.FaultFile); err != nil {
+	g.faults, err = fault.Load(config.FaultFile)
+	if err != nil {
 		return nil, fmt.Errorf("fault-file: %w", err)
 	}
 	g.clock = host.New(g.faults)

@@ -87,8 +87,9 @@ func newHandoverCommand() *cobra.Command {
 			return fmt.Errorf("--list-timeout %s is negative", move.Wait)
 		}
 		if selectionFile != "" {
-			if move.Selection.Validators, err = validatorfile.Load(selectionFile,
-				slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))); err != nil {
+			move.Selection.Validators, err = validatorfile.Load(selectionFile,
+				slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			if err != nil {
 				return fmt.Errorf("--selection: %w", err)
 			}
 		}

@@ -112,7 +112,8 @@ func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
 	}
 	start := time.Now()
 	err = runOnBoth(func(node Node, state *nodeState) (err error) {
-		if state.status, err = node.GetStatus(ctx); err != nil {
+		state.status, err = node.GetStatus(ctx)
+		if err != nil {
 			return err
 		}
 		return checkRole(&state.status)
