@@ -37,7 +37,10 @@ func (q *quorumCheck) checkReplicatedSeat(
 		q.checkSeat(validator, plan.SeatCount+1, isIdeal)}
 	votes := voteTimes{slot: q.slot}
 	for replica, result := range replicas {
-		votes.times[replica] = result.receivedAt
+		// A gateway reads only the replicas of its own chain. A duty without a root does not show the difference.
+		if !q.timelines[replica].otherChain.overlaps(q.getSlotInterval(q.slot)) {
+			votes.times[replica] = result.receivedAt
+		}
 	}
 	required, events := g.getGatewayRequirement(votes), g.epoch.byDuty[dutyKey{q.slot, validator}]
 	// The duty takes the due time and the class of the replica that was to cast the second vote.

@@ -1,0 +1,18 @@
+description: Replica 0 binds another chain at its first start, and replica 1 pauses. The gateway then has one vote.
+name: replica-on-another-chain
+seed: 7860
+first_slot: 8000162
+slot_count: 25
+warmup: 4s
+request_bound: 1s
+chain: {slot_duration: 2s, slots_per_epoch: 16, altair_epoch: "0", fulu_epoch: "0", gloas_epoch: "18446744073709551615", epochs_per_sync_period: 4, sync_committee_size: 3, payload_committee_size: 1, empty_slot_probability: 0, late_block_probability: 0}
+topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count: 4, membership_skew: 1, cluster_size_skew: 0.7, site_count: 1, machine_count: 1}
+replicas: {enabled: true, gateway_errors: [-182ms], subscribers: [{behavior: stalling, count: 1, period: 142ms, delay: 1m10.46s}]}
+clocks: {max_error: 500ms, max_rate_ppm: 0, operator_errors: [-500ms, 500ms, -500ms, 500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
+daemon: {max_drift: 500ms, retention: 3m20s, max_procs: 2}
+upstreams: {count: 4, per_operator: 4, lists: [[0], [1], [2], [3], [3], [3]], latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{max_latency: 1s}, {max_latency: 1s}, {max_latency: 1s}, {max_latency: 1s}]}
+subscribers: {definitions: true}
+queries: {rate: 8, key_skew: 1.1, cluster_fraction: 0.1}
+faults:
+    - {kind: upstream, slot: 8000156, offset: 202ms, duration: 11.916s, targets: [0], mode: other_chain}
+    - {kind: pause, slot: 8000186, offset: 1.041432ms, duration: 24.339s, targets: [1]}
