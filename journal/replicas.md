@@ -85,7 +85,9 @@ with the first and the third rule, and with the model's form of the second.
 
 Two later failures are not fixed. In seed 7778, a signer replays 16 slots while the third replica has just started and publishes nothing yet. Each slot waits 40 ms for it,
 which outlasts a live duty's window in a 2 s slot. Not waiting would lose the `expired` events that need a healthy third's vote, so this is a known issue with a plan.
-In seed 7860 the checker is wrong: it counts the vote of a replica on another chain, which the gateway ignores.
+In seed 7860 the checker counted the vote of a replica on another chain, which the gateway ignores. It no longer does (plan `replica-on-another-chain`).
+Seed 6541 reports a wrong answer, but its query came 2 ms after a suspend, and 20 ms before a pending reload returned. The checker allows a reload 0.4 ms, so this is
+probably its error too. It still counts as a failure.
 
 ## The deadline with short slots
 
