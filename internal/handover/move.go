@@ -156,6 +156,7 @@ func (m *Move) transferValidators(ctx context.Context, key string) (Result, erro
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
 	var failedAt time.Time
+	isReleased := false
 	for {
 		receipt, err := m.releaseValidators(ctx, key, ticket)
 		if failedAt.IsZero() && errors.Is(err, duty.ErrRejected) {
@@ -165,6 +166,10 @@ func (m *Move) transferValidators(ctx context.Context, key string) (Result, erro
 			return Result{}, err
 		}
 		if err == nil {
+			// The wait for the list can exceed retryTimeout, so the failures before it do not limit the acceptance.
+			if !isReleased {
+				isReleased, failedAt = true, time.Time{}
+			}
 			var result Result
 			if result, err = m.acceptValidators(context.WithoutCancel(ctx), receipt); err == nil {
 				return result, nil
