@@ -97,24 +97,28 @@ func TestSetValidatorsReturnsWhenRunIsCancelled(t *testing.T) {
 }
 
 func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
-	reload := func(f *fixture) {
+	reload := func(f *fixture, delay time.Duration) {
 		_, err := f.scheduler.SetValidators(f.config.Validators)
 		require.NoError(f.t, err)
-		time.Sleep(time.Second)
+		time.Sleep(delay)
 	}
 	for name, beforeRestart := range map[string]func(f *fixture){
 		"no reload": func(*fixture) {},
 		"reload on a full disk": func(f *fixture) {
-			f.lossBudget += 95 // The marker is not refreshed for 2 s, so the next start has the fence of a downtime.
 			f.setFaults(`{"disk_full": true}`)
-			reload(f)
+			reload(f, 900*time.Millisecond)
+		},
+		"reload on a disk that is full for longer than the takeover delay": func(f *fixture) {
+			f.lossBudget += 95 // The marker is not refreshed for 1.1 s, so the next start has the fence of a downtime.
+			f.setFaults(`{"disk_full": true}`)
+			reload(f, 1100*time.Millisecond)
 		},
 		"start without upstreams": func(f *fixture) {
 			f.stopScheduler()
 			require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff}))
 			f.startScheduler()
 			time.Sleep(time.Second)
-			reload(f)
+			reload(f, time.Second)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
