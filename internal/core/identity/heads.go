@@ -24,7 +24,7 @@ type head struct {
 	isKnown   bool
 }
 
-// ApplyHead records the slot of the upstream's head, whichever chain that is of.
+// ApplyHead records the slot of the upstream's head, even if it serves another chain.
 func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	h := &t.nodes[upstream].head
 	followsClosely := h.isKnown && h.slot < slot && slot < h.slot+quorum.OutOfSyncSlots
@@ -82,8 +82,8 @@ func (t *Tracker) NeedsForeignHead(upstream int) bool {
 	return !t.isBound || (spec.GenesisTime.Equal(t.spec.GenesisTime) && spec.SlotDuration != t.spec.GetSlotDuration(0))
 }
 
-// headFit says how well a head supports a slot duration. An old head is no evidence against one, because an upstream
-// can lag by any number of slots.
+// headFit says how well a head's slot matches a slot duration. An old head is no evidence against one, because an
+// upstream can lag by any number of slots.
 type headFit uint8
 
 const (

@@ -34,7 +34,7 @@ type Config struct {
 	IsStoreBound, HasStoredProposers bool
 	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
 	StoredHeadSlot duty.Slot
-	// LastFiring is that of stored.Start.
+	// LastFiring is stored.Start.LastFiring.
 	LastFiring duty.Event
 }
 
@@ -77,7 +77,7 @@ type Tracker struct {
 	newestCurrentSlot duty.Slot
 	// newestForkSlot is the newest head of an upstream that agreed on the forks up to that head.
 	newestForkSlot duty.Slot
-	// epoch is that of the last UpdateParameters, which also sets possibleGloasEpoch.
+	// epoch is the epoch of the last UpdateParameters, which also sets possibleGloasEpoch.
 	epoch, possibleGloasEpoch duty.Epoch
 	// selectionDeadline is when the wait for a majority ends, and deadline when SelectChain next stops waiting.
 	selectionDeadline, deadline clock.Instant
@@ -95,7 +95,7 @@ type node struct {
 	specNeededSince clock.Instant
 	hasFailed       bool
 	head            head
-	// laggingUntil is the second epoch after the last one in which head lagged, or zero once it keeps up again.
+	// laggingUntil is the second epoch after the last one in which head lagged, or zero once it is in sync again.
 	laggingUntil duty.Epoch
 }
 
@@ -168,8 +168,9 @@ func (t *Tracker) hasOtherGenesis(n node) bool {
 }
 
 // HasShownChain reports whether the upstream serves this chain, and has answered a genesis request of since or later.
-// An address can start to lead to another node at any time, so data that does not name its chain needs a later proof.
-// A known root is no proof, because it can have come from another chain itself.
+// An address can be routed to another node at any time, so data without a chain identifier needs such a response from
+// after its arrival, called a proof of the chain. A known root is no proof, because it can have come from another chain
+// itself.
 func (t *Tracker) HasShownChain(upstream int, since clock.Instant) bool {
 	return t.GetState(upstream) == Matching && t.nodes[upstream].genesisSentAt >= since
 }
@@ -185,7 +186,7 @@ func (t *Tracker) ApplyGenesis(upstream int, genesis exchange.Genesis, sentAt cl
 	}
 	if n.genesisSentAt != 0 &&
 		(genesis.ValidatorsRoot != n.genesis.ValidatorsRoot || !genesis.Time.Equal(n.genesis.Time)) {
-		*n = node{specNeededSince: sentAt, specSentAt: sentAt, head: n.head} // The address leads to another node.
+		*n = node{specNeededSince: sentAt, specSentAt: sentAt, head: n.head} // The address is now routed to another node.
 	}
 	n.genesis, n.genesisSentAt = genesis, sentAt
 	n.combineSpec()
@@ -215,7 +216,7 @@ func (n *node) combineSpec() {
 // MarkRequestFailed records that a request for the upstream's genesis or spec has failed.
 func (t *Tracker) MarkRequestFailed(upstream int) { t.nodes[upstream].hasFailed = true }
 
-// RequestSpec has the upstream's spec read again, because it has restarted and may have been upgraded.
+// RequestSpec schedules another request for the upstream's spec, because it has restarted and may have been upgraded.
 func (t *Tracker) RequestSpec(upstream int, now clock.Instant) {
 	if n := &t.nodes[upstream]; n.specSentAt >= n.specNeededSince {
 		n.specNeededSince = now

@@ -14,7 +14,7 @@ import (
 // The upstreams that have a vote decide the forks, because the only one that answers may announce the next. All
 // configured upstreams decide the parameters that are in effect, each with the last spec that it gave.
 //
-// A minority of the configured upstreams cannot take back a fork that has had a block. An upstream that has missed
+// A minority of the configured upstreams cannot remove a fork that has had a block. An upstream that has missed
 // the fork would otherwise, while the others restart, make them count as being on another fork.
 func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) bool) {
 	t.epoch, t.possibleGloasEpoch = epoch, duty.FarFutureEpoch
