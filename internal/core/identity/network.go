@@ -26,10 +26,10 @@ func ParseNetwork(text string) (chain Chain, err error) {
 		return chain, nil
 	}
 	root := strings.ToLower(text)
-	if reportedRoot, isNamed := namedNetworks[root]; isNamed {
-		root, chain = reportedRoot.genesisValidatorsRoot, Chain{
-			GenesisUnixSeconds: reportedRoot.genesisUnixSeconds, SlotDuration: reportedRoot.slotDuration,
-			SlotsPerEpoch: reportedRoot.slotsPerEpoch,
+	if network, isNamed := namedNetworks[root]; isNamed {
+		root, chain = network.genesisValidatorsRoot, Chain{
+			GenesisUnixSeconds: network.genesisUnixSeconds, SlotDuration: network.slotDuration,
+			SlotsPerEpoch: network.slotsPerEpoch,
 		}
 	}
 	if chain.GenesisValidatorsRoot.UnmarshalText([]byte(root)) != nil || chain.GenesisValidatorsRoot.IsZero() {

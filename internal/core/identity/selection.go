@@ -141,14 +141,14 @@ func (t *Tracker) hasReached(now *clock.Reading, instant clock.Instant) bool {
 // useNamedNetwork binds a named network whose spec no upstream has provided in time. Slots need only the parameters
 // that its name determines. No duty is fetched under the others, because the first upstream's spec replaces them.
 func (t *Tracker) useNamedNetwork(now *clock.Reading) {
-	reportedRoot := t.config.Required
-	if t.spec != nil || reportedRoot.SlotDuration == 0 || !t.hasReached(now, t.selectionDeadline) {
+	required := t.config.Required
+	if t.spec != nil || required.SlotDuration == 0 || !t.hasReached(now, t.selectionDeadline) {
 		return
 	}
 	t.isBound = true
 	t.spec = &duty.ChainSpec{
-		GenesisTime: time.Unix(reportedRoot.GenesisUnixSeconds, 0), GenesisValidatorsRoot: reportedRoot.GenesisValidatorsRoot,
-		SlotDuration: reportedRoot.SlotDuration, SlotsPerEpoch: reportedRoot.SlotsPerEpoch,
+		GenesisTime: time.Unix(required.GenesisUnixSeconds, 0), GenesisValidatorsRoot: required.GenesisValidatorsRoot,
+		SlotDuration: required.SlotDuration, SlotsPerEpoch: required.SlotsPerEpoch,
 		EpochsPerSyncCommitteePeriod: defaultSyncPeriodEpochs, GloasForkEpoch: duty.FarFutureEpoch,
 	}
 }
