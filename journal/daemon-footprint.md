@@ -54,3 +54,15 @@ adds half. That fits a hedge, which was not confirmed from the requests. It is w
 0.26, 0.26 and 0.27 s with it, 0.28, 0.29 and 0.32 without, and 0.28, 0.27 and 0.28 without cgo. It was removed, because the system is
 written in Go alone. Re-executing the process with the slack set would work too, but costs every start a second initialization.
 Without cgo, one thread besides the monitor kept the 1 ms slack in 6 of 10 starts, probably one that was asleep while the others were restored.
+
+**A reload at 1,000,000 validators** peaks at 365 to 371 MiB, against a target of 280. A `gctrace` shows 297 MiB live while the next registry is built: 160 of the node,
+95 of the parsed list, and the new columns. So no setting of the collector can reach the target. One run each:
+
+| Variant | RSS, MiB | A reload, s |
+|-|-|-|
+| Shipped | 365 | 1.8 |
+| `debug.FreeOSMemory` before and after the parsing | 355 | 2.0 |
+| `GOMEMLIMIT=270MiB` | 339 | 2.5 |
+
+Neither was kept. A list that refers to the registry's public keys instead of copying them would leave about 215 MiB live, and about 280 resident. It needs a second form of
+`Config.LoadValidators`, and a parser that reads the registry, so it was not built.

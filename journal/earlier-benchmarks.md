@@ -1,8 +1,292 @@
 # Earlier benchmarks
 
-These figures describe release 0.1.0 and the commits before it, whose state machine, clock check and store have been replaced, and
-[the commits before 0.2.0](#between-010-and-020).
-[The benchmarks](../docs/benchmarks.md) have the current ones.
+These figures describe [the commits from 0.2.0 on](#between-020-and-040), [release 0.1.0](#release-010), whose state machine, clock check and store
+have been replaced, and [the commits between those](#between-010-and-020). [The benchmarks](../docs/benchmarks.md) have the current ones.
+
+## Between 0.2.0 and 0.4.0
+
+This was the page of benchmarks at `657961ff`. Figures are of commit `ce0d258` unless another is named. "Release 0.4.0" and "this release" mean commits
+shortly before `657961ff`.
+
+### Method
+
+- The machines are otherwise idle virtual machines with AMD EPYC cores, on shared hosts.
+- A node has two processors, 2 s slots and a list of public keys. Its upstream has a median latency of 150 ms and a p99 of 3 s.
+- Cluster sizes and queried validators follow Zipf's law. Every event and answer is compared with the chain.
+- *Lag* runs from the due time until the firing has reached its subscriber. A *floor* is a process that does only the unavoidable work, in
+  the same run: for lag, it sleeps, syncs and sends the same bytes.
+- Commas separate runs. Times are in milliseconds unless stated. **Bold figures miss their target.**
+
+### One node
+
+On 4 cores, alternating with release 0.1.0 (in parentheses): `-cases '^stream-40k$' -slots 32`, and likewise for the other sizes. The target
+is no more lag, CPU or memory than in 0.1.0. At 40,000, CPU and RSS are the median of four nodes, and the largest RSS was 35 (42). From 400,000
+on, p99 is the slowest of 96 firings.
+
+| Validators | Lag, p50 | Lag, p99 | Floor, p50 | CPU per epoch, s | Peak RSS, MiB |
+|-|-|-|-|-|-|
+| 40,000 | **2.03, 1.97, 2.03** (1.98, 1.80, 1.74) | 4.9, 3.0, **4.6** (5.1, 3.0, 2.6) | 1.5 (1.4-1.6) | 0.41, **0.40**, 0.39 (0.43, 0.39, 0.43) | 30, 28, 27 (34, 38, 30) |
+| 400,000 | **3.7**, 3.9, **3.5**, 3.7 (3.4, 4.0, 3.2, 4.0) | **7.0, 8.1, 9.7**, 9.2 (6.7, 8.0, 9.5, 10.3) | 3.2-3.4 (2.8-3.5) | **1.17**, 1.08, **1.13**, 1.09 (1.02, 1.12, 1.05, 1.15) | **131**, 131, 131, 131 (130, 157, 144, 174) |
+| 1,000,000 | **6.1, 6.0**, 6.0 (5.8, 5.8, 6.0) | 17, 11, 25 (53, 15, 83) | 4.9-5.2 (4.9-5.3) | 2.13, 2.06, 2.16 (2.29, 2.29, 2.36) | 401, 331, 314 (408, 337, 412) |
+
+### The whole collective
+
+`dutysim run SCENARIO --seed 1`, on machines × cores. `bifrost` (200 operators, `--set slot_count=40`) alternates with release 0.1.0 and the baseline
+`ca7908d`; `bifrost-10x` (2,000 operators) and `per-seat` (40,000 processes) ran once. *Excess lag* is the time until three operators' subscribers hold an attestation,
+minus that of a scheduler without latency. The floor is a bare sleep and
+sync in the same run (`experiments/hostdelay`) on the median operator machine, and in parentheses on the worst. The target ratio is 2. No run had avoidable loss.
+
+| Run | Code | Excess lag, p50 | p99 | Floor, p99 | Ratio | Slowest query | Violations |
+|-|-|-|-|-|-|-|-|
+| `bifrost`, 1 × 32 cores | `ce0d258` | 0.99, 1.00, 1.01 | 2.5, 2.6, 2.2 | 0.65, 0.79, 0.71 | **3.9, 3.3, 3.1** | 6, 7, 11 | 0 |
+| | 0.1.0 | 0.93, 0.93, 0.98 | 1.9, 2.0, 1.9 | 0.88, 0.67, 0.88 | 2.1, 3.0, 2.2 | 5, 8, 10 | 0 |
+| | `ca7908d` | 2.36, 2.35, 2.40 | 4.1, 4.3, 4.7 | 0.71, 0.76, 0.75 | 5.7, 5.7, 6.2 | 19, 11, 10 | 0 |
+| `bifrost`, 16 × 4 | `ce0d258` | 1.38, 1.31, 1.47 | 15, 2.6, 3.6 | 1.4, 1.2, 1.5 (16, 2.8, 4.0) | **11, 2.1, 2.4** (0.9, 0.9, 0.9) | 52, 7, 10 | 0 |
+| | 0.1.0 | 1.37, 1.34, 1.44 | 39, 6.2, 6.1 | 1.8, 1.6, 2.6 (39, 5.7, 7.5) | 22, 3.9, 2.4 (1.0, 1.1, 0.8) | 99, 29, 22 | 0 |
+| | `ca7908d` | 3.38, 3.14, 2.92 | 22, 14, 7.1 | 2.5, 1.5, 1.3 (21, 13, 3.9) | 8.7, 9.3, 5.5 (1.0, 1.1, 1.8) | 59, 23, 11 | 1, 0, 0 |
+| `bifrost-10x`, 52 × 8 | `ce0d258` | 1.46 | 3.3 | 1.35 (5.6) | **2.5** (0.6) | 23 | 0 |
+| `per-seat`, 192 × 8 | `ce0d258` | 1.21 | 5.0 | 1.44 (15) | **3.5** (0.3) | **117** | **2** |
+
+The two violations are queries of 85 and 117 ms just after a reorg, with 250 processes on 8 cores. Other queries over 50 ms coincided with a stall of the
+simulator or the host. In `per-seat` the last process was ready after 13.9 s and had refetched 5.8 s after the reorg, and an epoch's first second has up to 9.2 times
+the mean request rate. [The journal](scale-runs.md) has every duty type, CPU and memory.
+
+### Three replicas per operator
+
+`go run ./bench/collective run -replicas bench/collective/main-job.yaml`, and then `go run ./bench/collective report bin/collective`. It prints each phase beside its limit, and
+compares every signer's duties with the chain. Its flags for several machines are [those of `dutysim run`](../docs/simulator.md#running-on-several-machines).
+
+With 120,000 validators, 200 operators ran as 600 nodes on 12 machines, and their gateways on 4 others. Through power losses, partitions, pauses, a slow disk and a replaced
+machine, each of which hit one replica of many operators, every signer performed each of 341,000 duties once and inside its slot. The median attestation
+reached its signer 3.3 ms after the second replica's due time, where a sync and a message take 1.8. That was one run, at `cce67b9d`.
+[The journal](collective-time.md) has every phase, also with 1,200,000 validators.
+
+### A gateway
+
+`-cases gateway -slots 14`, for release 0.4.0 on a busy machine (32 cores, load average 50 to 70), with 120,000 validators and equal clocks. *Added*
+is the lag of the last of an instant's 3,750 duties, minus that at a single node. One replica is killed halfway. The target is 5 at p50 and 25
+at p99, which is the slowest of 28 instants here. The floor sends the gateway's 2.9 MB once.
+
+| Subscriber | Added, p50 | Added, p99 | Floor, p50 | Single node's lag, p50 |
+|-|-|-|-|-|
+| Reads the lines | **6.2, 6.3, 5.4** | **27**, 18, 19 | 1.7, 1.8, 1.8 | 2.9, 2.5, 3.4 |
+| Go client, which also decodes them | **12, 10, 11** | **30, 26, 35** | 1.5, 1.8, 1.8 | 6.2, 7.7, 7.8 |
+
+The gateway needs about 55 ms of CPU per slot, and 50 MiB. [The example signer](gateway-events.md#measurements) has performed an instant's duties after 80.
+
+### Restart
+
+On 4 cores: `-cases first-firing -node-cpus 0,1`, the time from exec to a firing whose window is open, over 8 restarts a run. The floor hashes
+the list, reads 80 bytes per validator and syncs twice.
+
+| Validators | Target | p50 | Maximum | Floor, p50 |
+|-|-|-|-|-|
+| 40,000 | 50 | 42, 41, 44 | 57, 49, 47 | 18, 20, 20 |
+| 1,000,000 | 300, or 1.5 × floor | 297, 283, 309 | 340, 343, 357 | 211, 238, 218 |
+
+### Peak load
+
+For release 0.4.0: `taskset -c 2-7 go run ./bench -cases '^peak-400k$' -slots 14 -node-cpus 0,1`, and likewise for the other cases. The node has 10,000 cluster streams, 5,000 queries a second
+and a scrape every 4.7 s. The first of three upstreams hangs, and a reorg replaces two epochs' duties. The floor only syncs, and writes events that it has encoded beforehand.
+Release 0.3.0 is in parentheses. The targets are no query over 50 ms, no expired event, and a p99 of at most 1.5 times the floor's.
+
+| Validators | Queries over 50 ms, of 140,000 | Slowest query | Expired events | Slot events, p99 | Floor | Attestations, p99 | Floor |
+|-|-|-|-|-|-|-|-|
+| 120,000 | 0 (462-1,280) | 20, 35, 22 (81-131) | 0 (0) | **184, 139**, 139 (263-314) | 96, 90, 121 | **48, 27, 50** (53-98) | 19, 16, 24 |
+| 400,000 | 0 (13,400-15,111) | 37, 29, 22 (208-383) | 0 (0-252) | **143, 183**, 138 (419-456) | 94, 95, 117 | **118, 80**, 39 (133-152) | 28, 27, 33 |
+| The same with TLS and scoped tokens | 0 | 33, 31, 29 | 0 | **215, 189**, 166 | 108, 103, 126 | **139, 93, 80** | 46, 32, 45 |
+| 1,000,000 | **9, 97, 1** | **76, 70, 51** | 0, 0, **5,289** | **146, 178, 280** | 88, 90, 118 | **162, 74, 226** | 44, 41, 59 |
+
+Up to 400,000 validators without TLS, 13% to 25% of slot events arrive over 100 ms after their due time. A node's scrape takes at most 16 ms without TLS, against 3.2 to 3.4 s for 0.3.0's
+with 100,000 clusters. The quorum exporter's takes 30 ms with 100,000 clusters, and 82 with 250,000. The journal shows [where the time goes](peak-load.md).
+
+### Fetching, CPU and memory
+
+Commit `bbdb5afb`, alternating with 0.3.0 on 32 cores, with about eight cases at a time on processors of their own: `-cases CASE -slots 32 -node-cpus A,B`. A cell is a run's median, and after a semicolon
+its maximum. [The journal](fetch-time.md) has the phases, and what stands in the way.
+
+| Case | Target | Result | In 0.3.0 | Floor |
+|-|-|-|-|-|
+| `cold-400k-slow`: a first start with 400,000 keys, 11 a run | 4,000 | 3,354, 3,077, 2,910; **4,901, 5,042, 4,905** | 6,502, 5,355, 5,973; 8,661, 10,405, 8,895 | 800 without latency |
+| `link-plain-slow`: a reorg at 40,000, three upstreams behind 100 Mbit/s | 1.2 × floor | 926, 952, 911; **1,416, 1,132, 1,113** | 999, 929, 1,690; 1,811, 2,019, 2,781 | 839 without latency |
+| `link-gzip-slow`: the same, if they compress | 1.2 × floor | **314, 449, 346; 679, 536, 755** | 1,005, 930, 1,003; 1,965, 1,828, 2,010 | 226 without latency |
+| `link-gzip`: the same without latency (an earlier commit) | 1.2 × floor | 238, 238, 238 | 853, 852, 852 | 226 |
+| `route-committees-400k`: a reorg at 400,000, over loopback | | 209, 203, 182 | 467, 433, 416 | |
+| `upload`: MB per epoch at 40,000 (an earlier commit) | The floor | 0.309, 0.309, 0.309 | 0.463, 0.463, 0.463 | 0.309 |
+| `memory-1m`: peak RSS in MiB until the next epoch | 280 | 250, 246, 257 | 305, 403, 315 | 111 |
+| The same through four reloads | 280 | **383, 365, 366** | 868, 860, 877 | |
+| `cpu-40k`: s per epoch | That of `90bd462` | **0.34, 0.35, 0.34** | 0.41, 0.39, 0.35 | 0.04 |
+| `cpu-idle`: s per eight 12 s slots, 4 validators | That of `90bd462` | **0.20, 0.22, 0.22** | 0.25, 0.23, 0.24 | 0.003, or 0.07 with the marker |
+
+Side by side on a shared Xeon, `cpu-40k` took 0.28, 0.30, 0.29 s, against 0.19 three times for `90bd462` and 0.31, 0.31, 0.30 for `ca7908d`. `cpu-idle` took 0.18 three times, against 0.04 and 0.04 to 0.05.
+
+### Under client load
+
+On 8 cores: `taskset -c 2-7 go run ./bench -cases overload-400k -slots 104 -node-cpus 0,1`, and likewise
+for the other sizes. Each load lasts 26 slots, or 78 firings, beside one unfiltered subscriber and 500 queries per second on established connections. Both floors share the
+daemon's two cores. The targets are three times the same run's lag without load, 50 ms for a query, and five slots (10 s) to become live.
+
+| Load | Validators | Lag, maximum | Floor | Slowest query | Floor | RSS, MiB | Last stream live, s |
+|-|-|-|-|-|-|-|-|
+| None | 40,000 | 4, 4, 3 | 5, 5, 5 | 6, 6, 6 | 5, 4, 5 | 28-29 |  |
+|  | 400,000 | 8, 10, 7 | 6, 6, 7 | 19, 9, 19 | 6, 8, 6 | 122-124 |  |
+|  | 1,000,000 | 10, 8, 8 | 10, 7, 8 | 27, 21, 32 | 7, 6, 5 | 252-292 |  |
+| Whole slots in a loop on 64 connections (256 at 40,000) | 40,000 | 7, 8, **8** | 13, 9, 7 | 13, 10, 11 | 18, 16, 11 | 51-52 |  |
+|  | 400,000 | 23, 10, 4 | 12, 10, 10 | 23, 36, 9 | 14, 21, 24 | 135-137 |  |
+|  | 1,000,000 | 14, 8, 10 | 18, 15, 18 | **65**, 44, **65** | 32, 42, 32 | 297-309 |  |
+| 300 clients request a whole slot and do not read | 40,000 | 4, 5, 5 | 5, 5, 4 | 18, 10, 5 | 14, 4, 6 | 53-53 |  |
+|  | 400,000 | 11, 21, **28** | 9, 30, 11 | 6, 9, 26 | 9, 13, 14 | 148-155 |  |
+|  | 1,000,000 | 28, 25, **26** | 15, 14, 22 | 9, 27, 44 | 11, 17, 22 | 317-335 |  |
+| 10,000 cluster streams connect at once, and disconnect 120 ms before a due time | 40,000 | **12**, **13**, **8** | 7, 4, 3 | 29, 17, 13 | 10, 11, 9 | 79-91 |  |
+|  | 400,000 | 9, 18, 9 | 6, 10, 6 | 22, 24, 22 | 12, 12, 11 | 165-181 |  |
+|  | 1,000,000 | 17, 15, 18 | 9, 9, 9 | **60**, 11, **61** | 15, 14, 12 | 377-401 |  |
+| The same, starting 100 slots behind | 40,000 | **13**, 10, **10** | 5, 5, 8 | 17, 17, 46 | 11, 35, 12 | 83-92 | 4.1, 2.7, 4.1 |
+|  | 400,000 | 10, 14, 8 | 9, 8, 6 | 36, 36, 25 | 9, 13, 9 | 197-208 | 4.2, 7.7, 4.3 |
+|  | 1,000,000 | 18, 20, **24** | 10, 19, 9 | 30, 49, 29 | 19, 11, 12 | 410-419 | 9.5, **11.3**, 9.5 |
+| All at once | 40,000 | 6, 6, **8** | 8, 9, 7 | 16, 26, 19 | 27, 20, 18 | 116-132 | 4.0, 4.0, 4.1 |
+|  | 400,000 | 21, 24, 15 | 24, 22, 16 | 40, 36, 23 | 21, 14, 27 | 220-242 | 5.7, 9.8, 5.9 |
+|  | 1,000,000 | **42**, **53**, **35** | 41, 43, 45 | 46, 46, 44 | 30, 24, 27 | 461-488 | **12.9**, **12.7**, 9.3 |
+
+No subscriber had a missed or expired duty. The slowest duty of a cluster stream took 112 to 173 ms at 1,000,000 validators, where an aggregation
+expires after 167, so there is no margin; one run at 40,000 had 594. RSS is within 1.5 times the idle value, plus 8 KiB per stream and 48 KiB per whole-slot connection.
+The journal has [each change's gain](idle-streams.md).
+
+### Connection storms
+
+For release 0.4.0, on a busy machine: `-cases storm -node-cpus 0,1`, with 40,000 validators, beside 1,000 queries a second on established connections. Each figure is the worst of three storms.
+
+| Storm | Last one served | Slowest established query | Query on a new connection, p50; slowest |
+|-|-|-|-|
+| 10,000 subscribers connect at once | 899 | 13 | 0.8; **576** |
+| The same with TLS and scoped tokens | 5,544 | 42 | 5.8; **5,383** |
+| 2,000 queries connect at once | **161** | 32 | |
+| 4,096 abandoned connections wait after a pause | | | 18; 21 |
+
+### Queries, reloads and the exit
+
+On 8 cores. Each figure is one run's median, unless stated.
+
+| Case | Target | Result | Floor |
+|-|-|-|-|
+| `sets-40k`; `sets-400k`; `sets-1m`: whole slots per second, in percent of a handler that only writes them | 80 | 85, 84, 89; 131, 129, 130; 124, 116, 135 | 100 |
+| `burst`: slowest query at 30,000 per second on new connections, default settings, 8 cores | 50 | 11, 6, 14 | 31, 14, 16 |
+| `reload-400k`: adding one validator | 1.5 × parsing | 778, 478, **590** | Parsing: 567, 333, 369 |
+| Removing one, which waits until the list is stored | 1.5 × parsing | **1,083, 550, 603** | Writing the list adds 45, 105, 37 |
+| Unresolved answers for another cluster during those reloads | 0 | 0 | |
+| `client-queries`: the last of 1,250 concurrent queries through the Go client, worst of 20 rounds, in 0.4.0 | 50 | 31, 38, 38 | 28, 35, 29 |
+| `exit-subscribers`: exit with 10,000 streams, in 0.4.0 | 100, or 1.1 × the floor | **120, 122, 120** | Only closing the sockets: 93, 95, 94 |
+| Exit after the loads above, at 1,000,000 validators | 100 | **128, 112, 138** | |
+
+[The journal](call-survey.md) times the other calls.
+
+### Commands
+
+Wall time and peak RSS by `/usr/bin/time`, three runs, on loopback beside other jobs (load average 45 to 55). 0.3.0 and this release ran alternately, each against its own nodes,
+which list 1,000,000 validators in 250,000 clusters. The floor is one HTTP response of the bytes that the command needs. `-cases survey-1m` times the same commands.
+
+| Command | 0.3.0 | This release | Floor |
+|-|-|-|-|
+| `duties` | 3.5-4.2 s, 58 MiB | 0.01-0.02 s, 15 MiB | 3 ms |
+| `validators` | 8.5-9.9 s, 1,517 MiB | 1.4-1.7 s, 127 MiB | 0.1 s |
+| `validators --json` | 4.7-5.2 s, 863 MiB | 1.2-1.5 s, 127 MiB | 0.1 s |
+| `quorum`, two operators | 24-27 s, 2,112 MiB | 2.0-2.9 s, 329 MiB | 0.05 s |
+| The same while no duty has a quorum | 40 s, 2,906 MiB (one run) | 4.2-5.4 s, 857 MiB | |
+| `maintenance` without `--operators` | | 0.02-0.03 s, 15 MiB | 3 ms |
+
+| 40,000 validators in 10,000 clusters | `quorum` | `maintenance --operators` |
+|-|-|-|
+| Four operators | 0.2 s | 0.1 s |
+| The same, one of them behind a gateway | 0.6-0.7 s | 0.3 s |
+| 200 operators of unequal size | 0.4-0.6 s | 0.3-0.5 s |
+
+The quorum exporter took 0.7% of a core and 52 MiB for the four operators, and 8% and 371 MiB for two with 1,000,000 validators (one minute each).
+The journal has [each change's gain](fleet-commands.md).
+
+`-cases explain` times [`dutyd explain`](../docs/explain.md) with 40,000 validators, 10,000 cluster streams and a beacon node without latency, on two processors of a loaded 32-thread Xeon.
+The target is 1 s. A whole slot takes 138 ms at p50, or 197 (maximum: 262) if an attestation's whole window is read. One cluster takes at most 98.
+Beside a closed loop of such requests, the cluster streams' lag is 13 ms at p50 (14 without it), and that of a stream of all duties 3.1 (1.8).
+
+`experiments/handovertrial` runs seven [handovers](../docs/handover.md) between three processes with 40,000 validators, 12 s slots and clocks that are up to 980 ms apart,
+on a loaded 32-thread Xeon. In each of three runs, all 109,275 duties fired once, and none late. A move of 400 validators by reloads lost 382 duties. In the last run, the command
+returned 0.1 to 0.2 s after the old node's last duty of the slot for 400 validators, and 0.3 to 0.4 s for 20,000 to 40,000. The slowest move of any run took 1.1 s.
+
+### Beacon API
+
+Measured for this release with `-cases 'beacon-|fleet-'`. The beacon nodes have no latency. The first table is one run of 100 requests, with the client and the node on two idle processors
+of a 32-thread Xeon. For the other figures, other jobs kept that machine busy (load average 40 to 100).
+
+| Attester request to a node of 120,000 validators; target 50 | p50 | Maximum | Floor, p50 |
+|-|-|-|-|
+| 1 index | 0.12 | 5.2 | 0.08 |
+| 1,000 indices | 0.65 | 1.8 | 0.28 |
+| 120,000 indices, in order; shuffled | 32; 38 | 43; **52** | 15 |
+
+While 256 clients request duties or forwarded routes in closed loops, a firing's lag is 1.2 to 2.4 ms (p90: 3.8 to 7.3), against 1.2 (3.4) without them.
+
+A fleet has 300 processes of four validators, and two beacon nodes that each serve 240 requests a second. A run has five reorgs.
+
+| Last process with the new attesters, s; target 1.5 | Median | Maximum |
+|-|-|-|
+| Each asks the beacon nodes | 2.7, 3.0 | 3.0, 3.6 |
+| All ask one dutyd, at a load average of 42 | 0.7 | 1.0 |
+| The same at 62, on 18 processors | 1.4 | **3.4** |
+| The same at 80 to 96 | 1.2, 1.4, 1.4 | **2.1, 1.6, 2.1** |
+
+### Store
+
+One run on a week of 40,000 validators: `TMPDIR=/dev/shm go test ./internal/store -run '^$' -bench Store -cpu 2 -slots 50400`.
+
+| Figure | Result |
+|-|-|
+| Size, at `0e53dff` | 313 MiB; 3.8 GiB in 0.1.0 |
+| `dutyd records` for a slot; an epoch and a key; status `missed` | 7; 7; 3 |
+| The same over the whole week, for a key; a cluster; proposals | **1,112; 1,144; 636** |
+
+### On a busy host
+
+On 2 cores and a disk of 300 MiB/s, alternating with 0.1.0: `-busy-host -slots 16`. Slots last 12 s, and a run has 48 firings, so p99 is the maximum.
+The *lead* is `--commit-lead`. The page cache and CPU rows have the memory lock and the CPU weight.
+
+| Condition | Target | Result | In 0.1.0 |
+|-|-|-|-|
+| Idle, lag p50; p90, medians of 9 hosts | No worse | **2.05; 3.2** | 1.62; 2.9 |
+| The same on 4 cores, 8 slots | No worse | **1.91, 1.88**, 1.89; 2.2, **4.1, 4.1** | 1.81, 1.82, 1.94; 4.0, 2.4, 4.0 |
+| Idle, lead of 1 s, p50; p99 (a bare sleep: p50 0.15-0.23) | | 0.90, 0.85, 0.74; 1.7, 1.2, 1.3 | |
+| Steady disk neighbor, lead of 1 s, p99 | 3 × idle | 1.2, 1.0, 2.7 | 175, 12, 201 |
+| Saturated disk, lead of 2 s, p90 | 3 × idle | 1.5, 1.1, 1.3 | 715, 683, 727 |
+| Saturated disk and page cache pressure, no lead, p90 | | 565, 430, 336 | 615, 393, 553 |
+| The same, divided by the floor | 1.1 | **1.21, 1.11**, 0.91 | 1.02, 0.85, 1.01 |
+| The same, slowest query | 50 | 8.0, 8.2, 12 | 86, 53, 53 |
+| Page cache pressure alone, slowest query | 50 | 17, 7.4, 15 | 18, 43, 26 |
+| CPU bursts, p90 | 3 × idle | 4.6, 5.5, 7.0 | 22, 20, 22 |
+
+### With a time daemon
+
+Proposal lag from the true slot start with `--time-sources kernel`: 107 proposals per row on 2 cores, with the time server 20 ms away. None was early.
+The target is a p99 within 5 ms of the root distance plus the clock's error. The last column is a longer run at `3224893`.
+
+| Daemon | Lag p50 / p99 | In 0.1.0 | Over that bound, p99 | With a lead of 500 ms | Floor, p99 | Over it, longer run |
+|-|-|-|-|-|-|-|
+| chrony | 14 / 16 | 32 / 75 | 3.1 | 1.0 | 2.8 | **5.5** |
+| chrony, poll 1,024 s | 20 / 29 | 213 / 501 | 2.9 | 0.6 | 3.5 | 3.9 |
+| NTPsec (first root distance 950) | 19 / 503 | 87 / 503 | 2.6 | 0.0 | 2.9 | 4.0 |
+| NTPsec, poll 1,024 s (950 throughout) | 502 / 504 | 502 / 504 | Below 0 | Below 0 | 2.9 | 4.5 |
+
+### Beside Vouch
+
+Vouch v1.13.2 (`bc042a3`) ran its own controller, scheduler and Beacon API client with stub accounts and signers, and only proposals and attestations. It stores nothing.
+dutyd had a list of indices, stored every duty type, and sent those two to an HTTP subscriber without definitions. Both were built with Go 1.26.8 and ran side by side
+with `GOMAXPROCS=2` on a virtual machine with 8 cores, each against its own `dutysim beacon` with the same seed. A run measures three epochs. The target is half of the CPU and a third of the RSS.
+
+| | Vouch, 40,000 | dutyd, 40,000 | Vouch, 400,000 | dutyd, 400,000 |
+|-|-|-|-|-|
+| CPU per epoch, s | 0.653, 0.660, 0.703 | **0.340**, 0.317, 0.350 | 3.9, 4.5, 5.8 | 0.82, 0.75, 0.77 |
+| Peak RSS, MiB | 98, 108, 98 | 30, 28, 27 | 1,045, 1,332, 880 | 113, 115, 110 |
+| Attestation lag, p50 | 0.7, 0.7, 0.9 | 2.0, 1.9, 2.0 | 0.8, 0.8, 0.7 | 2.6, 2.5, 2.6 |
+| Slowest duty | 652, 918, 1,744 | 5.4, 4.9, 5.2 | 691, 313, 1,776 | 5.9, 5.2, 5.9 |
+
+Vouch lost one proposal, and dutyd none. Vouch's median is lower: it calls a function, where dutyd syncs a record and writes to a socket. Lag counts from each one's own due
+time, and dutyd's proposals are due 500 ms later.
 
 ## Release 0.1.0
 

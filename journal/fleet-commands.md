@@ -45,7 +45,7 @@ unrelated operator that is down, or if it has more than `--threshold` + 1 operat
 | Merging a gateway's events, at 40,000 validators | `quorum` 0.93-1.03 s | 0.63-0.67 s | 3 |
 | The same, and only sync messages for a margin outside a fence | `maintenance` 0.41-0.51 s | 0.27-0.34 s | 3 |
 
-The [benchmarks](../docs/benchmarks.md#commands) have the result. On the same four nodes, the old and the new code gave the same JSON for 10,000 clusters and up to 77,842 rows without a quorum.
+The [benchmarks](earlier-benchmarks.md#commands) have the result. On the same four nodes, the old and the new code gave the same JSON for 10,000 clusters and up to 77,842 rows without a quorum.
 
 A preference header needs no fallback: a node of 0.3.0 ignores it, and the same decoder reads its answer. A query parameter would have been refused.
 
@@ -55,3 +55,14 @@ A preference header needs no fallback: a node of 0.3.0 ignores it, and the same 
 firings would approach the floor, but would be a second encoding of both routes, on the gateway too, for commands that take 0.2 s at 40,000 validators. I did not build them.
 
 Remembering the previous cluster's ID and allocating once per validator gained 90 ms on adjacent clusters but 30 on scattered ones, against 55 and 140 for the interpolation search. I kept only the search.
+
+## Decoding by layout
+
+The JSON decoder was 47% of the samples of `validators --json`. Elements with the exact layout of the node's encoder now bypass it. On an idle EPYC machine, side by side,
+each figure the median of three commands whose output is discarded:
+
+| 0.3.0 | Without | With | The node's response alone |
+|-|-|-|-|
+| 4,481, 4,202, 4,179 ms | 909, 830, 982 | 694, 743, 787 | 503, 497, 585 |
+
+The command prints nothing until the list is complete, so the rest is its own encoding, after the response.

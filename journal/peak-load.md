@@ -151,3 +151,33 @@ Times are of `53a7ddf3` on the idle EPYC machine, with 120,000 validators. Share
 queries, so they get what is left. One run had 37 expired events. `/v1/validators` took 1.5 to 2.3 s against a node's 0.09, and decodes three lists at the priority of queries.
 
 The Beacon API's slow requests are those that arrive during a head event: they wait in one queue behind the 1,000 streams.
+
+### Each change's gain
+
+Alternating runs of 14 slots on the idle machine. The first row already has the gateway's heap ballast.
+
+| Gateway, 120,000 validators | Queries over 50 ms | Typical query | Slot p99 | Attestation p99 | CPU, % of a core | RSS, MiB |
+|-|-|-|-|-|-|-|
+| `9b88d247` | 16,330, 16,024, 11,338 | 9.0, 10, 6.5 | 772, 646, 614 | 194, 96, 81 | 164, 167, 154 | 327, 320, 373 |
+| Queries are pipelined | 4,748, 1,993, 2,879 | 0.8, 0.8, 0.7 | 381, 184, 207 | 104, 45, 65 | 136, 135, 132 | 300, 349, 337 |
+| And lists are decoded at a low priority, and merged without a map | 82, 0, 0 | 0.8, 0.8, 0.7 | 246, 213, 203 | 51, 53, 35 | 133, 132, 130 | 213, 217, 217 |
+
+| Change | Measured | Without | With |
+|-|-|-|-|
+| A replica's list is allocated once | Gateway, 400,000: queries over 50 ms | 1,928, 290, 6; earlier 3,713, 5,687, 3,593 | 10, 26, 6; without any scrape 78, 5, 84 |
+| Event streams have a queue of their own, and a small request needs no goroutine or large buffer (not separated) | Beacon API: query p99 | 25, 15, 12 | 8.7, 5.8, 5.3 |
+| | Queries over 50 ms; head p99 | 12, 0, 0; 32, 36, 72 | 0, 0, 76; 34, 33, 32 |
+
+**Pipelining** sends a replica's queries for one validator over one HTTP/1.1 connection. Under load they share writes and reads, so the cost of a query falls when
+the processors are scarce. Nodes need no new route. A stalled connection holds all of that replica's queries for up to 1 s, while the other two answer.
+
+Not built:
+
+- A route for batches of queries would gain the same, and add to the API, its scopes and its specification.
+- Asking only two replicas at first saves a third of the forwarding, but a slow replica then delays queries until the hedge.
+- Sharing an answer between concurrent queries can return one that a reorg has overtaken.
+- Queries for a cluster's whole slot still use `net/http`, because a response of up to 1 MB would delay those behind it.
+
+**What is left.** The gateway uses twice the processor time of a node. Forwarding is 29% of it, mostly the kernel and `http.ReadResponse`. So its last slot event is at 1.5 times
+the limit, and a host that withholds processor time saturates it: one run at `708c11fe`, beside other cases and with waiting virtual processors, had 4,644 queries over 50 ms and 60 expired events.
+At 400,000 validators its slot p99 is 327 to 479. A head event of the Beacon API takes three to four times its limit, because each stream has a goroutine that gives way to all others.
