@@ -60,11 +60,27 @@ func (f *Firer) getLastCommitDelay(slot duty.Slot) time.Duration {
 	return f.getDeadlineDelay(slot) - voteWaitMargin - f.limitCommitEstimate(f.storage.lastDuration)
 }
 
-// hasEvidenceConflictTimedOut reports whether p must be aborted, because its root still has an evidence conflict, and
-// the duties that follow its ID would miss their deadline. A record that was saved ahead is renumbered instead.
-func (f *Firer) hasEvidenceConflictTimedOut(p *pendingRecord) bool {
-	return !p.isAhead() && f.getLastCommitDelay(p.Header.Slot) <= 0 &&
-		f.schedule.GetDuties(p.Header.Type, p.Header.Slot).HasEvidenceConflict
+// hasBlockingTimedOut reports whether p, which cannot be published yet, has delayed a duty behind its ID for as long as
+// it may: for voteWaitTimeout, or until the slot's last commit. p is then aborted, or expires if it is recovered. A
+// record that was saved ahead is renumbered instead.
+func (f *Firer) hasBlockingTimedOut(p *pendingRecord) bool {
+	slot := f.cursor.slot
+	canWait := f.now.Elapsed.Sub(p.reservedAt) < voteWaitTimeout && f.getLastCommitDelay(slot) > 0
+	if p.isAhead() || !f.isDurable(p.commit) || canWait {
+		return false
+	}
+	for dutyType := range duty.TypeCount {
+		if !f.hasDuties(dutyType, slot) || f.getFiringDelay(dutyType, slot) > 0 {
+			continue
+		}
+		isSaved := func(next pendingRecord) bool {
+			return !next.isRecovered && next.canFire() && next.Header.Type == dutyType
+		}
+		if f.ensureBatch(dutyType, slot).parts[notExcluded] != nil || slices.ContainsFunc(f.pending[1:], isSaved) {
+			return true
+		}
+	}
+	return false
 }
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
@@ -137,8 +153,6 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		return false
 	case f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown:
 		return false
-	case f.hasEvidenceConflictTimedOut(p):
-		return true
 	case p.isRecovered || p.IsAhead:
 	case p.reservedAt >= f.storage.pauseEndedAt && !f.hasVoteReopened(p):
 		// It has waited for the vote before its sync. During the sync, the clock can have stepped back.
@@ -161,7 +175,7 @@ func (f *Firer) publishRecords() {
 	for len(f.pending) > 0 && f.pending[0].Header.Slot == f.cursor.slot {
 		p := &f.pending[0]
 		isWaiting := !f.canPublishRecord(p)
-		if isWaiting && !f.hasRedeliveryTimedOut(p) {
+		if isWaiting && !f.hasBlockingTimedOut(p) {
 			break
 		}
 		switch header := &p.Header; {
@@ -169,8 +183,6 @@ func (f *Firer) publishRecords() {
 			f.abortRecord(p, duty.ReasonDeadline)
 		case !p.canFire() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse:
 			f.abortRecord(p, duty.ReasonReorg)
-		case f.hasEvidenceConflictTimedOut(p):
-			f.abortRecord(p, duty.ReasonDeadline)
 		case p.isRecovered:
 			p.IsExpired = !f.canDeliverAgain(&p.Record)
 			f.effects.Publish = append(f.effects.Publish, p.Record)

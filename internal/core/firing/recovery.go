@@ -99,25 +99,6 @@ func (f *Firer) resumeRecoveredRecords() {
 	f.pending = slices.Insert(f.pending, 0, resumed...)
 }
 
-// hasRedeliveryTimedOut reports whether p is a recovered record that has waited for voteWaitTimeout, while a new duty
-// that could fire waits behind its ID. The earlier process has most likely delivered p, so it expires.
-func (f *Firer) hasRedeliveryTimedOut(p *pendingRecord) bool {
-	if !p.isRecovered || !f.isDurable(p.commit) || f.now.Elapsed.Sub(p.reservedAt) < voteWaitTimeout {
-		return false
-	}
-	slot := f.cursor.slot
-	for dutyType := range duty.TypeCount {
-		if !f.hasDuties(dutyType, slot) || f.getFiringDelay(dutyType, slot) > 0 {
-			continue
-		}
-		isSaved := func(next pendingRecord) bool { return next.isAhead() && next.Header.Type == dutyType }
-		if f.ensureBatch(dutyType, slot).parts[notExcluded] != nil || slices.ContainsFunc(f.pending, isSaved) {
-			return true
-		}
-	}
-	return false
-}
-
 // canDeliverAgain reports whether a recovered record whose root is in use can be delivered as fired. The earlier
 // process may have aborted it for a removal. After a history loss, a lost record can have fired its duties under
 // another ID. A standby cannot have, because its own fence blocks them, so the fence of a downtime does not count. A
