@@ -161,6 +161,9 @@ func (m *Machine) applyHeaderResponse(attempt *dispatch.Attempt, response *excha
 func (m *Machine) findAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
 	linkSources := blocktree.UpstreamSet(m.getAgreeingUpstreams())
 	root, _ := m.blocks.FindLastBefore(descendant, m.spec.FirstSlot(boundary), linkSources)
+	if !m.isRootOfBoundary(boundary, root) {
+		root, _ = m.blocks.FindLastBefore(descendant, m.spec.FirstSlot(boundary), blocktree.HeadersOnly)
+	}
 	if link := &m.rootLink; link.boundary == boundary && link.descendant == descendant {
 		return cmp.Or(root, link.ancestor)
 	}

@@ -133,7 +133,7 @@ func (m *Machine) getPrematureRetryTime(
 ) (readyAt clock.Instant, isPremature bool) {
 	isRateLimit := response.StatusCode == exchange.StatusTooManyRequests || response.RetryAfter != 0
 	isRefusal := response.Err != nil && response.StatusCode != 0 && !isRateLimit
-	if m.spec == nil || (!isRefusal && !m.isPredictedProposerSet(attempt, response.Set)) {
+	if m.spec == nil || (!isRefusal && !m.mayBePredictedProposerSet(attempt, response.Set)) {
 		return 0, false
 	}
 	start := m.spec.EpochStart(m.getRequestBoundary(&attempt.Request))

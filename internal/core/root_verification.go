@@ -357,11 +357,11 @@ func (m *Machine) checkLastEvent(e *eventRoots) (_ blocktree.Verdict, missing du
 }
 
 // contradictsKnownRoots reports whether the upstream's earlier events or the vote give the event's R(h) another
-// ancestor than its R(h-1). A block that is in use as R(h-1) is its own.
+// ancestor than its R(h-1). A block that is in use as R(h-1), or that the upstream has reported as such, is its own.
 func (m *Machine) contradictsKnownRoots(upstream int, event *blocktree.Event) bool {
 	boundary := dutytable.GetPreviousEpoch(m.spec.EpochOf(event.Slot))
 	ancestor, _ := m.blocks.FindLastBefore(event.CurrentRoot, m.spec.FirstSlot(boundary), 1<<upstream)
-	if event.CurrentRoot == m.getFinalRoot(boundary) {
+	if event.CurrentRoot == m.getFinalRoot(boundary) || m.views.HasReportedRoot(upstream, boundary, event.CurrentRoot) {
 		ancestor = event.CurrentRoot
 	}
 	return !ancestor.IsZero() && ancestor != event.PreviousRoot

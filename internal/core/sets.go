@@ -21,7 +21,8 @@ func (m *Machine) receiveSet(attempt *dispatch.Attempt, response *exchange.Respo
 	case dependency.IsRootless:
 		m.receiveSyncSet(attempt, set)
 		return
-	case m.findVote(dependency.Boundary) == nil, m.isPredictedProposerSet(attempt, set):
+	case m.findVote(dependency.Boundary) == nil,
+		m.mayBePredictedProposerSet(attempt, set) && set.DependentRoot != attempt.Root:
 		return
 	case response.ProposerV1 && dependency.Boundary < attempt.Epoch:
 		m.receiveV1ProposerSet(attempt, set)
@@ -40,7 +41,7 @@ func (m *Machine) receiveSet(attempt *dispatch.Attempt, response *exchange.Respo
 		}
 		m.receiveRoot(claim)
 	}
-	if !m.reportsPreviousRoot(attempt, set) {
+	if !m.reportsPreviousRoot(attempt, set) || set.DependentRoot == attempt.Root {
 		m.receiveClaimedSet(claim, set, m.spec.FirstSlot(dependency.Boundary))
 	}
 }
@@ -70,27 +71,28 @@ func (m *Machine) receiveClaimedSet(claim *rootClaim, set *dutyset.Set, endSlot 
 	})
 }
 
-// addSet adds a set whose DependentRoot is the root that it depends on.
+// addSet adds a set whose DependentRoot is the root that it depends on. For v1 proposers, the schedule tests that.
 func (m *Machine) addSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	if !m.rejectEmptyCommittee(attempt, set) {
-		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false)
+		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, attempt.IsProposerV1())
 	}
 }
 
-// isPredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous
-// boundary's root. That is what an upstream answers before the epoch starts on its clock, whichever blocks it has.
-func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+// mayBePredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous
+// boundary's root. That is what an upstream answers before the epoch starts on its clock, whichever blocks it has, and
+// also later if the previous epoch is empty.
+func (m *Machine) mayBePredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
 	if set == nil || attempt.Endpoint != dutyset.ProposerEndpoint {
 		return false
 	}
 	return m.getRequestBoundary(&attempt.Request) == attempt.Epoch && m.reportsPreviousRoot(attempt, set)
 }
 
-// reportsPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
-// root. Its rows need not be of that root, and a reorg that empties the epoch in between would make the name match.
+// reportsPreviousRoot reports whether set names the root in use of the boundary before its own. Unless that root is
+// expected, the rows need not be of it, and a reorg that empties the epoch in between would make the name match.
 func (m *Machine) reportsPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
 	previous := m.findVote(m.getRequestBoundary(&attempt.Request) - 1)
-	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root
+	return previous != nil && set.DependentRoot == previous.choice.Root
 }
 
 // recordRootMismatch records and reports whether an upstream's duty endpoints contradict its own head.

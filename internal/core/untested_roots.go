@@ -35,6 +35,17 @@ func (m *Machine) isInEpochBefore(boundary duty.Epoch, root duty.Root) bool {
 	return boundary == 0 || m.blocks.FindEndSlot(root) > m.spec.FirstSlot(boundary-1)
 }
 
+// isRootOfBoundary reports whether the epoch of root or a duty response shows that root belongs to boundary. A head
+// event alone does not, because it can exchange its two roots.
+func (m *Machine) isRootOfBoundary(boundary duty.Epoch, root duty.Root) bool {
+	if m.isInEpochBefore(boundary, root) {
+		return m.blocks.FindEndSlot(root) <= max(m.spec.FirstSlot(boundary), 1)
+	}
+	return slices.ContainsFunc(m.upstreams, func(u upstreamState) bool {
+		return u.eventRoots.getServedRoot(boundary) == root
+	})
+}
+
 // hasRefutedClaim reports whether an upstream has reported an incorrect root, and no tested one since. That counts
 // against all upstreams, because they often run the same software. It ends after two epochs, when both roots are new:
 // an upstream without events and headers has no other way to recover.

@@ -192,6 +192,9 @@ func (m scheduleChain) GetChoice(boundary duty.Epoch) *quorum.Choice {
 }
 
 func (m scheduleChain) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
+	if v := m.findVote(boundary); v != nil && v.choice.Root == descendant && m.isRootOfBoundary(boundary, descendant) {
+		return descendant
+	}
 	return m.findAncestor(boundary, descendant)
 }
 

@@ -49,3 +49,9 @@ func (s *Views) recordReportedHead(v *view, head *Head, observedAt clock.Instant
 		s.recordReportedRoot(e, head.getRoot(s.spec, e.boundary), observedAt)
 	}
 }
+
+// HasReportedRoot reports whether root is one of the last two roots that the upstream has reported for boundary.
+func (s *Views) HasReportedRoot(upstream int, boundary duty.Epoch, root duty.Root) bool {
+	e := s.views[upstream].findEvidence(boundary)
+	return e != nil && !root.IsZero() && (root == e.reportedRoots.last || root == e.reportedRoots.former)
+}

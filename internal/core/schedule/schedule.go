@@ -163,15 +163,10 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 // keySet keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. It names R(e), the
 // head, or R(e-1) itself.
 func (s *Schedule) keySet(duties *epochDuties, k *keyedSet) {
-	own := s.chain.GetChoice(duties.Boundary)
-	if !k.isUnkeyed || own == nil {
+	if !k.isUnkeyed || s.chain.GetChoice(duties.Boundary) == nil {
 		return
 	}
-	root := own.Root
-	if k.DependentRoot != root {
-		root = s.chain.FindAncestor(duties.Boundary, k.DependentRoot)
-	}
-	if !root.IsZero() {
+	if root := s.chain.FindAncestor(duties.Boundary, k.DependentRoot); !root.IsZero() {
 		k.Set, k.isUnkeyed = k.ReplaceDependentRoot(root), false
 	}
 }
