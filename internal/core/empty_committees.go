@@ -52,6 +52,17 @@ func (m *Machine) updateHeadEpochs() {
 	}
 }
 
+// getAltairHeadTime returns when an upstream's head last entered the Altair fork's epoch, or zero. Earlier requests for
+// a sync committee can have had an empty answer, so their backoff ends then.
+func (m *Machine) getAltairHeadTime() (since clock.Instant) {
+	for upstream := range m.upstreams {
+		if h := &m.upstreams[upstream].headEpoch; h.epoch == m.spec.AltairForkEpoch {
+			since = max(since, h.since)
+		}
+	}
+	return since
+}
+
 // getAnsweringEpoch returns the lowest epoch of a head that can have answered attempt.
 func (m *Machine) getAnsweringEpoch(attempt *dispatch.Attempt) duty.Epoch {
 	epoch := m.getHeadEpoch(attempt.Upstream)

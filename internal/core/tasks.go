@@ -191,6 +191,8 @@ func (m *Machine) addFetchTask(fetch *schedule.Fetch) {
 		if dependency := dutytable.GetDependency(m.spec, request.Endpoint, request.Epoch); !dependency.IsRootless {
 			v = m.findVote(dependency.Boundary)
 			task.Root, task.Scope.Since, isRootless = v.choice.Root, v.replacedAt, false
+		} else {
+			task.Scope.Since = m.getAltairHeadTime()
 		}
 	}
 	// No vote can correct a response that names no root, so a later upstream must not overtake a healthy earlier one.
