@@ -186,22 +186,29 @@ func (s *Views) isOnLaggingBranch(v *view, e *evidence) bool {
 	return v.head.Slot < slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block) && !s.isMajorityAtLastBlock(v, e)
 }
 
-// isMajorityAtLastBlock reports whether most upstreams share the head and the final root of v, and no later block of
-// that branch is known. Empty slots explain that, so they override a fork that has won while one of them was
-// unreachable.
+// isMajorityAtLastBlock reports whether most upstreams share the head and the root of v, and no later block of that
+// branch is known. Empty slots explain that, so they override a fork that has won while one of them was unreachable.
+// If each of them is below its head from before a restart, they can all be replaying an orphan.
 func (s *Views) isMajorityAtLastBlock(v *view, e *evidence) bool {
-	count := 0
+	count, haveAllRestarted := 0, true
 	for index := range s.views {
 		other := &s.views[index]
-		if other.findEvidence(e.boundary).root == e.root && other.hasSameHead(v) && other.missedBlock.at == 0 {
+		if other.findEvidence(e.boundary).root == e.root && other.hasSameHead(v) && !other.lacksKnownBlock() {
 			count++
+			haveAllRestarted = haveAllRestarted && other.head.Slot < other.interruptedSlot
 		}
 	}
 	hasLaterBlock := slices.ContainsFunc(s.heads, func(h announcedHead) bool {
 		return h.Slot > v.head.Slot && h.getRoot(s.spec, e.boundary) == e.root
 	})
 	isMajority := count > 1 && 2*count > len(s.views)
-	return e.isFinal && isMajority && !hasLaterBlock
+	return isMajority && !hasLaterBlock && !haveAllRestarted
+}
+
+// lacksKnownBlock reports whether a descendant of the view's head is known to exist.
+func (v *view) lacksKnownBlock() bool {
+	isImportedLate := v.missedBlock.block == v.head.Block && !v.head.Block.IsZero()
+	return v.missedBlock.at != 0 && !v.missedBlock.isInferred && !isImportedLate
 }
 
 // isLagAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known
@@ -232,6 +239,23 @@ func (s *Views) findReplayEndSlot(v *view, e *evidence) (slot duty.Slot) {
 // a lag.
 func (v *view) getReplayEndSlot(e *evidence) duty.Slot {
 	return max(v.interruptedSlot, e.replayEndSlot)
+}
+
+// reportLag sets the fields of report that describe a lag or a replay. A majority at the last known block of its branch
+// has neither.
+func (s *Views) reportLag(v *view, e *evidence, report *UpstreamRoot) {
+	isOnLaggingBranch := s.isOnLaggingBranch(v, e)
+	mayBeReplayed := e.headSlot < v.getReplayEndSlot(e)
+	isSuspected := v.missedBlock.at != 0 || isOnLaggingBranch || mayBeReplayed
+	if !isSuspected || s.isMajorityAtLastBlock(v, e) {
+		return
+	}
+	report.IsLagging = s.isLagging(v) || isOnLaggingBranch
+	report.IsOnLaggingBranch = isOnLaggingBranch
+	report.MayBeReplayed = mayBeReplayed
+	report.IsLagInferred = v.missedBlock.isInferred
+	report.IsLagAmbiguous = s.isLagAmbiguous(v, e)
+	report.IsLagConfirmed = s.isLagConfirmed(v)
 }
 
 // mayLeaveLaggingBranch reports whether the view holds the root of a lagging branch, and no event has reported block

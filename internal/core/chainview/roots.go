@@ -89,6 +89,8 @@ type UpstreamRoot struct {
 	// IsInconsistent is true if the upstream has contradicted itself or its own headers, and has not confirmed a
 	// root from one lease duration later on.
 	IsInconsistent bool
+	// WasContradicted is true if a response has reported another root while Root was final.
+	WasContradicted bool
 	// IsLagging is true if the view has missed a block of its own branch.
 	IsLagging bool
 	// IsOnLaggingBranch is true if the vote has replaced Root, or another root has opposed it during that lag.

@@ -290,7 +290,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 	if candidate.Root == e.servedRoot && s.isIncorrectRoot(v, e) {
 		candidate = Candidate{}
 	}
-	return UpstreamRoot{
+	report := UpstreamRoot{
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
 		IsOrphaned:  e.isOrphaned,
 		AdoptedSlot: e.adoptedSlot, Candidate: candidate, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd,
@@ -303,9 +303,6 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		MayBeInvalid:        v.optimism == Optimistic && v.isBranchUnvalidated && !e.wasValidated,
 		IsFlagUnchecked:     v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
 		IsCandidateRecent:   e.candidateAt != 0 && s.now < e.candidateAt.Add(s.GetLeaseDuration()),
-		IsLagging:           s.isLagging(v) || s.isOnLaggingBranch(v, e),
-		IsOnLaggingBranch:   s.isOnLaggingBranch(v, e),
-		MayBeReplayed:       e.headSlot < v.getReplayEndSlot(e),
 		HasNeverPassed: v.firstHeadAt < min(v.headMovedAt, e.createdAt) &&
 			max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsLastBlock:           !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
@@ -316,11 +313,12 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		RewoundRoot:           s.getRewoundRoot(v, e),
 		ReportsIncorrectRoots: s.isIncorrectByOtherView(v),
 		IsInconsistent:        e.inconsistentUntil != 0,
+		WasContradicted:       e.wasContradicted,
 		WasValidated:          e.wasValidated,
-		IsLagInferred:         v.missedBlock.isInferred, IsCatchingUp: s.isCatchingUp(v, e),
-		IsLagAmbiguous: s.isLagAmbiguous(v, e),
-		IsLagConfirmed: s.isLagConfirmed(v),
+		IsCatchingUp:          s.isCatchingUp(v, e),
 	}
+	s.reportLag(v, e, &report)
+	return report
 }
 
 func (v *view) getOrphanedHead() duty.Root {
@@ -373,7 +371,7 @@ func (s *Views) GetNextDeadline() clock.Instant {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime),
 			v.invalidatedAt.Add(BurstDuration))
-		next = next.GetNext(s.now, v.getStableTime())
+		next = next.GetNext(s.now, v.getStableTime(), s.getSettlingTime(index))
 		if s.IsFirstHeadPending(index) {
 			next = next.GetNext(s.now, v.firstHeadAt.Add(s.GetLeaseDuration()))
 		}

@@ -19,19 +19,24 @@ func isValidatedAndConsistent(r *chainview.UpstreamRoot) bool {
 }
 
 // lacksRequiredVotes reports whether the root of next can be that of a fork. Against views on another branch it needs
-// the non-degraded votes of a majority of all upstreams, or as many as any other root including the first upstream's. A
-// lagging or restarted view opposes too, because it can be behind on the canonical branch. Against any other
-// non-degraded view the root needs one non-degraded vote.
+// the non-degraded votes of a majority of all upstreams, or as many as any other root including the first upstream's.
+// Against any other non-degraded view the root needs one non-degraded vote.
+//
+// A view can vote against a root although it could elect none, because it can be the only one on the canonical branch:
+// one that lags, has restarted, awaits the confirmation of its candidate, or is inconsistent but has never contradicted
+// the root in use. The default vote of a view with another root is no vote for this one.
 func (e *Election) lacksRequiredVotes(votes []vote, next *Choice) bool {
 	var voters, votesAgainst UpstreamSet
 	hasVoteAgainst := false
 	for index, b := range votes {
-		switch r := &e.Reports[index]; {
-		case r.Optimism == chainview.Optimistic, r.IsInconsistent, e.silentVoters.Contains(index):
-		case (b.rank != rankUnreachable || r.IsAnswering) && e.isVoteAgainst(index, next):
+		r := &e.Reports[index]
+		isSteady := r.Root == e.Previous.Root && !r.WasContradicted
+		switch {
+		case r.Optimism == chainview.Optimistic, r.IsInconsistent && !isSteady, e.silentVoters.Contains(index):
+		case (b.rank != rankUnreachable || r.IsAnswering) && e.isVoteAgainst(index, next), isCandidateAgainst(r, next):
 			votesAgainst |= 1 << index
-		case r.MayBeReplayed:
-		case b.isCounted && b.root == next.Root:
+		case r.MayBeReplayed, r.IsInconsistent:
+		case b.isCounted && b.root == next.Root && cmp.Or(r.Root, next.Root) == next.Root:
 			if r.WasValidated || !HasLeftRootOptimistically(r, e.Previous.Root) {
 				voters |= 1 << index
 			}
@@ -98,8 +103,21 @@ func (e *Election) isVoteAgainst(upstream int, next *Choice) bool {
 		return false // Probes will show whether the flag lasts.
 	default:
 		hasFinalRoot := isOnRootInUse && e.Previous.IsFinal // Its own head can precede the boundary.
-		return (hasFinalRoot || hasLeftWinningRoot(r, next, next.winnerHeadSlot)) && e.getRank(upstream) == rankCurrent
+		// A view that is behind on the winning branch has missed one of its blocks.
+		isOffBranch := !r.Root.IsZero() && !r.IsLagging && r.HeadSlot+1 < next.winnerHeadSlot
+		isCurrent := e.getRank(upstream) == rankCurrent || r.HeadSlot >= next.winnerHeadSlot
+		return (hasFinalRoot || isOffBranch || hasLeftWinningRoot(r, next, next.winnerHeadSlot)) && isCurrent
 	}
+}
+
+// isCandidateAgainst reports whether the upstream has lost its vote only because the root that it keeps reporting is
+// not confirmed yet, and that root is of another branch than the root of next.
+func isCandidateAgainst(r *chainview.UpstreamRoot, next *Choice) bool {
+	if r.LeaseState != chainview.Unreachable || r.IsFailing || !r.IsCandidateRecent {
+		return false
+	}
+	isBehind := r.Candidate.HeadSlot+OutOfSyncSlots <= next.winnerHeadSlot || (r.Candidate.IsProvisional && next.IsFinal)
+	return !isBehind && r.Candidate.Root != next.Root
 }
 
 // replacesUnreachableHealthyView reports whether next would replace a final root only because a view that held it has

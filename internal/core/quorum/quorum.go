@@ -114,7 +114,10 @@ func (e *Election) ChooseRoot() Choice {
 		next.IsFinal, next.Ancestor = e.Previous.IsFinal, e.Previous.Ancestor
 	}
 	winnerHeadSlot, hasPendingVote, isReorged := e.countVotesFor(votes, &next)
-	isOnlyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged
+	// A final root whose ancestor has been replaced cannot return, so a majority with a recent head need not wait.
+	replacesOrphan := e.Previous.State == OrphanedAncestor && 2*next.VotesFor.countUpstreams() > len(e.Reports) &&
+		e.Slot < winnerHeadSlot+OutOfSyncSlots
+	isOnlyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged && !replacesOrphan
 	isUndecidable := e.lacksRequiredVotes(votes, &next) || e.isChangeUndecidable(&next, isOnlyBehind) ||
 		e.replacesUnreachableHealthyView(&next)
 	switch {
