@@ -23,6 +23,8 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"reorg-looks-like-a-replay":                `at 343\+0s: got \[\]`,
 		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
 		"unresolved-without-headers":               `at 352\+600ms: got \[unresolved unverified\]`,
+		"first-sync-committee-is-late":             `at 352\+10s: got \[unresolved fetching\]`,
+		"empty-committee-of-a-lagging-backend":     `got \[not_assigned`,
 		"forked-majority-fails":                    `at 346\+2s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

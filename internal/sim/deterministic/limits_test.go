@@ -20,6 +20,9 @@ type knownFailure struct {
 // wrongRootRules matches the rules that the use of another root than the canonical one breaks.
 const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 
+// incorrectRootRules matches the rules that a set under the root of another boundary breaks.
+const incorrectRootRules = `((P2/wrong_\w+|P3/wrong_answer) ?)+`
+
 // lostFiringRules matches the rules that a lost or late firing breaks.
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
@@ -28,9 +31,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	// No attestation may repeat, so P2/fired_twice is not among these rules.
 	"first_start_after_a_standby_binds_another_chain": {
 		bugName: "first-start-binds-a-wrong-chain", ruleNames: `((P2/(orphaned|wrong)_\w+|P[35]/\w+) ?)+`,
-	},
-	"first_sync_committee_waits_for_a_retry": {
-		bugName: "first-sync-committee-is-late", ruleNames: "P3/unresolved_without_cause",
 	},
 
 	"fast_standby_beside_an_upstream_without_dates": {
@@ -55,6 +55,30 @@ var knownFailuresByPlan = map[string]knownFailure{
 	},
 	"optimistic_fork_beside_a_frozen_upstream": {
 		bugName: "optimistic-fork-beside-a-frozen-upstream", missClass: "unsettled_upstream_fault",
+	},
+	"lower_head_without_headers_beside_frozen_upstreams": {
+		bugName: "lower-head-in-a-reconnect", ruleNames: lostFiringRules,
+	},
+	"first_start_in_empty_slots_of_a_young_chain": {
+		bugName: "old-head-on-a-young-chain", ruleNames: lostFiringRules,
+	},
+	"fork_fails_far_ahead_of_empty_slots": {
+		bugName: "forked-majority-fails", ruleNames: lostFiringRules,
+	},
+	"sole_upstream_leaves_a_fork_by_a_slow_restart": {
+		bugName: "lower-head-in-a-reconnect", ruleNames: lostFiringRules,
+	},
+	"buffered_reorg_event_renews_a_lease": {
+		bugName: "late-reorg-event-renews-a-lease", ruleNames: "P3/stale_answer",
+	},
+	"incorrect_roots_follow_a_silent_reorg": {
+		bugName: "incorrect-root-without-headers", ruleNames: incorrectRootRules,
+	},
+	"stalled_response_blocks_a_recovered_upstream": {
+		bugName: "stalled-response-blocks-its-upstream", ruleNames: `((P3/unresolved_without_cause|P5/\w+) ?)+`,
+	},
+	"upstreams_that_restart_behind_return_to_their_root": {
+		bugName: "slow-catch-up-after-a-restart", ruleNames: lostFiringRules,
 	},
 	"first_balancer_has_a_frozen_backend": {
 		bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules,
@@ -103,5 +127,31 @@ func TestOverlappingFaultsLoseNoFiring(t *testing.T) {
 		scenario, err := plan.GeneratePrimaryScenario(seed, 200)
 		require.NoError(t, err)
 		require.NoError(t, runChecked(scenario))
+	}
+}
+
+// These plans pass with their own seed, and fail with some others. None of those failures is traced.
+func TestDrawnPlansPassWithOtherSeeds(t *testing.T) {
+	for _, test := range []struct {
+		planName  string
+		firstSeed uint64
+		bugName   string
+		ruleNames string
+	}{
+		{"earlier_roots_do_not_replace_a_stored_root", 201, "incorrect-root-without-headers", incorrectRootRules},
+		{"time_does_not_end_the_inconsistency_of_a_hung_first", 101, "overlapping-faults-use-an-orphan", wrongRootRules},
+		{"buffered_event_opposes_the_leases_of_unreachable_upstreams", 303, "overlapping-faults-use-an-orphan", wrongRootRules},
+		{"refuted_claim_of_a_fork_costs_the_first_no_vote", 102, "overlapping-faults-lose-firings", lostFiringRules},
+	} {
+		t.Run(test.planName, func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, test.bugName, `has the failures \[`+test.ruleNames+`\]`)
+			scenario, err := plan.Load("testdata/drawn/" + test.planName + ".yaml")
+			require.NoError(t, err)
+			for offset := range uint64(maxLimitSeedCount) {
+				scenario.Seed = test.firstSeed + offset
+				require.NoError(t, runChecked(scenario))
+			}
+		})
 	}
 }
