@@ -45,12 +45,12 @@ Each has a plan in `testdata/drawn` or a script that fails at `657961ff`.
 
 | Rule | Fixes |
 |-|-|
-| **An upstream votes against a root even where it could not elect its own:** with an unconfirmed candidate, as an inconsistent view that has never contradicted the root in use, with an old head that has missed no block of the winner's branch, or with a head as new as the winner's. | 50010311, 50010379, the wrong part of 50010245, and two short plans |
+| **An upstream votes against a root even where it could not elect its own:** with an unconfirmed candidate, as an inconsistent view that has never contradicted the root in use, with an old head that has missed no block of the winner's branch, or with a head as new as the winner's. | 50010311, 50010379, and two short plans |
 | The default vote of a view with another root completes no majority. | 50010430 |
+| A first upstream that is 8 slots behind such a candidate has no precedence. | The wrong part of 50010245 |
 | **A majority at the last known block of its branch neither lags nor replays,** also before the boundary, unless all of it has restarted. One function applies that to all six flags. | 50010599, 50010173, 15159, 15455 |
 | The provisional root of a recent majority replaces a final root whose ancestor is orphaned. | 50010423 |
 | A duty response that names another head ends the guess that the sync status means the same block. | 50010131 |
-| Without headers, a lower head that no event has announced is followed once it has lasted for a lease. | Two short plans |
 | **A root from an event labels v1 proposers only once its epoch or a duty response shows its boundary.** An event is tested if its later root has been reported for the earlier boundary. | 50010832, and a short plan |
 | Proposers under the previous boundary's root count as a prediction until the epoch has certainly begun, also if that root is expected. | One short plan |
 | **A record blocks later duties for at most 1 s,** and is then aborted. This replaces two rules, for recovered records and for conflicts. | 50010051, 50010435, 15447 |
@@ -58,7 +58,8 @@ Each has a plan in `testdata/drawn` or a script that fails at `657961ff`.
 
 ## Result
 
-648 seeds of 1,000 slots from 50020001, which nobody traced. The later builds also have that hour's other changes of the core.
+648 seeds of 1,000 slots from 50020001, which nobody traced. The later builds also have that hour's other changes of the core, and the rule that follows a lower head after a lease,
+which was removed afterwards. The range was not run again.
 
 | | `657961ff` | After |
 |-|-|-|
@@ -84,7 +85,7 @@ held-out set. 84 of them changed their firings. This is what each rule for liven
 | Rule | Canonical firings | Under another root | Stale answers | Kept |
 |-|-|-|-|-|
 | A branch is recorded as lagging only if another root opposes it | +237 | **+266** | **+2,177** | No |
-| A lower head without headers is followed after a lease | +203 | +35 | +60 | Yes |
+| A lower head without headers is followed after a lease | +203 | +35 | +60 | No: it buys duties with wrong firings |
 | A late import or an inferred lag does not exclude a member of a majority | -39 | +38 | +334 | Yes, for outcome 3 |
 | That majority can precede the boundary | +1 | +23 | +160 | Yes, for outcome 3 |
 | It has no flag of a lag or a replay | -3 | +6 | +11 | Yes, for outcome 3 |

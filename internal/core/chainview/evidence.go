@@ -270,9 +270,6 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	v.extendCandidates(header)
 	s.openGap(v, &head, header.Parent)
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
-	if sentAt >= s.getSettlingTime(upstream) {
-		s.acceptSilentReorg(v)
-	}
 	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream
 	// flags.
 	isOfOtherBackend := !isKnown && !header.Block.IsZero() && header.Block != v.flaggedBlock &&
@@ -445,7 +442,7 @@ func (v *view) isRootOrphaned(boundary duty.Epoch, root duty.Root, observedAt cl
 	})
 }
 
-// applyRoot applies evidence that the upstream buffered root at observedAt. It is the only place that grants a lease.
+// applyRoot applies evidence that the upstream had root at observedAt. It is the only place that grants a lease.
 func (s *Views) applyRoot(
 	v *view, e *evidence, root duty.Root, isFinal bool, observedAt clock.Instant, from evidenceSource,
 ) {

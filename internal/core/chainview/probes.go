@@ -55,8 +55,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	}
 	// Until a head has accepted the clock there is no boundary, and without a stream only a probe can show such a head.
 	probe := Probe{InvalidatedAt: v.invalidatedAt, HeaderReceivedAt: v.headerReceivedAt, DueAt: clock.Never}
-	probe.IsNeeded = v.headObservedAt < max(v.headRequestedAt, 1) || len(v.evidence) == 0 ||
-		s.getSettlingTime(upstream) <= s.now
+	probe.IsNeeded = v.headObservedAt < max(v.headRequestedAt, 1) || len(v.evidence) == 0
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		probe.DueAt = min(probe.DueAt, e.leaseEnd)

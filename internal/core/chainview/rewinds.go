@@ -2,7 +2,6 @@ package chainview
 
 import (
 	"cmp"
-	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -124,26 +123,6 @@ func (v *view) getStableTime() clock.Instant {
 		return clock.Never
 	}
 	return max(v.headMovedAt.Add(AnswerTimeout), v.caughtUpAt)
-}
-
-// getSettlingTime returns from when a header with the upstream's unchanged lower head counts as a reorg, although it
-// serves no headers that could show one. It is clock.Never for a head that is OutOfSyncSlots slots below the highest,
-// while the responses alternate, and for a block that the stream has announced: a restart behind returns to those.
-func (s *Views) getSettlingTime(upstream int) clock.Instant {
-	v := &s.views[upstream]
-	if v.getStableTime() == clock.Never || len(v.evidence) == 0 {
-		return clock.Never
-	}
-	last := &v.evidence[len(v.evidence)-1]
-	isAlternating := last.servedSince > v.headMovedAt.Add(AnswerTimeout) && last.agreeingCount < minRepeatedCount
-	if isAlternating || s.findIndex(1<<upstream, v.getHeadBlock(last)) >= 0 {
-		return clock.Never
-	}
-	isUntestable := func(e evidence) bool { return e.rewind.state == rewindUntestable }
-	if !v.head.Block.IsZero() && !slices.ContainsFunc(v.evidence, isUntestable) {
-		return clock.Never
-	}
-	return max(v.headMovedAt.Add(s.GetLeaseDuration()), v.caughtUpAt)
 }
 
 // ApplyHeaderByRoot records whether the upstream has served or refused the header of block.

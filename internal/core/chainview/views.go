@@ -371,7 +371,7 @@ func (s *Views) GetNextDeadline() clock.Instant {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime),
 			v.invalidatedAt.Add(BurstDuration))
-		next = next.GetNext(s.now, v.getStableTime(), s.getSettlingTime(index))
+		next = next.GetNext(s.now, v.getStableTime())
 		if s.IsFirstHeadPending(index) {
 			next = next.GetNext(s.now, v.firstHeadAt.Add(s.GetLeaseDuration()))
 		}

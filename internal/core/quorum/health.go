@@ -52,7 +52,7 @@ func (e *Election) lacksRequiredVotes(votes []vote, next *Choice) bool {
 		return false
 	case voters == 0:
 		return hasVoteAgainst || votesAgainst != 0
-	case voters.Contains(0):
+	case voters.Contains(0) && !e.isBehindCandidate(next):
 		return voters.countUpstreams() < e.countLargestGroup(votesAgainst)
 	default:
 		return votesAgainst != 0 && 2*voters.countUpstreams() <= len(e.Reports)
@@ -118,6 +118,14 @@ func isCandidateAgainst(r *chainview.UpstreamRoot, next *Choice) bool {
 	}
 	isBehind := r.Candidate.HeadSlot+OutOfSyncSlots <= next.winnerHeadSlot || (r.Candidate.IsProvisional && next.IsFinal)
 	return !isBehind && r.Candidate.Root != next.Root
+}
+
+// isBehindCandidate reports whether the winning views of next are OutOfSyncSlots behind a candidate against their root.
+// The first upstream then has no precedence.
+func (e *Election) isBehindCandidate(next *Choice) bool {
+	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+		return isCandidateAgainst(&r, next) && next.winnerHeadSlot+OutOfSyncSlots <= r.Candidate.HeadSlot
+	})
 }
 
 // replacesUnreachableHealthyView reports whether next would replace a final root only because a view that held it has

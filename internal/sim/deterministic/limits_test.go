@@ -80,6 +80,9 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"upstreams_that_restart_behind_return_to_their_root": {
 		bugName: "slow-catch-up-after-a-restart", ruleNames: lostFiringRules,
 	},
+	"first_without_headers_returns_to_an_older_head": {
+		bugName: "lower-head-in-a-reconnect", ruleNames: lostFiringRules,
+	},
 	"first_balancer_has_a_frozen_backend": {
 		bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules,
 	},

@@ -1,5 +1,5 @@
 # The first upstream has neither events nor headers by root, and a reorg takes it to an ancestor.
-name: lower_head_without_headers_is_followed_after_a_lease
+name: first_without_headers_returns_to_an_older_head
 seed: 2874
 first_slot: 43
 slot_count: 17
