@@ -68,7 +68,8 @@ func (m *Machine) listHeaderSources(r *headerRequest, source int) (sources quoru
 	for upstream := range m.upstreams {
 		u := &m.upstreams[upstream]
 		isAnswering := !u.isDisconnected && !u.hasFailedHead && m.identity.GetState(upstream) != identity.Foreign
-		if (upstream == source || isAnswering) && !r.failed.Contains(upstream) && !m.refusesHeaders(upstream) {
+		canServe := !r.failed.Contains(upstream) && !m.refusesHeaders(upstream)
+		if (upstream == source || isAnswering) && canServe {
 			sources |= 1 << upstream
 		}
 	}

@@ -16,7 +16,7 @@ func (h *host) assertSlots(t *testing.T, expected ...duty.Slot) {
 		}
 	}
 	if !slices.Equal(actual, expected) {
-		t.Errorf("got the slots %v, expected %v", actual, expected)
+		t.Errorf("the slots are %v, expected %v", actual, expected)
 	}
 }
 

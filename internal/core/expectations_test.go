@@ -85,7 +85,7 @@ func assertAnswer(expected string, descriptions []string) {
 	if !slices.ContainsFunc(strings.Split(expected, "|"), func(alternative string) bool {
 		return slices.Contains(descriptions, alternative)
 	}) {
-		panic(fmt.Sprintf("got %v, expected %s", descriptions, expected))
+		panic(fmt.Sprintf("actual %v, expected %s", descriptions, expected))
 	}
 }
 
@@ -151,7 +151,7 @@ func (h *host) assertRecords(status duty.Status, typeName string, arguments []st
 		}
 	}
 	if !slices.EqualFunc(actual, expected, func(a, e string) bool { return strings.HasPrefix(a+",", e+",") }) {
-		panic(fmt.Sprintf("got %v", actual))
+		panic(fmt.Sprintf("actual %v", actual))
 	}
 }
 
@@ -189,7 +189,7 @@ func assertCount(expected string, terms selector, requests []exchange.Request) {
 		}
 	}
 	if first, last := parseRange(expected); len(descriptions) < first || len(descriptions) > last {
-		panic(fmt.Sprintf("got %d requests: %v", len(descriptions), descriptions))
+		panic(fmt.Sprintf("actual %d requests: %v", len(descriptions), descriptions))
 	}
 }
 

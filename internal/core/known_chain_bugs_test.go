@@ -22,12 +22,12 @@ func TestForkThatTheFirstOfTwoUpstreamsMissesStartsOnTime(t *testing.T) {
 
 // The responses equal those of a healthy first upstream beside a faulty second one.
 func TestProxyThatMisroutesEverySyncRequestSuppliesNoCommittee(t *testing.T) {
-	knownbug.ExpectFailure(t, "misrouted-sync-response", `got \[assigned  b\]`)
+	knownbug.ExpectFailure(t, "misrouted-sync-response", `actual \[assigned  b\]`)
 	(&host{}).runLines("nodes 2", "set 0 other-committee", "start", "advance 4s", "expect sync_message 10 unresolved|a")
 }
 
 // The pause ends before a step is 500 ms overdue, and the query precedes the event that has arrived meanwhile.
 func TestQueryAfterAShortPauseFollowsItsReorg(t *testing.T) {
-	knownbug.ExpectFailure(t, "short-pause-delays-a-reorg", `got \[assigned  a287\]`)
+	knownbug.ExpectFailure(t, "short-pause-delays-a-reorg", `actual \[assigned  a287\]`)
 	(&host{}).runLines("init 1", "head 0 a340", "set 0 head=b340", "pause 400ms", "expect attester 10 unresolved|b287")
 }

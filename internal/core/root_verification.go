@@ -145,11 +145,12 @@ func (m *Machine) checkClaim(c *rootClaim) blocktree.Verdict {
 	return m.decideWithoutHeaders(c, false)
 }
 
-// decideWithoutHeaders believes c, unless needsProof is true or another claim has been refuted. A probe's root is
+// decideWithoutHeaders accepts c, unless needsProof is true or another claim has been refuted. A probe's root is
 // dropped only right after one of its own upstream: without it, a healthy upstream would lose its vote to a fork.
 func (m *Machine) decideWithoutHeaders(c *rootClaim, needsProof bool) blocktree.Verdict {
 	isUnconfirmed := m.now.Elapsed < m.upstreams[c.attempt.Upstream].claimsUnconfirmedUntil
-	c.isDropped = needsProof || isUnconfirmed || (c.attempt.Kind == exchange.FetchDuties && m.hasRefutedClaim())
+	followsRefutedClaim := c.attempt.Kind == exchange.FetchDuties && m.hasRefutedClaim()
+	c.isDropped = needsProof || isUnconfirmed || followsRefutedClaim
 	if c.isDropped {
 		return blocktree.Refuted
 	}
@@ -367,7 +368,7 @@ func (m *Machine) contradictsKnownRoots(upstream int, event *blocktree.Event) bo
 	return !ancestor.IsZero() && ancestor != event.PreviousRoot
 }
 
-// verifyEventRoots fetches the headers for each unconfirmed event, and forgets the events of an upstream that they
+// verifyEventRoots fetches the headers for each unconfirmed event, and discards the events of an upstream that they
 // refute.
 func (m *Machine) verifyEventRoots() {
 	for upstream := range m.upstreams {

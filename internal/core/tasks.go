@@ -202,9 +202,9 @@ func (m *Machine) addFetchTask(fetch *schedule.Fetch) {
 	task.IsOrdered = isRootless && !isFirstLookup
 	fetch.Answered |= m.listEmptyCommitteeSources(&fetch.Request)
 	for upstream := range m.upstreams {
-		if fetch.Answered.Contains(upstream) ||
-			(isRootless && fetch.Request.Kind == exchange.FetchDuties &&
-				m.hasLostVote(upstream)) { // receiveSyncSet would drop its response.
+		// receiveSyncSet would drop the response of an upstream that has lost the vote.
+		isSyncSet := isRootless && fetch.Request.Kind == exchange.FetchDuties
+		if fetch.Answered.Contains(upstream) || (isSyncSet && m.hasLostVote(upstream)) {
 			continue
 		}
 		if m.canFetchFrom(upstream, v) {
@@ -222,8 +222,8 @@ func (m *Machine) canFetchFrom(upstream int, v *rootVote) bool {
 		return m.identity.GetState(upstream) != identity.Foreign
 	}
 	if report := &v.election.Reports[upstream]; v.choice.VotesFor == 0 || report.LeaseState != chainview.Leased {
-		isCandidate := report.Root == v.choice.Root ||
-			(v.choice.VotesFor == 0 && (report.Root.IsZero() || v.choice.Root.IsZero()))
+		isRootUnknown := report.Root.IsZero() || v.choice.Root.IsZero()
+		isCandidate := report.Root == v.choice.Root || (v.choice.VotesFor == 0 && isRootUnknown)
 		return isCandidate && m.identity.GetState(upstream) == identity.Matching &&
 			!m.identity.IsOnOtherFork(upstream, m.getEpoch())
 	}

@@ -117,8 +117,8 @@ func (m *Machine) updateReturningUpstreams() {
 		if u.isReturning {
 			later = m.views.GetUpstreamRoot(upstream, m.getEpoch()).LeaseState
 		}
-		u.isReturning = earlier == chainview.Unreachable ||
-			(u.isReturning && (earlier != chainview.Leased || later != chainview.Leased))
+		hasBothLeases := earlier == chainview.Leased && later == chainview.Leased
+		u.isReturning = earlier == chainview.Unreachable || (u.isReturning && !hasBothLeases)
 	}
 }
 

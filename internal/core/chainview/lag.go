@@ -65,12 +65,12 @@ func (v *view) recordHeaderLatency(sentAt, now clock.Instant) {
 }
 
 // isLagConfirmed requires a header from after the end of the lease, because a lag can end without an event, also on
-// an open stream. Only an upstream that does not answer within AnswerTimeout is judged by its stream.
+// an open stream. Only an upstream that does not answer within AnswerTimeout is evaluated by its stream alone.
 func (s *Views) isLagConfirmed(v *view) bool {
 	isConfirmedSince := func(start clock.Instant) bool {
 		hasFailed := v.probeFailedAt >= start && s.isLagging(v)
-		return v.headObservedAt >= max(s.getImportDeadline(v), start) ||
-			((s.now >= getLagProbeTimeout(start) || hasFailed) && v.headerAnsweredAt < start)
+		isUnanswered := (s.now >= getLagProbeTimeout(start) || hasFailed) && v.headerAnsweredAt < start
+		return v.headObservedAt >= max(s.getImportDeadline(v), start) || isUnanswered
 	}
 	isStreamOpen := v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt
 	isUnresponsive := v.isHeaderSlow || v.headerAnsweredAt < v.getLagStart()
@@ -88,9 +88,11 @@ func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
 	if v.announcedAt == s.now {
 		earliestImport = s.now
 	}
-	isLate := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot && head.Slot < s.slot &&
+	isOfMissedSlot := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot
+	isLate := isOfMissedSlot && head.Slot < s.slot &&
 		earliestImport >= max(s.getImportDeadline(v), v.missedBlock.at.Add(s.spec.SlotDuration-propagationTime/2))
-	if isLate && head.Block == v.missedBlock.block && !head.Block.IsZero() &&
+	isMissedBlock := head.Block == v.missedBlock.block && !head.Block.IsZero()
+	if isLate && isMissedBlock &&
 		slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnLaggingBranch(v, &e) }) {
 		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isInferred, false}
 	}
@@ -120,8 +122,9 @@ func (s *Views) findGapEnd(v *view, head *Head) importedBlock {
 				(gap.from.Slot == head.Slot && canBeSameBlock(gap.from.Block, head.Block))
 			precedesEnd := head.Slot+1 < gap.to.slot || (head.Slot < gap.to.slot && canBeSameBlock(gap.parent, head.Block))
 			isBypassed := !canBeSameBlock(gap.parent, head.Block) && s.isKnownBefore(gap.parent, head.Slot+1)
-			if &s.views[index] != v && gap.boundary == e.boundary && gap.root == e.root && followsStart && precedesEnd &&
-				!isBypassed && v.reorg.at < gap.to.at {
+			isOfSameBranch := &s.views[index] != v && gap.boundary == e.boundary && gap.root == e.root
+			canContainHead := followsStart && precedesEnd && !isBypassed
+			if isOfSameBranch && canContainHead && v.reorg.at < gap.to.at {
 				verdict, _ := s.checkAncestor(head.Block, gap.to.block)
 				if verdict == blocktree.Refuted {
 					continue
@@ -137,10 +140,11 @@ func (s *Views) findGapEnd(v *view, head *Head) importedBlock {
 // canBeSameBlock treats zero as any block.
 func canBeSameBlock(a, b duty.Root) bool { return a == b || a.IsZero() || b.IsZero() }
 
-// openGap precedes the move of v to head, whose parent can be zero.
+// openGap must be called before v moves to head, whose parent can be zero.
 func (s *Views) openGap(v *view, head *Head, parent duty.Root) {
-	if head.Slot > v.head.Slot && (parent != v.head.Block || parent.IsZero()) &&
-		(v.reorg.at == 0 || v.reorg.block != head.Block) {
+	isChild := parent == v.head.Block && !parent.IsZero()
+	isReorgHead := v.reorg.at != 0 && v.reorg.block == head.Block
+	if head.Slot > v.head.Slot && !isChild && !isReorgHead {
 		v.openGap = headGap{from: v.head, to: importedBlock{head.Block, head.Slot, s.now, true, false}, parent: parent}
 	}
 }
@@ -151,7 +155,8 @@ func (s *Views) completeGap(v *view, e *evidence) {
 	gap := v.openGap
 	gap.boundary, gap.root = e.boundary, e.root
 	isPaired := !s.isOfOtherBranch(v, v.head.Block) && !e.wasContradicted // Or the root can be another backend's.
-	if gap.to.at != 0 && gap.to.slot == v.head.Slot && gap.to.block == v.head.Block && !slices.Contains(v.gaps, gap) &&
+	endsAtHead := gap.to.at != 0 && gap.to.slot == v.head.Slot && gap.to.block == v.head.Block
+	if endsAtHead && !slices.Contains(v.gaps, gap) &&
 		isPaired {
 		v.gaps = append(v.gaps[max(len(v.gaps)-maxImportCount+1, 0):], gap)
 	}
@@ -183,7 +188,8 @@ func (s *Views) isOnLaggingBranch(v *view, e *evidence) bool {
 	if v.headObservedAt < v.caughtUpAt { // The blocks of the branch's last lease duration can have been unseen.
 		slot += duty.Slot(s.GetLeaseDuration()/s.spec.SlotDuration) + 2
 	}
-	return v.head.Slot < slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block) && !s.isMajorityAtLastBlock(v, e)
+	isReorgHead := v.reorg.at != 0 && v.reorg.block == v.head.Block
+	return v.head.Slot < slot && !isReorgHead && !s.isMajorityAtLastBlock(v, e)
 }
 
 // isMajorityAtLastBlock reports whether most upstreams share the head and the root of v, and no later block of that
@@ -215,14 +221,15 @@ func (v *view) lacksKnownBlock() bool {
 // one late, or its provisional root lies in a gap, where a fork can have begun.
 func (s *Views) isLagAmbiguous(v *view, e *evidence) bool {
 	if v.missedBlock.at != 0 {
-		return (v.missedBlock.isInferred && !e.isFinal) || (v.missedBlock.block == v.head.Block && !v.head.Block.IsZero())
+		hasImportedLate := v.missedBlock.block == v.head.Block && !v.head.Block.IsZero()
+		return (v.missedBlock.isInferred && !e.isFinal) || hasImportedLate
 	}
 	return s.isOnLaggingBranch(v, e) && v.head.Slot >= s.laggingBranches[s.findLaggingBranch(e.boundary, e.root)].Slot
 }
 
-// findReplayEndSlot follows the adoption of the root of e. If another view has left that root already, and has a later
-// block than both heads of v, v can be replaying a reorg. Only a block from after that switch shows that its branch
-// goes on.
+// findReplayEndSlot must be called after v has adopted e.root. If another view has left that root already, and has a
+// later block than both heads of v, v can be replaying a reorg. Only a block from after that switch shows that its
+// branch goes on.
 func (s *Views) findReplayEndSlot(v *view, e *evidence) (slot duty.Slot) {
 	for index := 0; index < len(s.views) && e.isReplacement; index++ {
 		other := s.views[index].findEvidence(e.boundary)
@@ -267,7 +274,7 @@ func (s *Views) mayLeaveLaggingBranch(v *view, block duty.Root) bool {
 }
 
 // UpdateLaggingBranches records the branch of each lagging or out-of-sync view that holds another root of boundary than
-// rootInUse, which is zero while it has an evidence conflict. The branch of rootInUse is forgotten if isVerified.
+// rootInUse, which is zero while it has an evidence conflict. The branch of rootInUse is removed if isVerified.
 func (s *Views) UpdateLaggingBranches(boundary duty.Epoch, rootInUse duty.Root, isVerified bool) {
 	s.laggingBranches = slices.DeleteFunc(s.laggingBranches, func(b stored.LaggingBranch) bool {
 		return isVerified && b.Boundary == boundary && b.Root == rootInUse
@@ -296,15 +303,17 @@ func (s *Views) getLaggingBranch(v *view, e *evidence) stored.LaggingBranch {
 	return stored.LaggingBranch{Boundary: e.boundary, Root: e.root, Slot: slot}
 }
 
-// ResumeLag precedes UpdateLaggingBranches, which forgets the branch of root, the one that the vote has chosen. A
-// view whose first head is behind on that branch has missed its last block.
+// ResumeLag must be called before UpdateLaggingBranches, which removes the branch of root, the one that the vote has
+// chosen. A view whose first head is behind on that branch has missed its last block.
 func (s *Views) ResumeLag(boundary duty.Epoch, root duty.Root) {
 	branchIndex := s.findLaggingBranch(boundary, root)
 	for index := 0; index < len(s.views) && branchIndex >= 0; index++ {
 		v, slot := &s.views[index], s.laggingBranches[branchIndex].Slot
 		isFirstHead := v.headMovedAt == v.firstHeadAt && v.reorg.at == 0
 		e := v.findEvidence(boundary)
-		if e != nil && e.isFinal && e.root == root && isFirstHead && v.head.Slot < slot && v.missedBlock.at == 0 {
+		hasRoot := e != nil && e.isFinal && e.root == root
+		isStillBehind := isFirstHead && v.head.Slot < slot
+		if hasRoot && isStillBehind && v.missedBlock.at == 0 {
 			v.missedBlock = importedBlock{slot: slot, at: s.now, isRestored: true}
 		}
 	}
@@ -315,7 +324,9 @@ func (s *Views) ResumeLag(boundary duty.Epoch, root duty.Root) {
 func (s *Views) RecordEvidenceConflict(boundary duty.Epoch, root duty.Root) {
 	for index := range s.views {
 		v := &s.views[index]
-		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root != root && e.headSlot < v.getReplayEndSlot(e) {
+		e := v.findEvidence(boundary)
+		hasOtherFinalRoot := e != nil && e.isFinal && e.root != root
+		if hasOtherFinalRoot && e.headSlot < v.getReplayEndSlot(e) {
 			s.addLaggingBranch(stored.LaggingBranch{Boundary: boundary, Root: e.root, Slot: v.getReplayEndSlot(e)})
 		}
 	}
@@ -346,8 +357,8 @@ func (s *Views) GetLaggingBranches() []stored.LaggingBranch {
 	branches := slices.Clip(s.laggingBranches)
 	for index := range s.views {
 		v := &s.views[index]
-		isConfirmed := v.missedBlock.isRestored ||
-			(s.isLagging(v) && !v.missedBlock.isInferred && v.headObservedAt >= s.getImportDeadline(v))
+		isObserved := s.isLagging(v) && !v.missedBlock.isInferred && v.headObservedAt >= s.getImportDeadline(v)
+		isConfirmed := v.missedBlock.isRestored || isObserved
 		for evidenceIndex := 0; evidenceIndex < len(v.evidence) && isConfirmed &&
 			s.slot < v.head.Slot+OutOfSyncSlots; evidenceIndex++ {
 			e := &v.evidence[evidenceIndex]

@@ -160,7 +160,7 @@ func (s *Views) sampleHead(v *view, header *exchange.HeadHeader, sentAt clock.In
 	}
 }
 
-// acceptSilentReorg forgets the view's higher heads, as a chain_reorg to its head would.
+// acceptSilentReorg discards the view's higher heads, as a chain_reorg to its head would.
 func (s *Views) acceptSilentReorg(v *view) {
 	v.highestHead = duty.Block{Slot: v.head.Slot, Root: v.head.Block}
 	v.probedSlot = v.head.Slot
@@ -180,7 +180,7 @@ func (s *Views) acceptSilentReorg(v *view) {
 	}
 }
 
-// updateRewindChecks precedes a move of v to another head. A check that has found no reorg is not repeated
+// updateRewindChecks must be called before a move of v to another head. A check that has found no reorg is not repeated
 // until the head has returned to its highest slot.
 func (v *view) updateRewindChecks(head *Head) {
 	if head.Slot >= v.highestHead.Slot {
