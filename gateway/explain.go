@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"bifrost.internal/dutyd/client"
@@ -89,7 +90,8 @@ func (g *Gateway) collectExplanations(
 			name := g.status.Load().Replicas[answer.Index].URL
 			answers = append(answers, explain.ReplicaAnswer{Name: name, Explanation: answer.Value.Explanation})
 		} else if hasStatus && failure.Code == http.StatusBadRequest {
-			refusal = failure
+			cause := strings.TrimPrefix(failure.Message, duty.ErrRejected.Error()+": ")
+			refusal = fmt.Errorf("%w: %s", duty.ErrRejected, cause)
 		}
 	}
 	if len(answers) > 0 {

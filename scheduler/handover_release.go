@@ -161,7 +161,7 @@ func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorSt
 	selected, err := selection.SelectValidators(registry.ListValidators(s.getMachineStatus().Epoch, nil), request)
 	if err != nil {
 		return nil, fmt.Errorf(
-			"%w, and no release is pending for this new node. "+
+			"%w, and no release is pending for this new node. Check the spelling. "+
 				"If a reload, a restart or another handover has removed it, "+
 				"and no other node fires it, add it to the new node's list and reload that node",
 			err,

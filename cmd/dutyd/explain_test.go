@@ -85,7 +85,11 @@ func TestExplainFollowsADutyThroughAGatewayAndItsReplicas(t *testing.T) {
 		"100 --cluster absent --json":     `cluster "absent" is not listed`,
 	} {
 		for _, url := range []string{url, urls[0]} {
-			harness.AssertContains(t, host.runFailingCommand("explain --url "+url+" "+arguments), expected)
+			output := host.runFailingCommand("explain --url " + url + " " + arguments)
+			harness.AssertContains(t, output, expected)
+			if strings.Count(output, "HTTP 400") > 1 || strings.Count(output, duty.ErrRejected.Error()) > 1 {
+				t.Errorf("the error %q repeats its prefix", output)
+			}
 		}
 	}
 }
