@@ -3,7 +3,7 @@
 ## Problem
 
 Of the 1,000 seeds of 1,000 slots from 50010001, 51 failed at `657961ff`, 10 of them with a wrong firing or answer. That range is retired, because this entry traces it.
-A model classified the seeds and made the changes, so the causes are model-labelled. Nobody has reviewed them.
+A model classified the seeds and made the changes, so the causes are model-labelled. Another model has reviewed the changed tests.
 
 ## The wrong seeds
 
@@ -20,9 +20,9 @@ A model classified the seeds and made the changes, so the causes are model-label
 | 50010599 | A majority in empty slots counted as lagging, because one member had imported the last block late. | Outcome 3 | Passes |
 | 50010832 | An event with exchanged roots labelled v1 proposers. | Invariant 4 | Passes |
 | 50010633 | The header came from a balancer's current backend, and an empty payload committee from its lagging one. | Invariant 4 | Open |
-| 50010104, 15392 | A start without a store, beside a sole upstream without headers that names each root an epoch early | [The same input](indistinguishable-inputs.md) | Open |
-| 50010305 | The same upstream after a deep reorg whose event is buffered | The same input, below | Open |
-| 15592 | The same upstream after two epochs on another spec, which end the doubt of its roots | Invariant 1 | Open |
+| 50010104, 15392 | A start without a store, beside a sole upstream without headers that names each root an epoch early | An untested root. [The review](review-of-checks.md#pairs) rejects it as the same input. | Open |
+| 50010305 | The same upstream after a deep reorg whose event is buffered | The same | Open |
+| 15592 | The same upstream after two epochs on another spec, which end the doubt of its roots | Invariant 1 | Passes |
 | 15972 | A `chain_reorg` that arrives six slots late grants a lease. The answer's root is canonical. | The lease; no checker error | Open |
 
 Seed 15760 passed before these changes. Seed 10041 loses duties, and is not wrong.
@@ -54,6 +54,8 @@ Each has a plan in `testdata/drawn` or a script that fails at `657961ff`.
 | **A root from an event labels v1 proposers only once its epoch or a duty response shows its boundary.** An event is tested if its later root has been reported for the earlier boundary. | 50010832, and a short plan |
 | Proposers under the previous boundary's root count as a prediction until the epoch has certainly begun, also if that root is expected. | One short plan |
 | **A record blocks later duties for at most 1 s,** and is then aborted. This replaces two rules, for recovered records and for conflicts. | 50010051, 50010435, 15447 |
+| The ancestry of a block that is only guessed from the sync status makes no upstream inconsistent. | Replica seed 7043 |
+| The doubt after a refuted root lasts until the upstream has been available for a lease. | 15592 |
 | The first head of the Altair epoch ends the backoff of the sync request. | A script |
 
 ## Result
@@ -103,7 +105,7 @@ held-out set. 84 of them changed their firings. This is what each rule for liven
 
 | Test | Kind | Change |
 |-|-|-|
-| `prediction_is_not_installed_after_a_reorg_empties_the_previous_epoch`, and its `in_flight` variant | 3 | They keep their fault and forbid the prediction. The right set is expected 1.5 s into the epoch, not 0.4 s. The second releases all its requests instead of one. |
+| `prediction_is_not_installed_after_a_reorg_empties_the_previous_epoch`, and its `in_flight` variant | 3 | They keep their fault and forbid the prediction. The right set is expected 1.1 s into the epoch, not 0.4 s. The second releases all its requests instead of one. |
 | The limit `first_sync_committee_waits_for_a_retry` | | It failed at 1 seed of 100, and has two causes. The backoff is fixed and has a script. The wait for the fork's first block is a script that always fails. |
 | The mutant `provisional root replaces a final one` | | Its pattern follows the line. |
 
@@ -111,26 +113,14 @@ Three written plans [had failed at other seeds](fetch-time.md). Each now passes 
 
 ## Open
 
-### The same input in two situations
-
-For a reviewer. `incorrect_roots_follow_a_silent_reorg` (50010305):
-
-- **Input:** A sole upstream without headers by root, whose stream is silent. Its responses begin to name two unknown roots, x and y, and repeat them.
-- **A:** It is healthy behind a buffering proxy, and a deep reorg has replaced both roots. Duties must fire under x.
-- **B:** The same reorg has happened, and it names each root an epoch early.
-- **Decided by** outcome 2. A request for the block by its slot, `/eth/v1/beacon/blocks/{slot}/root`, would tell them apart wherever a proxy allows it. dutyd has no such request, and
-  it is the next thing to try: this kind is now most of the wrong seeds.
-
 `failed-save-revives-an-orphan`, `misrouted-sync-response` and `first-start-binds-a-wrong-chain` were examined again and stay. Using neither root breaks the rule on outages, outcome 1 and
 outcome 2, in that order, as [the review](review-of-limits.md) found.
-
-### Bugs
 
 | Known issue | Seeds | Why it stays |
 |-|-|-|
 | `empty-committee-of-a-lagging-backend` | 50010633 | Repeating each empty answer would add requests to every healthy small list. |
-| `incorrect-root-without-headers` | 15592 | The doubt should last for a lease after the upstream's return. Not tried. |
-| `late-reorg-event-renews-a-lease` | 15972 | A probe after each reorg to an old slot would be right. Not tried. |
+| `incorrect-root-without-headers` | 50010104, 50010305, 15392 | A request for the block by its slot would refute the root, and dutyd has none. This is now the commonest wrong kind, and the next thing to build. |
+| `late-reorg-event-renews-a-lease` | 15972 | Ending the leases after a reorg to an old slot fixed its plan, but failed three scripts and an invariant of the views, and was reverted. |
 | `slow-catch-up-after-a-restart`, `lower-head-in-a-reconnect` | 50010099, 50010231, 50010245, 50010297 | Above. These are the commonest losses. |
 | `v1-proposers-wait-for-headers` | 15264, 15846, 15858 | The only faster test can be passed by a balancer. |
 | `old-head-on-a-young-chain` | 10041, 15147 | A wrong slot duration gives the same head, and can repeat duties. |

@@ -224,6 +224,7 @@ func (m *Machine) reconcileState() {
 	m.updateChain()
 	m.verifyEventRoots()
 	m.updateHeadEpochs()
+	m.expireRefutedClaims()
 	m.countVotes()
 	if m.flushBufferedInputs() {
 		m.updateChain()

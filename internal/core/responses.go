@@ -52,6 +52,8 @@ type upstreamState struct {
 	// claimsUnconfirmedUntil is one lease duration after its headers last refuted the root of a duty response. It is
 	// zero once a later response has reported a tested root.
 	claimsUnconfirmedUntil clock.Instant
+	// unavailableAt is the last step in which it was failing or was not known to serve this chain.
+	unavailableAt clock.Instant
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int
 	stateRoute       stateRoute

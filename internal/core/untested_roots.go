@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/identity"
 )
 
 // A root is opaque, so a duty response cannot show that it names the root of the right boundary. A root is tested once
@@ -47,13 +48,25 @@ func (m *Machine) isRootOfBoundary(boundary duty.Epoch, root duty.Root) bool {
 }
 
 // hasRefutedClaim reports whether an upstream has reported an incorrect root, and no tested one since. That counts
-// against all upstreams, because they often run the same software. It ends after two epochs, when both roots are new:
-// an upstream without events and headers has no other way to recover.
+// against all upstreams, because they often run the same software.
 func (m *Machine) hasRefutedClaim() bool {
-	twoEpochs := 2 * time.Duration(m.spec.SlotsPerEpoch) * m.spec.SlotDuration
-	return slices.ContainsFunc(m.upstreams, func(u upstreamState) bool {
-		return u.claimsUnconfirmedUntil != 0 && m.now.Elapsed < u.claimsUnconfirmedUntil.Add(twoEpochs)
-	})
+	return slices.ContainsFunc(m.upstreams, func(u upstreamState) bool { return u.claimsUnconfirmedUntil != 0 })
+}
+
+// expireRefutedClaims ends that state after two epochs, when both roots are new: an upstream without events and headers
+// has no other way to recover. It must also have been available for a lease, in which an event can test its roots.
+func (m *Machine) expireRefutedClaims() {
+	for upstream := 0; upstream < len(m.upstreams) && m.views != nil; upstream++ {
+		u := &m.upstreams[upstream]
+		if u.isDisconnected || u.hasFailedHead || m.identity.GetState(upstream) != identity.Matching {
+			u.unavailableAt = m.now.Elapsed
+		}
+		twoEpochs := 2 * time.Duration(m.spec.SlotsPerEpoch) * m.spec.SlotDuration
+		testEnd := max(u.unavailableAt, m.resumeAt).Add(m.views.GetLeaseDuration())
+		if m.now.Elapsed >= max(u.claimsUnconfirmedUntil.Add(twoEpochs), testEnd) {
+			u.claimsUnconfirmedUntil = 0
+		}
+	}
 }
 
 // restoreRefutedClaim follows a start or a reload. The store does not say which upstream had the refuted claim.

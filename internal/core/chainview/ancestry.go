@@ -29,7 +29,7 @@ func (s *Views) getHeaderRoot(v *view, e *evidence) duty.Root {
 // unconfirmed or another view holds another one. It returns the next header that the tests need, or zero.
 func (s *Views) VerifyAncestry(upstream int) (missing duty.Root) {
 	v := &s.views[upstream]
-	for index := 0; index < len(v.evidence) && !v.isHeadAnnounced; index++ {
+	for index := 0; index < len(v.evidence) && !v.isHeadAnnounced && !v.isLastHeaderUnnamed; index++ {
 		e := &v.evidence[index]
 		if e.servedAt < v.headObservedAt || (e.probedRoot.IsZero() && !s.isSplit(v)) {
 			continue

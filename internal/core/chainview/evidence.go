@@ -230,6 +230,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	isKnown = isKnown ||
 		(v.isHeadAnnounced && head == v.head) // A chain_reorg has reported the block, though not its roots.
 	isKnown = isKnown && !s.isBehindOtherBranch(v, header.Slot)
+	v.isLastHeaderUnnamed = header.Block.IsZero()
 	if header.Block.IsZero() && header.Slot == v.head.Slot && !s.hasServedOtherHead(v) {
 		head = v.head // The sync status names no block, so the view has not been seen to move.
 	}

@@ -53,6 +53,9 @@ type view struct {
 	head Head
 	// isHeadAnnounced is false if only a header has shown head. Nothing then shows that the block is of this chain.
 	isHeadAnnounced bool
+	// isLastHeaderUnnamed is true if the last header came from the sync status. The block of head is then only a guess,
+	// whose ancestry cannot refute a response.
+	isLastHeaderUnnamed bool
 	// headObservedAt is the timestamp of the evidence for head. headerReceivedAt is when the last header arrived.
 	headObservedAt, headerReceivedAt clock.Instant
 	// headerAnsweredAt is when the last header of any timestamp arrived. isHeaderSlow is true if that took over
