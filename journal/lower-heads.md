@@ -3,7 +3,7 @@
 ## Problem
 
 Of the 1,000 seeds of 1,000 slots from 50010001, 51 failed at `657961ff`, 10 of them with a wrong firing or answer. That range is retired, because this entry traces it.
-A model classified the seeds and made the changes, so the causes are model-labelled. Another model has reviewed the changed tests.
+A model classified the seeds and made the changes, so the causes are model-labelled. [Another model](review-of-the-release.md) has reviewed all but the last two changes.
 
 ## The wrong seeds
 
@@ -50,11 +50,10 @@ Each has a plan in `testdata/drawn` or a script that fails at `657961ff`.
 | A first upstream that is 8 slots behind such a candidate has no precedence. | The wrong part of 50010245 |
 | **A majority at the last known block of its branch neither lags nor replays,** also before the boundary, unless all of it has restarted. One function applies that to all six flags. | 50010599, 50010173, 15159, 15455 |
 | The provisional root of a recent majority replaces a final root whose ancestor is orphaned. | 50010423 |
-| A duty response that names another head ends the guess that the sync status means the same block. | 50010131 |
 | **A root from an event labels v1 proposers only once its epoch or a duty response shows its boundary.** An event is tested if its later root has been reported for the earlier boundary. | 50010832, and a short plan |
 | Proposers under the previous boundary's root count as a prediction until the epoch has certainly begun, also if that root is expected. | One short plan |
 | **A record blocks later duties for at most 1 s,** and is then aborted. This replaces two rules, for recovered records and for conflicts. | 50010051, 50010435, 15447 |
-| The ancestry of a block that is only guessed from the sync status makes no upstream inconsistent. | Replica seed 7043 |
+| The ancestry of a block that is only guessed from the sync status makes no upstream inconsistent. | 50010131, and replica seed 7043 |
 | The doubt after a refuted root lasts until the upstream has been available for a lease. | 15592 |
 | The first head of the Altair epoch ends the backoff of the sync request. | A script |
 
@@ -77,7 +76,8 @@ Eight seeds are fixed, and none fails newly. **The targets of no wrong seed and 
 
 Six seeds give more than the whole rise: 50020174, 50020195, 50020333, 50020461, 50020476 and 50020496. They were run again with single rules disabled and with other random latencies, and only
 their totals were read. No rule was chosen by them. Their totals vary as much without these changes: 50020496 has 125 firings under another root with its own latencies, and about 3,560 with three other
-draws. Over 15 such pairs of runs, those firings total 129,396 before and 118,967 after. So the rise is probably noise from the order of requests, but this comparison cannot show that the totals are no worse.
+draws. Over 15 such pairs of runs, those firings total 129,396 before and 118,967 after. So most of the rise is noise from the order of requests, but not all: on the review's 600 plans without headers, two rules raised those firings by 1.4%.
+One has been removed. The other, a majority before the boundary, adds 62 in one plan and stays for outcome 3.
 
 ## Each rule's cost
 
@@ -97,6 +97,7 @@ held-out set. 84 of them changed their firings. This is what each rule for liven
 - **Recording only opposed branches as lagging** fixed 50010099 and 50010231, where all upstreams restart behind and catch up slowly. But a reorg during that catch-up gives the same input, and each
   saved duty cost a wrong one. A version for only the final root in use, under 8 slots behind, still added about 90 firings under another root. They are `slow-catch-up-after-a-restart` now.
 - **Following any lower head after a lease** fixed `silent-return-to-older-head` and `reorg-looks-like-a-replay`, and failed five scripts that forbid a restarted or frozen node's old head.
+- **Forgetting the guessed block once a response names another head** fixed 50010131 too. The review found that it adds 125 firings under another root in two plans, where a sole upstream freezes on a fork.
 - **Excusing a replay if the view had held that root at its higher head** fixed the loss of 50010245. Two restarted upstreams then kept an orphan through an outage, for 65 firings.
 - **Letting an inconsistent upstream vote against after 20 equal responses** let two balancers, whose headers refute their roots, silence a healthy upstream.
 - **Excusing a majority that has restarted as a whole** elected the last block of an orphan that all four replayed.

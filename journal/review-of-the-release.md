@@ -16,7 +16,7 @@ firings, and a handover that gave up early. Neither is in the release.
 | `lossBudget` of 231 instead of 136 (`63014afb`) | Run. The race remained: 14 of 40 runs lost 136 firings, and 26 lost 231. The disk was full for exactly the takeover delay. | Replaced in `5839b8fa` by one case on each side of that delay |
 | Following a lower head without headers after a lease | Read. By its author's figures it added 35 firings under another root. On the aimed plans it added none, and saved 519 stale answers, so the evidence is mixed. | Removed in `95d5dcc7` |
 | Deleting the plan of the first sync committee | Run. It still breaks P3, with 1 unresolved query instead of 5. Whether its replacement, a script, has the same cause was not traced. | Restored as `TestFirstSyncCommitteeIsResolvedInTime` |
-| [The pair](lower-heads.md#the-same-input-in-two-situations) `incorrect_roots_follow_a_silent_reorg` | Read. A request for the block by its slot separates the two situations, so the input is equal only because dutyd does not ask. Outcome 2 concerns other upstreams that are down, and does not decide it. | An open defect in the known issues |
+| [The pair](lower-heads.md#open) `incorrect_roots_follow_a_silent_reorg` | Read. A request for the block by its slot separates the two situations, so the input is equal only because dutyd does not ask. Outcome 2 concerns other upstreams that are down, and does not decide it. | An open defect in the known issues |
 
 ## Accepted changes of the product
 

@@ -231,7 +231,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		(v.isHeadAnnounced && head == v.head) // A chain_reorg has reported the block, though not its roots.
 	isKnown = isKnown && !s.isBehindOtherBranch(v, header.Slot)
 	v.isLastHeaderUnnamed = header.Block.IsZero()
-	if header.Block.IsZero() && header.Slot == v.head.Slot && !s.hasServedOtherHead(v) {
+	if header.Block.IsZero() && header.Slot == v.head.Slot {
 		head = v.head // The sync status names no block, so the view has not been seen to move.
 	}
 	if v.reorgShownAt == 0 && v.reorg.at != 0 && (head.Block == v.reorg.block || header.Parent == v.reorg.block) {
@@ -309,15 +309,6 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 			v.evidence[index].isRootPending = s.needsRenewal(v, &v.evidence[index], v.probeLead)
 		}
 	}
-}
-
-// hasServedOtherHead reports whether, since the view has had its head, a duty response has named another block as the
-// root of a boundary that this head precedes.
-func (s *Views) hasServedOtherHead(v *view) bool {
-	return slices.ContainsFunc(v.evidence, func(e evidence) bool {
-		isProvisional := v.head.Slot < s.spec.FirstSlot(e.boundary)
-		return isProvisional && e.servedSince > v.headMovedAt && e.servedRoot != v.head.Block
-	})
 }
 
 // isBehindOtherBranch reports whether a view is OutOfSyncSlots slots ahead of headSlot with another root than a final
