@@ -88,8 +88,7 @@ func (v *view) mayHaveRestartedSinceHeader() bool {
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
-	finalAt := s.getFinalityTime(v, e)
-	isDue := (e.observedAt < finalAt && finalAt <= s.now) || s.getCatchUpProbeTime(v, e) <= s.now
+	isDue := s.getCatchUpProbeTime(v, e) <= s.now
 	neededSince := max(v.invalidatedAt, v.probeRequestedAt, s.getVoteAgainstTimeout(e))
 	if e.inconsistentUntil <= s.now {
 		neededSince = max(neededSince, e.inconsistentUntil)
@@ -114,18 +113,6 @@ func (s *Views) getVoteAgainstTimeout(e *evidence) (timeoutAt clock.Instant) {
 // getProbeTimeout returns by when a healthy upstream has sent the next response of the probe that renews e.
 func (v *view) getProbeTimeout(e *evidence) clock.Instant {
 	return max(e.leaseEnd.Add(-v.probeLead), v.headerReceivedAt).Add(AnswerTimeout)
-}
-
-// getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old
-// head, or clock.Never.
-func (s *Views) getFinalityTime(v *view, e *evidence) clock.Instant {
-	if e.isFinal || e.probedRoot != e.root || e.root.IsZero() {
-		return clock.Never
-	}
-	if clearedAt := v.regression.at.Add(s.GetLeaseDuration()); v.regression.at != 0 && e.observedAt < clearedAt {
-		return min(clearedAt, e.probedRootSince.Add(s.GetLeaseDuration())) // hasBeenBehind ends then.
-	}
-	return e.probedRootSince.Add(s.GetLeaseDuration())
 }
 
 // isRootPending reports whether a probe is at its one-index request. One that keeps failing starts again at the header.

@@ -388,7 +388,7 @@ func (s *Views) GetNextDeadline() clock.Instant {
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
 			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.defaultVoteEnd,
-				s.getFinalityTime(v, e), s.getCatchUpProbeTime(v, e))
+				s.getCatchUpProbeTime(v, e))
 			next = next.GetNext(s.now, e.inconsistentUntil, v.getProbeTimeout(e))
 			if v.optimism == Flagged {
 				next = next.GetNext(s.now, v.getFlagTimeout(e))
