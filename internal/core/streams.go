@@ -60,9 +60,6 @@ func (m *Machine) maintainStreams() {
 			s.topics.ObserveSilence()
 			m.closeStream(index)
 		}
-		if m.views != nil {
-			m.views.SetStreamOpen(index, m.upstreams[index].stream.state == streamOpen)
-		}
 	}
 }
 

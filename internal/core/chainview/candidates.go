@@ -216,9 +216,7 @@ func (s *Views) ApplyEarlyEvent(event *exchange.Event, receivedAt clock.Instant)
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		switch root, _ := s.getEventRoot(event, e.boundary); {
-		case root.IsZero() || e.root.IsZero():
-		case root == e.root:
-			e.earlyEventSlot = s.slot
+		case root.IsZero(), e.root.IsZero(), root == e.root:
 		case event.Kind == exchange.ChainReorg: // The head event names the roots.
 			s.leaveRoot(v, e, fromDuties)
 		case root != e.candidate.Root:

@@ -186,9 +186,6 @@ func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt 
 // RequestHead asks for a header, and for the rest of a probe only if that shows another head.
 func (s *Views) RequestHead(upstream int) { s.views[upstream].headRequestedAt = s.now }
 
-// SetStreamOpen records whether the upstream's stream is open.
-func (s *Views) SetStreamOpen(upstream int, isOpen bool) { s.views[upstream].isStreamOpen = isOpen }
-
 // RecordStreamChange asks for a probe, because the stream has opened or closed and has no replay.
 func (s *Views) RecordStreamChange(upstream int, hasClosed bool) {
 	v := &s.views[upstream]

@@ -69,9 +69,6 @@ type UpstreamRoot struct {
 	IsFirstRootPending bool
 	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
-	// EarlyEventSlot is the slot in which an event of a future slot last named Root. It is zero once such events have
-	// stopped.
-	EarlyEventSlot duty.Slot
 	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg
 	// has left that head. It is also true if another view had already left Root when this one, which lagged, reached
 	// it.
@@ -177,8 +174,6 @@ type evidence struct {
 	candidateReceivedAt clock.Instant
 	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
 	headSlot duty.Slot
-	// earlyEventSlot is the slot in which an event of a future slot last named root, or zero.
-	earlyEventSlot duty.Slot
 	// createdAt is when the views began to hold the boundary.
 	createdAt clock.Instant
 	// adoptedAt is the timestamp of the first evidence for root.
@@ -210,7 +205,7 @@ func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.In
 	e.wasValidated = false
 	e.wasServed = false
 	e.root, e.isFinal, e.wasNeverLeased, e.leaseEnd = root, false, true, 0
-	e.adoptedSlot, e.adoptedAt, e.wasContradicted, e.earlyEventSlot = slot, observedAt, false, 0
+	e.adoptedSlot, e.adoptedAt, e.wasContradicted = slot, observedAt, false
 }
 
 func (e *evidence) getLeaseState(now clock.Instant, isFailing bool) LeaseState {

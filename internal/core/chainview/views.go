@@ -151,7 +151,6 @@ type view struct {
 	headRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
-	isStreamOpen    bool
 	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a
 	// head from that slot on. A lower head can be that of a node that has restarted behind, and replays old blocks and
 	// reorgs.
@@ -309,7 +308,6 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		HasNeverPassed: v.firstHeadAt < min(v.headMovedAt, e.createdAt) &&
 			max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsLastBlock:           !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
-		EarlyEventSlot:        s.getRecentEarlyEventSlot(v, e),
 		IsReplacement:         e.isReplacement,
 		OrphanedHead:          v.getOrphanedHead(),
 		IsFirstRootPending:    e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
@@ -329,15 +327,6 @@ func (v *view) getOrphanedHead() duty.Root {
 		return duty.Root{}
 	}
 	return v.replacedHeads[len(v.replacedHeads)-1].block
-}
-
-// getRecentEarlyEventSlot returns zero unless the stream is open, and has announced an early head since the previous
-// slot.
-func (s *Views) getRecentEarlyEventSlot(v *view, e *evidence) duty.Slot {
-	if !v.isStreamOpen || e.earlyEventSlot+1 < s.slot {
-		return 0
-	}
-	return min(e.earlyEventSlot, s.slot)
 }
 
 // getFlagTimeout returns by when a header must show whether the optimistic flag on the root of e lasts.

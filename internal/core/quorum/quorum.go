@@ -99,8 +99,8 @@ type Election struct {
 	Previous       Choice
 	Now            clock.Instant
 	Slot           duty.Slot
-	// silentVoters holds the unreachable views that RetainUnreachableVotes has given a vote, and that can have been
-	// stopped: they announce no heads.
+	// silentVoters holds the unreachable views that RetainUnreachableVotes has given a vote. They can have been
+	// stopped.
 	silentVoters UpstreamSet
 }
 

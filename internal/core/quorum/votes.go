@@ -45,7 +45,7 @@ func hasDefaultVote(r *chainview.UpstreamRoot) bool {
 //
 //   - That block is later than every other view's switch to another root.
 //   - The view has not reached the root in use from another final root.
-//   - These views are most upstreams, or the view still announces heads of future slots.
+//   - These views are most upstreams.
 func (e *Election) RetainUnreachableVotes() {
 	var switchSlot duty.Slot
 	for index := range e.Reports {
@@ -62,18 +62,16 @@ func (e *Election) RetainUnreachableVotes() {
 		hasOriginalRoot := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement
 		isContradicted := r.IsOrphaned || r.RewoundRoot == r.Root || !r.Candidate.Root.IsZero()
 		hasRootInUse := hasOriginalRoot && !isContradicted && r.Optimism != chainview.Optimistic
-		if slot := max(r.HeadSlot, r.EarlyEventSlot); hasRootInUse && switchSlot < slot && e.Slot < slot+OutOfSyncSlots {
+		if hasRootInUse && switchSlot < r.HeadSlot && e.Slot < r.HeadSlot+OutOfSyncSlots {
 			viewsOnRoot |= 1 << index
 		}
 	}
+	isMajority := 2*viewsOnRoot.countUpstreams() > len(e.Reports)
 	for index := range e.Reports {
 		r := &e.Reports[index]
-		retainsVote := 2*viewsOnRoot.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot
-		if viewsOnRoot.Contains(index) && r.LeaseState == chainview.Unreachable && retainsVote {
+		if isMajority && viewsOnRoot.Contains(index) && r.LeaseState == chainview.Unreachable {
 			r.LeaseState = chainview.Expired
-			if r.EarlyEventSlot < r.HeadSlot {
-				e.silentVoters |= 1 << index
-			}
+			e.silentVoters |= 1 << index
 		}
 	}
 }
