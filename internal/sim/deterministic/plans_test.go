@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -159,5 +160,24 @@ func TestShrinkKeepsOnlyTheFaultThatCausesTheFailure(t *testing.T) {
 	if len(shrunk.Faults) != 1 || shrunk.Faults[0].Kind != plan.FaultReorg || shrunk.SlotCount > 15 {
 		t.Errorf("the result has %d slots and the faults %+v, expected at most 15 slots and the reorg",
 			shrunk.SlotCount, shrunk.Faults)
+	}
+}
+
+// These plans reach the rules against incorrect dependent roots only with some latencies (journal/ablations.md).
+func TestIncorrectRootsWithOtherLatencies(t *testing.T) {
+	for _, name := range []string{
+		"earlier_roots_do_not_replace_a_stored_root", "earlier_roots_follow_an_evidence_conflict_across_a_restart",
+	} {
+		for seed := 201; seed <= 206; seed++ {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				if name == "earlier_roots_do_not_replace_a_stored_root" && seed == 201 {
+					knownbug.ExpectIntermittentFailure(t, "incorrect-root-without-headers", "P3/wrong_answer")
+				}
+				t.Parallel()
+				scenario, err := plan.Load("testdata/drawn/"+name+".yaml", fmt.Sprint("seed=", seed))
+				require.NoError(t, err)
+				require.NoError(t, runChecked(scenario))
+			})
+		}
 	}
 }
