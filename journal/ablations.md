@@ -118,7 +118,8 @@ for each rule, not traced, and that withdrew five rules, so only B is independen
 | Seeds with a wrong result | 4 | 4 | 4 | 1 | 1 |
 | Seeds with a repeat | 0 | 0 | 0 | 0 | 0 |
 
-In B, firings under another root differ by +158. Stage 3 ran on these three with `isIncorrectByOtherView`: the same 12 runs fail, and firings under another root are equal.
+B is slightly worse in two totals: 158 more firings under another root (0.04%), and one more early firing. It is better in canonical firings and stale answers.
+Stage 3 ran on these three with `isIncorrectByOtherView`: the same 12 runs fail, and firings under another root are equal.
 The reviewer's 700 plans had no more wrong firings or stale answers without the first two rules. The third was reviewed only by reading.
 
 ## Wrong guesses
