@@ -3,7 +3,7 @@
 ## Problem
 
 Of the 1,000 seeds of 1,000 slots from 50010001, 51 failed at `657961ff`, 10 of them with a wrong firing or answer. That range is retired, because this entry traces it.
-A model classified the seeds and made the changes, so the causes are model-labelled. [Another model](review-of-the-release.md) has reviewed all but the last two changes.
+A model classified the seeds and made the changes, so the causes are model-labelled. [Another model](review-of-the-release.md) has reviewed the changes.
 
 ## The wrong seeds
 
@@ -54,7 +54,7 @@ Each has a plan in `testdata/drawn` or a script that fails at `657961ff`.
 | Proposers under the previous boundary's root count as a prediction until the epoch has certainly begun, also if that root is expected. | One short plan |
 | **A record blocks later duties for at most 1 s,** and is then aborted. This replaces two rules, for recovered records and for conflicts. | 50010051, 50010435, 15447 |
 | The ancestry of a block that is only guessed from the sync status makes no upstream inconsistent. | 50010131, and replica seed 7043 |
-| The doubt after a refuted root lasts until the upstream has been available for a lease. | 15592 |
+| The doubt after a refuted root lasts until some upstream has been available for a lease. A first version waited for the refuted one, and the review found that it silenced the others while that stayed down. | 15592 |
 | The first head of the Altair epoch ends the backoff of the sync request. | A script |
 
 ## Result
@@ -78,6 +78,9 @@ Six seeds give more than the whole rise: 50020174, 50020195, 50020333, 50020461,
 their totals were read. No rule was chosen by them. Their totals vary as much without these changes: 50020496 has 125 firings under another root with its own latencies, and about 3,560 with three other
 draws. Over 15 such pairs of runs, those firings total 129,396 before and 118,967 after. So most of the rise is noise from the order of requests, but not all: on the review's 600 plans without headers, two rules raised those firings by 1.4%.
 One has been removed. The other, a majority before the boundary, adds 62 in one plan and stays for outcome 3.
+
+The first 449 of those seeds ran again at `d77e38c4`, which has all changes but the limit on the doubt of an upstream that stays down. Failing seeds fall from 21 to 15, with one new, and wrong ones from 3 to 1.
+Canonical firings rise by 713 of 9.2 million, those under another root from 634,031 to 635,778, and stale answers from 1,050,038 to 1,058,673. Early and late firings fall by 30 and 6.
 
 ## Each rule's cost
 

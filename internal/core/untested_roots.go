@@ -54,16 +54,24 @@ func (m *Machine) hasRefutedClaim() bool {
 }
 
 // expireRefutedClaims ends that state after two epochs, when both roots are new: an upstream without events and headers
-// has no other way to recover. It must also have been available for a lease, in which an event can test its roots.
+// has no other way to recover. Some upstream must also have been available for a lease, in which an event can test the
+// roots. That need not be the refuted one, which may never return.
 func (m *Machine) expireRefutedClaims() {
-	for upstream := 0; upstream < len(m.upstreams) && m.views != nil; upstream++ {
+	if m.views == nil {
+		return
+	}
+	availableSince := m.now.Elapsed
+	for upstream := range m.upstreams {
 		u := &m.upstreams[upstream]
 		if u.isDisconnected || u.hasFailedHead || m.identity.GetState(upstream) != identity.Matching {
 			u.unavailableAt = m.now.Elapsed
 		}
-		twoEpochs := 2 * time.Duration(m.spec.SlotsPerEpoch) * m.spec.SlotDuration
-		testEnd := max(u.unavailableAt, m.resumeAt).Add(m.views.GetLeaseDuration())
-		if m.now.Elapsed >= max(u.claimsUnconfirmedUntil.Add(twoEpochs), testEnd) {
+		availableSince = min(availableSince, u.unavailableAt)
+	}
+	twoEpochs := 2 * time.Duration(m.spec.SlotsPerEpoch) * m.spec.SlotDuration
+	testEnd := max(availableSince, m.resumeAt).Add(m.views.GetLeaseDuration())
+	for upstream := range m.upstreams {
+		if u := &m.upstreams[upstream]; m.now.Elapsed >= max(u.claimsUnconfirmedUntil.Add(twoEpochs), testEnd) {
 			u.claimsUnconfirmedUntil = 0
 		}
 	}
