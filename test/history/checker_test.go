@@ -193,7 +193,10 @@ func (c *checker) checkCompleteness(s *stream) {
 				statuses[dutyKey{"", key.Slot, allValidators}] != ""
 			id := c.firingIDs[key.getSlashingKey()]
 			// After a restore and a reorg, neither the store nor the chain has a firing of the orphaned branch.
-			isDiscarded := !s.IsPrompt && id != "" && c.Backups != nil && set != c.DutySets[len(c.DutySets)-1]
+			isOrphaned := id != "" && set != c.DutySets[len(c.DutySets)-1]
+			isDiscarded := !s.IsPrompt && isOrphaned && slices.ContainsFunc(c.Backups, func(saved backup) bool {
+				return !saved.FiredIDs[id]
+			})
 			c.expect(status != "" || isCovered || isDiscarded, "P1/unreported_duty", "%s: %v", s.Name, key)
 			isFalseMiss := status == "missed" && id != "" && len(c.DutySets) == 1
 			c.expect(!isFalseMiss, "P2/fired_and_missed", "%s: %v fired as %s", s.Name, key, id)
