@@ -25,6 +25,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Duty decoding](duty-decoding.md) | Decode duties as a stream, into columns. | 40,000 duties take 54 to 59 ms and 1 MB, against 218 to 258 ms and 79 MB. |
 | [Committees route](committees-route.md) | After a reorg, a long list reads the chain's committees. | 400,000 validators need 9 MB and 186 ms, against 104 MB and 370 ms. |
 | [A smaller vote](smaller-vote.md) | A vote with half the lines stays an experiment. | In the later of two comparisons, it failed 25 of 387 seeds, against 20. |
+| [Ablations of the core's rules](ablations.md) | Every mechanism of the vote has a gain, and three small rules are deleted. | Of 18 deletions that the tests allowed, 14 were worse with other seeds or in a review. |
 | [Replicas](replicas.md) | A duty fires at the second of three replicas, without a shared log. | Beside one upstream on a wrong branch, "first writer wins" loses 19,428 of 40,000 attestations; this loses none. |
 | [A gateway's events](gateway-events.md) | A gateway sends one event per validator, not per batch. | Batches are 3 to 8 ms faster, but lost 72 of 112,649 duties. |
 | [Handover](handover.md) | The old node tells the new one what it has fired. | Moving 400 validators behind a fence lost 354 attestations. |
@@ -166,6 +167,6 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Exemption review](exemption-review.md) | A verdict on each exemption of the checker and each weakened test |
 | [Review of the limits](review-of-limits.md) | A second model's verdict on each pair of indistinguishable situations, and on the lists of changed tests |
 | [Review of the checks](review-of-checks.md) | A model's verdict on the changed checks, three late fixes and the remaining pairs, and which known issues are unavoidable |
-| [Review of the release](review-of-the-release.md) | A model's verdict on the last changes of the product and its tests, with six rejections |
+| [Review of the release](review-of-the-release.md) | A model's verdict on the last changes of the product and its tests, with seven rejections |
 | [Final check](final-check.md) | A model's check of the promises from outside, on the release's code |
 | [Review of the tools and the speed work](review-of-tools-and-speed.md) | A second model's verdict on the faster fetching, the handover and the changed tests, and three wrong answers that it found |
