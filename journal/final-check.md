@@ -34,6 +34,20 @@ with real processes, the old node got its earlier list back after a handover: `H
 
 ## Results
 
+`make test-history` ran once on the Go code of `51044a74`, with 32 cores at a load average of about 18. **All 48 scenarios and the three tests
+of the checker passed**, in 261 s. Each had 120,000 validators.
+
+| Recorded | Result |
+|-|-|
+| 4,674,174 duties fired to the signers | No repeat, none wrong or late, and no loss beyond the manual's |
+| 615,470 queries | No wrong answer. The slowest took 45.5 ms, in `two_down`, apart from those to a node that the test had paused. Control requests took up to 23 ms. |
+| 18,179 answers of the Beacon API; 241 to a tenant | None stale; no leak |
+| 60 exits | At most 46 ms |
+
+dutyd was then installed from the linux-amd64 archive of `make dist`, and with `go install` from a `git clone file://`. From each,
+`dutysim run demo` passed all five promises in 46 s, in a directory outside any checkout. Neither build's `dutyd version` printed a commit.
+The host's Go settings have `-buildvcs=false`, and the archive was built in a linked worktree, so that output is unverified.
+
 ### Earlier runs
 
 These had 12 of the 32 processors, at a load average of 75 to 100, so their times say little.
@@ -48,7 +62,7 @@ These had 12 of the 32 processors, at a load average of 75 to 100, so their time
 
 ### By hand
 
-Four operators had 40,000 validators in 10,000 clusters, with TLS and tokens. One of them was three replicas and a gateway.
+This was done before the last commits. Four operators had 40,000 validators in 10,000 clusters, with TLS and tokens. One of them was three replicas and a gateway.
 
 | Task | Result |
 |-|-|
@@ -78,7 +92,8 @@ None is a repeat, a wrong answer, a lost record or a leak.
 ## Mistakes of the test
 
 - `restore_after_reorg` first failed `P1/unreported_duty` for one proposal in the replay. It had fired on the orphaned branch, and the
-  restore had discarded its record, so no node can name it. The rule now exempts exactly that, and not for the signer.
+  restore had discarded its record, so no node can name it. The rule now exempts such a firing, but not for the signer. A reviewing model
+  found that the exemption also covered firings that the backup held. It was narrowed before the final run.
 - That rule also expects the duties of the branch that was canonical when their window opened. It therefore failed in five uncommitted
   scenarios, where a reorg in that slot orphaned duties that had not fired, or whose records were wiped. The new branch's duties were reported.
 - `Handover/lost` first accepted any loss that the command reported, even without a fault. It now needs a kill.
