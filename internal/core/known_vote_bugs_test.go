@@ -26,6 +26,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"first-sync-committee-is-late":             `at 352\+10s: actual \[unresolved fetching\]`,
 		"empty-committee-of-a-lagging-backend":     `actual \[not_assigned`,
 		"forked-majority-fails":                    `at 346\+2s: actual \[\]`,
+		"optimistic-flag-elects-an-old-head":       `actual \[340=b280`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {
