@@ -68,7 +68,8 @@ These changes and [the two fixes of the store](fired-records.md#a-record-that-a-
 | 150 of 1,000 slots, from 50040001 | 3,096,718 | 7,077 | 647 | 12 | 0 | 0 |
 | 200 of 100 slots with wrong clocks, from 50040151 | 438,143 | 2,901 | 2,676 | 5 | 1 | 0 |
 
-Three of the 12 withhold slots. None of 500 debugging seeds from 12001 and 13001 does. Seed 17218 does, and is `slow-upstream-after-reboot`: after a reboot
+Three of the 12 withhold slots: 50040096, 50040100 and 50040116, which were shrunk later, so this range is retired. Each has 2 s slots, and a reboot, a wipe or a first start
+while all upstreams' clocks are 1.2 s slow. That is the input of `slow-upstream-after-reboot`. None of 500 debugging seeds from 12001 and 13001 does. Seed 17218 does, and is `slow-upstream-after-reboot`: after a reboot
 at 2 s slots, the `Date` headers of both upstreams lag, and the time source is down.
 
 ## Known issues that were examined and stay

@@ -84,9 +84,9 @@ None is a repeat, a wrong answer, a lost record or a leak.
 
 | | Finding | State |
 |-|-|-|
-| 1 | After a correct handover between polling nodes, the old node logs the error `the list has changed between two reads`, and its next poll succeeds. A new node whose list is still empty logs a failed poll too. | Open |
-| 2 | A gateway's `explain` repeats the prefix of an error: `HTTP 400: HTTP 400: request rejected`. | Open |
-| 3 | For a misspelled `--cluster`, `handover` advises adding it to the new node's list, and does not suggest a misspelling. | Open |
+| 1 | After a correct handover between polling nodes, the old node logs the error `the list has changed between two reads`, and its next poll succeeds. A new node whose list is still empty logs a failed poll too. | Stays. By reading, a poll waits for the handover between its two reads, so both messages are true. The manual mentions them. |
+| 2 | A gateway's `explain` repeats the prefix of an error: `HTTP 400: HTTP 400: request rejected`. | Fixed, with a test. The tester has not tried it again. |
+| 3 | For a misspelled `--cluster`, `handover` advises adding it to the new node's list, and does not suggest a misspelling. | Fixed. The tester has not tried it again. |
 | 4 | The manual said that a restart of under 2 s costs nothing, but the forecast counts the next slot's proposal. | The manual is corrected. |
 
 ## Mistakes of the test
