@@ -36,6 +36,12 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"fast_standby_beside_an_upstream_without_dates": {
 		bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice",
 	},
+	"fast_standby_fires_a_slot_of_a_later_gap": {
+		bugName: "wrong-clock-falsifies-misses", ruleNames: "P2/fired_and_missed",
+	},
+	"reorg_falls_into_the_slew_of_a_slow_clock": {
+		bugName: "wrong-clock-falsifies-misses", ruleNames: "P1/miss_not_reported",
+	},
 	"demo_reorgs_a_justified_epoch": {
 		bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock",
 	},
