@@ -181,3 +181,7 @@ Not built:
 **What is left.** The gateway uses twice the processor time of a node. Forwarding is 29% of it, mostly the kernel and `http.ReadResponse`. So its last slot event is at 1.5 times
 the limit, and a host that withholds processor time saturates it: one run at `708c11fe`, beside other cases and with waiting virtual processors, had 4,644 queries over 50 ms and 60 expired events.
 At 400,000 validators its slot p99 is 327 to 479. A head event of the Beacon API takes three to four times its limit, because each stream has a goroutine that gives way to all others.
+
+[The benchmarks](../docs/benchmarks.md#peak-load) have the final runs. Two trial runs started their peak cases together with a dozen other programs, and the virtual processors waited
+for the host for 158 and 207 s. Beside the gateway's run above, the node's slot p99 at 120,000 validators was 234 and 244 in them, and one run at 400,000 had 6 queries over 50 ms.
+The final runs kept the cases of 120,000 validators apart from other programs, and waited for 3 to 20 s.
