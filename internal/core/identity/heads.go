@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/quorum"
 )
 
 const (
@@ -26,6 +27,7 @@ type head struct {
 // ApplyHead records the slot of the upstream's head, even if it serves another chain.
 func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	h := &t.nodes[upstream].head
+	followsClosely := h.isKnown && h.slot < slot && slot < h.slot+quorum.OutOfSyncSlots
 	if !h.isKnown || h.slot != slot {
 		*h = head{slot, now.Counter, true}
 	}
@@ -44,6 +46,11 @@ func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	}
 	if isOfThisChain && isPast(*h, t.spec, now) && !t.IsOnOtherFork(upstream, t.spec.EpochOf(slot)) {
 		t.newestForkSlot = max(t.newestForkSlot, slot)
+	}
+	if isOfThisChain && slotInUse+quorum.OutOfSyncSlots <= t.newestCurrentSlot {
+		t.nodes[upstream].laggingUntil = t.epoch + 2
+	} else if followsClosely && isCurrent(*h, ownSpec, now) {
+		t.nodes[upstream].laggingUntil = 0 // It has caught up, as after a restart.
 	}
 }
 

@@ -95,6 +95,8 @@ type node struct {
 	specNeededSince clock.Instant
 	hasFailed       bool
 	head            head
+	// laggingUntil is the second epoch after the last one in which head lagged, or zero once it is in sync again.
+	laggingUntil duty.Epoch
 }
 
 // New returns a tracker that uses the stored spec, if there is one. startedAt begins the wait for a majority.

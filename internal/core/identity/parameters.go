@@ -88,15 +88,21 @@ func (t *Tracker) removesForkByMinority(voted *duty.ChainSpec, getVote func(upst
 	return lacksFork(voted) && !t.isMajority(lackingCount)
 }
 
-// voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earliest upstream.
+// voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earliest upstream
+// that has not lagged lately. One that has missed a fork falls behind, and an occasional block of its own must not
+// restore it.
 func (t *Tracker) voteOnParameters(base *duty.ChainSpec, getVote func(upstream int) *duty.ChainSpec) *duty.ChainSpec {
-	var votes []*duty.ChainSpec
+	var votes, laggingVotes []*duty.ChainSpec
 	for upstream := range t.nodes {
-		if spec := getVote(upstream); spec != nil && NewChain(spec) == NewChain(base) {
+		switch spec := getVote(upstream); {
+		case spec == nil || NewChain(spec) != NewChain(base):
+		case t.epoch < t.nodes[upstream].laggingUntil:
+			laggingVotes = append(laggingVotes, spec)
+		default:
 			votes = append(votes, spec)
 		}
 	}
-	if votes == nil {
+	if votes = append(votes, laggingVotes...); votes == nil {
 		return base
 	}
 	type offsets = [duty.TypeCount]time.Duration
