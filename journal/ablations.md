@@ -6,8 +6,8 @@ Core, clock and actor had 18,293 lines, and the aim was 9,500. [A new vote](smal
 no gain. This entry covers `internal/core` without `firing` and `miss`: about 10,800 lines. A model did the work with [`experiments/ablation`](../experiments/ablation), and another
 model reviewed the deletions. No person has reviewed it.
 
-**Result.** Three rules with 54 lines are deleted. Every mechanism has a gain, so the aim is missed, and deleting rules cannot reach it. Deletions were written for 18 small rules that no test
-of a promise needed. 14 of them were withdrawn, because a later measurement was worse without the rule.
+**Result.** Two rules with 39 lines are deleted. Every mechanism has a gain, so the aim is missed, and deleting rules cannot reach it. Deletions were written for 18 small rules that no test
+of a promise needed. 15 of them were withdrawn, because a later measurement or test was worse without the rule.
 
 The lists of the experiment have the names of commit `a579dda9`, on which it ran. This entry uses today's names.
 
@@ -99,9 +99,9 @@ is `reportedRoots`; other changes of the same day use both.
 |-|-|
 | An unreachable view keeps its vote while it announces heads of future slots (`EarlyEventSlot`) | It keeps it only as part of a majority. Its plan, `slow_clock_rejects_all_heads_but_those_of_a_fork`, passes with 11 seeds. |
 | An extra probe makes a possible old head final (`getFinalityTime`) | The probe that renews the lease |
-| An upstream that has lagged lately loses a tie on the spec (`laggingUntil`) | An upstream that is out of sync has no vote, and a minority cannot take back a fork that has had a block. |
 
-They were measured together, not one by one.
+A third deletion landed and was reverted: that an upstream which has lagged lately loses a tie on the spec (`laggingUntil`). The ablations had not run the tests of package `scheduler`, and there
+`TestSlotScheduleOfTheSecondUpstreamAppliesOnceTheFirstLags` loses a proposal without the rule. The three were measured together, not one by one, so "these three" below includes it.
 
 The table has 300 seeds of 1,000 slots from 50030001 (A), and the next 300 (B), on commit `b7c8bee0`. Range A first had nine deletions. Five of its seeds were then counted
 for each rule, not traced, and that withdrew five rules, so only B is independent of the selection. The changes of the vote that followed `b7c8bee0` are in neither side.

@@ -826,3 +826,12 @@ the p99, in seconds, until a process answers for the current epoch; the median o
 | 100% | 100 ms | 10.25 | 10.95 | **2.8** | 2.75 |
 | 100% | 900 ms | 12.5 | 16.25 | 3.95 | 6.5 |
 | 100% | 3 s | 25.55 | 29.0 | **12.1** | 11.05 |
+
+### Random faults on real processes
+
+These runs on real processes with 8 cores are of earlier commits. The target for [avoidable loss](../docs/checker.md#required-firings) is 0.
+
+| Run | Commit | Required firings | Avoidable loss | Runs that fail |
+|-|-|-|-|-|
+| `chaos`, 20 seeds | `7d1eea2` | 3.7 million | 0 | **2**: queries of up to 58 ms |
+| `soak`, two runs of an hour | `ce0d258`, `42d42d2` | 34 million | 0 | **2**: three early commits, and queries of up to 78 ms |

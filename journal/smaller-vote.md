@@ -8,7 +8,7 @@ can do as well in a third of that. A model wrote the experiment, [`experiments/b
 **Result.** It has half the lines, not a third. On unseen seeds it failed less often than the old vote in one run (17 against 23 of 500). It failed more often in the later one (25 against 20 of 387), with more wrong seeds (8 against 6). It also fires or answers in 33 scripts that forbid it. So it has not replaced the vote.
 
 **Verdict.** It stays an experiment: a replacement must have no more wrong or failing seeds, and run B has more of both. It was not measured again.
-The alternative was to delete the present vote's rules one at a time. [Those ablations](ablations.md) found a gain for every mechanism, and removed only three small rules.
+The alternative was to delete the present vote's rules one at a time. [Those ablations](ablations.md) found a gain for every mechanism, and removed only two small rules.
 
 ## Design
 
