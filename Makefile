@@ -28,8 +28,8 @@ lint:
 	cd test/conformance && go mod tidy -diff && go vet ./... && golangci-lint run ./...
 	go test -tags lint -count 1 ./test/lint
 
-# These packages wait for slots on the host's clock, so they run one at a time and after the others.
-REAL_TIME_PACKAGES := cmd/dutyd cmd/dutysim internal/httpapi/integration test/ntp
+# These packages have deadlines on the host's clock, so they run one at a time and after the others.
+REAL_TIME_PACKAGES := cmd/dutyd cmd/dutysim internal/httpapi/integration test/ntp test/slowlink
 UNIT_PACKAGES = $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list ./...))
 test: test-unit test-real-time
 test-unit:
