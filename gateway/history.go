@@ -13,13 +13,13 @@ import (
 )
 
 // rebuildSlot is the event log's archive. It waits for the third replica too, whose votes can have changed the order.
-func (g *Gateway) rebuildSlot(slot duty.Slot) ([]record.Record, error) {
+func (g *Gateway) rebuildSlot(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
 	status := g.status.Load()
 	histories := g.collectHistories(status, slot)
 	if err := g.checkAvailable(g.lifetime); err != nil {
 		return nil, err
 	}
-	return replicas.RebuildSlot(status.Chain, slot, histories)
+	return replicas.RebuildSlot(spec, slot, histories)
 }
 
 // collectHistories returns once each replica of ListVoters has answered or failed, or at the timeout, which

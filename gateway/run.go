@@ -53,7 +53,7 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	wall := g.clock.Now().Wall
 	_, wasChainKnown := g.machine.GetStreamOptions()
 	effects := g.machine.Step(wall, input)
-	effects.Apply(g.log, replicas.ArchiveFunc(g.rebuildSlot))
+	effects.Apply(g.log, g.rebuildSlot)
 	status := g.machine.GetStatus(wall)
 	g.status.Store(&status)
 	options, _ := g.machine.GetStreamOptions()

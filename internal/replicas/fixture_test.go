@@ -82,9 +82,9 @@ func (f *fixture) subscribe(options duty.SubscribeOptions) *eventlog.Cursor {
 func (f *fixture) step(input replicas.Input) {
 	effects := f.machine.Step(f.now, input)
 	f.wakeAt = effects.WakeAt
-	effects.Apply(f.log, replicas.ArchiveFunc(func(slot duty.Slot) ([]record.Record, error) {
+	effects.Apply(f.log, func(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
 		return replicas.RebuildSlot(spec, slot, f.histories)
-	}))
+	})
 }
 
 // advanceTo steps the machine at each time that it has requested.

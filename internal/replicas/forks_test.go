@@ -53,7 +53,7 @@ func (f *forkFixture) openCursor(notices []duty.EventKind) {
 
 func (f *forkFixture) applyInput(input replicas.Input) {
 	effects := f.machine.Step(time.Now(), input)
-	effects.Apply(f.log, replicas.ArchiveFunc(func(duty.Slot) ([]record.Record, error) { return nil, nil }))
+	effects.Apply(f.log, func(*duty.ChainSpec, duty.Slot) ([]record.Record, error) { return nil, nil })
 }
 
 func (f *forkFixture) reportSpec(indices ...int) {

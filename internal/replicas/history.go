@@ -98,14 +98,20 @@ func (s *slotTallies) listRemaining(
 	return records
 }
 
-// ArchiveFunc is an eventlog.Archive that calls RebuildSlot.
-type ArchiveFunc func(duty.Slot) ([]record.Record, error)
+// RebuildFunc requests the histories of a slot, and calls RebuildSlot. It receives the log's spec, because a subscriber
+// can call it before Effects.Apply has returned.
+type RebuildFunc func(*duty.ChainSpec, duty.Slot) ([]record.Record, error)
 
-// ReadSlot calls f.
-func (f ArchiveFunc) ReadSlot(slot duty.Slot) ([]record.Record, error) { return f(slot) }
+// archive implements eventlog.Archive.
+type archive struct {
+	spec    *duty.ChainSpec
+	rebuild RebuildFunc
+}
+
+func (a archive) ReadSlot(slot duty.Slot) ([]record.Record, error) { return a.rebuild(a.spec, slot) }
 
 // NeedsDisk is true, because every read waits for the replicas.
-func (ArchiveFunc) NeedsDisk(duty.Slot) bool { return true }
+func (archive) NeedsDisk(duty.Slot) bool { return true }
 
 // GetLogNumber is the same for all slots.
-func (ArchiveFunc) GetLogNumber(duty.Slot) uint64 { return 0 }
+func (archive) GetLogNumber(duty.Slot) uint64 { return 0 }

@@ -62,9 +62,9 @@ type Effects struct {
 }
 
 // Apply passes the effects to a log of eventlog.NewPerValidator.
-func (e *Effects) Apply(log *eventlog.Log, archive eventlog.Archive) {
+func (e *Effects) Apply(log *eventlog.Log, rebuild RebuildFunc) {
 	if e.Chain != nil {
-		log.Start(e.Chain, archive)
+		log.Start(e.Chain, archive{e.Chain, rebuild})
 	}
 	if e.HasRegainedReplica || e.hasNewHistory {
 		log.DropCachedSlots()

@@ -34,9 +34,7 @@ type gatewayProcess struct {
 	*gateway
 	machine *replicas.Machine
 	log     *eventlog.Log
-	// spec is nil until the machine knows the chain.
-	spec  *duty.ChainSpec
-	links [plan.ReplicaCount]*link
+	links   [plan.ReplicaCount]*link
 	// wakeAt is the wall clock time of the pending timer.
 	wakeAt  time.Time
 	wakeups stepCounter
@@ -157,9 +155,8 @@ func (p *gatewayProcess) scheduleAction(at time.Duration, action func()) {
 
 func (p *gatewayProcess) stepMachine(input replicas.Input) {
 	effects := p.machine.Step(p.readWallClock(), input)
-	effects.Apply(p.log, replicas.ArchiveFunc(p.readHistory))
+	effects.Apply(p.log, p.readHistory)
 	if effects.Chain != nil {
-		p.spec = effects.Chain
 		for _, l := range p.links {
 			p.scheduleAction(p.now, l.openStream)
 		}
@@ -209,7 +206,7 @@ func (p *gatewayProcess) pollReadiness() {
 }
 
 // readHistory rebuilds an ended slot. It waits until no awaited replica is pending, or until the timeout.
-func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
+func (p *gatewayProcess) readHistory(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
 	status := p.machine.GetStatus(p.readWallClock())
 	read, deadline := p.currentRead, p.now+replicas.GetHistoryTimeout(&status, p.plan.Scenario.Daemon.MaxDrift)
 	defer func() { p.currentRead = read }()
@@ -245,7 +242,7 @@ func (p *gatewayProcess) readHistory(slot duty.Slot) ([]record.Record, error) {
 		})
 		isDone := len(pendingVoters) == 0 || p.now >= deadline
 		if isDone && !p.isPaused() || read.SleepUntil(context.Background(), p.now+historyPollInterval) != nil {
-			return replicas.RebuildSlot(p.spec, slot, histories)
+			return replicas.RebuildSlot(spec, slot, histories)
 		}
 	}
 }
