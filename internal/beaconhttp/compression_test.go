@@ -3,16 +3,21 @@ package beaconhttp_test
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/test/require"
+	"bifrost.internal/dutyd/upstream"
 )
 
 // pacedReader delivers bytesPerSecond.
@@ -112,5 +117,28 @@ func TestInvalidCompressedBodyFailsTheAttempt(t *testing.T) {
 			response := client.Execute(t.Context(), newDutyRequest(t, dutyset.AttesterEndpoint, 4), nil)
 			checkFailure(t, response, test.statusCode, test.message)
 		})
+	}
+}
+
+func TestConfiguredCompressionAppliesOnlyToResponsesWithRows(t *testing.T) {
+	encodings := map[string]string{}
+	transport := transportFunc(func(request *http.Request) (*http.Response, error) {
+		encodings[path.Base(request.URL.Path)] = request.Header.Get("Accept-Encoding")
+		return nil, io.ErrUnexpectedEOF
+	})
+	headers := http.Header{"Accept-Encoding": {"gzip"}}
+	client := newClient(t, "http://node.test", headers, &http.Client{Transport: transport})
+	request := newDutyRequest(t, dutyset.AttesterEndpoint, 4)
+	client.Execute(t.Context(), request, nil)
+	// Each call fails, because only its request matters.
+	_, _ = client.GetGenesis(t.Context())
+	_ = client.FollowEvents(t.Context(), []upstream.Topic{upstream.HeadTopic}, nil, nil)
+	forwarded := beaconhttp.Forwarded{Method: http.MethodGet, Path: "/eth/v1/validator/attestation_data"}
+	_, _ = client.Forward(t.Context(), transport, forwarded) //nolint:bodyclose // There is no response.
+	expected := map[string]string{
+		fmt.Sprint(request.Epoch): "gzip", "genesis": "identity", "events": "identity", "attestation_data": "identity",
+	}
+	if !maps.Equal(encodings, expected) {
+		t.Errorf("Accept-Encoding was %v, expected %v", encodings, expected)
 	}
 }

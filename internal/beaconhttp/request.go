@@ -50,6 +50,8 @@ func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request 
 	}
 	if call.maxRowCount > 0 {
 		c.link.offerCompression(request.Header)
+	} else if request.Header.Get("Accept-Encoding") != "" {
+		request.Header.Set("Accept-Encoding", "identity") // Only a response with rows passes decodeContent.
 	}
 	return request.WithContext(ctx)
 }
