@@ -9,12 +9,12 @@ import (
 )
 
 // release is the first heading of CHANGELOG.md.
-const release = "0.4.0"
+const release = "0.4.1"
 
 // buildVersion describes this executable.
 type buildVersion struct {
 	Release string `json:"release"`
-	// Version is Release with the commit, such as v0.4.0+0123456789ab.modified.
+	// Version is Release with the commit, such as v0.4.1+0123456789ab.modified.
 	Version string `json:"version"`
 	// Commit is empty unless the build was in a git checkout.
 	Commit     string `json:"commit,omitempty"`
