@@ -279,3 +279,53 @@ func TestGatewayTrustsANewCAAfterAReload(t *testing.T) {
 			host.runCommand("status --json --url "+gateway.WaitForURL())).Replicas[0].ID != ""
 	})
 }
+
+func TestEachProcessReloadsFromThePathsOfItsConfiguration(t *testing.T) {
+	t.Parallel()
+	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
+	replica := newNode(t, beaconURL)
+	replica.writeFile("new", "new")
+	_, replicaURL := replica.startDaemon("--auth-token-file new")
+	replicaURLs := fmt.Sprintf("%s,http://%s,http://%s", replicaURL, harness.FindFreeAddress(t), harness.FindFreeAddress(t))
+	for name, test := range map[string]struct{ arguments, path, expectedPart string }{
+		"node":     {"run", "/v1/status", `"ready"`},
+		"gateway":  {"gateway --replicas " + replicaURLs, "/v1/status", `"id":`},
+		"exporter": {"quorum --exporter-listen 127.0.0.1:0 " + replicaURL, "/metrics", `up{url="` + replicaURL + `"} 1`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNode(t, beaconURL)
+			config := harness.ReadFile(t, filepath.Join(n.directory, "dutyd.yaml"))
+			writeConfig := func(token, otherSettings string) {
+				n.writeFile(token, token)
+				n.writeFile(token+".yaml", "- {token-file: "+token+", role: admin}\n")
+				n.writeFile("dutyd.yaml", config+otherSettings+
+					fmt.Sprintf("access-file: %s.yaml\nreplica-token-files: %[1]s\nauth-token-files: %[1]s\n", token))
+			}
+			writeConfig("old", "")
+			process := harness.StartProcess(t, n.newCommand(test.arguments))
+			url := process.WaitForURL()
+			waitForBody := func(token, expectedPart string) {
+				harness.WaitUntil(t, expectedPart+" for token "+token, func() bool {
+					response := harness.SendRequest(t, http.DefaultClient, http.MethodGet, url+test.path,
+						"Authorization", "Bearer "+token)
+					body, err := io.ReadAll(response.Body)
+					return err == nil && strings.Contains(string(body), expectedPart)
+				})
+			}
+			writeConfig("new", "max-drift: 400ms\n")
+			if name == "exporter" {
+				process.SendSignal(syscall.SIGHUP)
+			} else {
+				harness.AssertContains(t, n.runCommand("reload --auth-token-file new --url "+url), "restart:  max-drift")
+			}
+			waitForBody("new", test.expectedPart)
+			waitForBody("old", `"code":401`)
+
+			writeConfig("new", "misspelled: 1\n")
+			n.writeFile("new.yaml", "[]")
+			process.SendSignal(syscall.SIGHUP)
+			waitForBody("new", `"code":401`)
+		})
+	}
+}

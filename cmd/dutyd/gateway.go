@@ -2,6 +2,7 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"bifrost.internal/dutyd/internal/daemon"
 	"bifrost.internal/dutyd/internal/settings"
@@ -19,13 +20,24 @@ A duty fires when the second replica has fired it. The gateway stores nothing, a
 and SIGTERM or SIGINT stop the gateway.`,
 		Example: "  dutyd gateway --replicas http://a:3700,http://b:3700,http://c:3700 --replica-token-files token",
 		Args:    rejectArguments,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			commandLine := options
+			options.ReadGatewaySettings = newSettingsReader(command, addGatewayFlags,
+				func(next *daemon.GatewayOptions) { *next = commandLine })
+			return applySettings(command)
+		},
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.LogOutput = command.ErrOrStderr()
 			options.Version = command.Root().Version
 			return daemon.RunGateway(command.Context(), options)
 		},
 	}
-	flags := command.Flags()
+	addGatewayFlags(command.Flags(), &options)
+	cobra.CheckErr(command.MarkFlagRequired("replicas"))
+	return command
+}
+
+func addGatewayFlags(flags *pflag.FlagSet, options *daemon.GatewayOptions) {
 	flags.SortFlags = false
 	flags.Var(settings.NewStringsValue(&options.Gateway.Replicas), "replicas",
 		"comma-separated `URLS` of three nodes (required)")
@@ -36,6 +48,4 @@ and SIGTERM or SIGINT stop the gateway.`,
 	addMaxDriftFlag(flags, &options.Gateway.MaxDrift)
 	addFaultFileFlag(flags, &options.Gateway.FaultFile)
 	addLogFlags(flags, &options.Options)
-	cobra.CheckErr(command.MarkFlagRequired("replicas"))
-	return command
 }

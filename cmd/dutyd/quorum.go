@@ -28,12 +28,29 @@ const (
 	defaultRoundTripTimeout = 500 * time.Millisecond
 )
 
+// quorumSettings holds the flags of `dutyd quorum`.
+type quorumSettings struct {
+	options           inspect.QuorumOptions
+	exporter          daemon.ExporterOptions
+	tokenFile, caFile string
+	tokenFiles        []string
+}
+
+// newExporterOptions sends defaultTokenFile to each of urls, unless s has a file for each.
+func (s *quorumSettings) newExporterOptions(urls []string, defaultTokenFile string) *daemon.ExporterOptions {
+	exporter, tokenFiles := s.exporter, s.tokenFiles
+	if len(tokenFiles) == 0 {
+		tokenFiles = slices.Repeat([]string{defaultTokenFile}, len(urls))
+	}
+	exporter.ReadTargets = func() ([]inspect.Target, error) { return newTargets(urls, tokenFiles, s.caFile) }
+	return &exporter
+}
+
 func newQuorumCommand() *cobra.Command {
 	var session clientSession
-	var options inspect.QuorumOptions
-	var tokenFile, explicitTokenFile, caFile string
-	var tokenFiles []string
-	var exporter daemon.ExporterOptions
+	var current quorumSettings
+	var explicitTokenFile string
+	var readSettings func() (*quorumSettings, error)
 	command := &cobra.Command{
 		Use:   "quorum URL...",
 		Short: "Summarize the margins of several operators' clusters, and the recent duties without a quorum",
@@ -45,27 +62,33 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 		Example: "  dutyd quorum http://10.0.0.1:3700 http://10.0.0.2:3700 http://10.0.0.3:3700 http://10.0.0.4:3700 --auth-token-files a,b,c,d",
 		// The token of the configuration file belongs to this host's daemon, so other operators must not receive it.
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			explicitTokenFile = cmp.Or(tokenFile, os.Getenv(settings.GetVariableName(authTokenFlag)))
+			explicitTokenFile = cmp.Or(current.tokenFile, os.Getenv(settings.GetVariableName(authTokenFlag)))
+			commandLine := current
+			readSettings = newSettingsReader(command, addQuorumFlags, func(next *quorumSettings) { *next = commandLine })
 			return applySettings(command)
 		},
 		RunE: func(command *cobra.Command, urls []string) error {
-			if len(tokenFiles) == 0 {
-				tokenFiles = slices.Repeat([]string{explicitTokenFile}, len(urls))
-			}
 			if len(urls) == 0 {
 				return errors.New("quorum has no argument, expected one URL per operator")
 			}
 			if strings.Contains(urls[0], ",http") {
 				return errors.New("URL 1 contains several URLs; separate them with spaces")
 			}
-			exporter.ReadTargets = func() ([]inspect.Target, error) { return newTargets(urls, tokenFiles, caFile) }
+			options, exporter := current.options, current.newExporterOptions(urls, explicitTokenFile)
 			targets, err := exporter.ReadTargets()
 			if err != nil {
 				return err
 			}
 			if exporter.ListenAddress != "" {
 				exporter.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-				return daemon.RunQuorumExporter(command.Context(), inspect.NewMonitor(targets, options), exporter)
+				exporter.ReadSettings = func() (*daemon.ExporterOptions, error) {
+					next, err := readSettings()
+					if err != nil {
+						return nil, err
+					}
+					return next.newExporterOptions(urls, explicitTokenFile), nil
+				}
+				return daemon.RunQuorumExporter(command.Context(), inspect.NewMonitor(targets, options), *exporter)
 			}
 			session.output = command.OutOrStdout()
 			options.RoundTripTimeout = getRoundTripTimeout(command)
@@ -73,19 +96,23 @@ With --exporter-listen it keeps running, and serves the margins to Prometheus at
 			return cmp.Or(printResult(&session, display.FormatQuorum, quorum, err), quorum.CheckMargins())
 		},
 	}
-	flags := command.Flags()
-	addOperatorFlags(flags, &options, &tokenFiles)
+	addQuorumFlags(command.Flags(), &current)
+	addJSONFlag(command.Flags(), &session.isJSON)
+	return command
+}
+
+func addQuorumFlags(flags *pflag.FlagSet, target *quorumSettings) {
+	options, exporter := &target.options, &target.exporter
+	addOperatorFlags(flags, options, &target.tokenFiles)
 	flags.Uint64Var(&options.SlotCount, "slot-count", 32,
 		"`COUNT` of past slots that are checked for duties without a quorum")
 	flags.StringVar(&exporter.ListenAddress, "exporter-listen", "", "`HOST:PORT` at which to serve the margins as metrics")
 	flags.StringVar(&exporter.AuthTokenFile, "exporter-token-file", "",
 		"`FILE` that holds the bearer token of --exporter-listen; a non-loopback address needs it or --access-file")
 	addAccessFlags(flags, &exporter.AccessOptions)
-	addAuthTokenFlag(flags, &tokenFile)
-	addCAFlag(flags, &caFile)
+	addAuthTokenFlag(flags, &target.tokenFile)
+	addCAFlag(flags, &target.caFile)
 	addClustersFlag(flags, &options.Clusters)
-	addJSONFlag(flags, &session.isJSON)
-	return command
 }
 
 // addOperatorFlags adds the flags with which a command reads the margins of several operators.

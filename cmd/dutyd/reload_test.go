@@ -98,19 +98,26 @@ func TestReloadReplacesTheToken(t *testing.T) {
 		assertCode(http.MethodGet, "/v1/status", next, http.StatusOK)
 		current = next
 	}
-	for _, corruptFile := range []func(){
+	n.writeFile("token", current+" # two words")
+	assertCode(http.MethodPost, "/v1/reload", "", http.StatusUnauthorized)
+	assertCode(http.MethodPost, "/v1/reload", current, http.StatusUnprocessableEntity)
+	metrics, err := io.ReadAll(sendRequest(http.MethodGet, "/metrics", current).Body)
+	require.NoError(t, err)
+	harness.AssertContains(t, string(metrics), "\ndutyd_reload_failed 1\n")
+	process.WaitForOutput("1 of 1 tokens stay in use")
+	for _, revokeToken := range []func(){
 		func() { n.writeFile("token", "") },
 		func() { n.writeFile("token", "two words") },
 		func() { require.NoError(t, os.Remove(filepath.Join(n.directory, "token"))) },
 	} {
-		corruptFile()
+		revokeToken()
 		assertCode(http.MethodPost, "/v1/reload", "", http.StatusUnauthorized)
 		assertCode(http.MethodPost, "/v1/reload", current, http.StatusUnprocessableEntity)
-		metrics, err := io.ReadAll(sendRequest(http.MethodGet, "/metrics", current).Body)
-		require.NoError(t, err)
-		harness.AssertContains(t, string(metrics), "\ndutyd_reload_failed 1\n")
+		assertCode(http.MethodGet, "/v1/status", current, http.StatusUnauthorized)
+		assertCode(http.MethodGet, "/v1/status", "", http.StatusUnauthorized)
+		n.writeFile("token", current)
+		n.runCommand("reload")
 	}
-	process.WaitForOutput("the previous tokens stay in use")
 }
 
 func TestReloadRefusesTheRemovalOfANeededOffset(t *testing.T) {
@@ -131,6 +138,18 @@ func TestReloadAppliesOrReportsEachFlag(t *testing.T) {
 	addRunFlags(&flags, &options)
 	applied := []string{beaconNodesFlag, authTokenFlag, "access-file", "validators", "beacon-headers-file",
 		"validators-token-file", "validators-ca-file", "validators-cert-file", "validators-key-file"}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if _, isReported := options.FormatRestartSettings()[flag.Name]; isReported == slices.Contains(applied, flag.Name) {
+			t.Errorf("--%s: expected a reload to either apply or report it", flag.Name)
+		}
+	})
+}
+
+func TestGatewayReloadAppliesOrReportsEachFlag(t *testing.T) {
+	var options daemon.GatewayOptions
+	var flags pflag.FlagSet
+	addGatewayFlags(&flags, &options)
+	applied := []string{authTokenFlag, "access-file", "replica-token-files", "tls-ca-file"}
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if _, isReported := options.FormatRestartSettings()[flag.Name]; isReported == slices.Contains(applied, flag.Name) {
 			t.Errorf("--%s: expected a reload to either apply or report it", flag.Name)

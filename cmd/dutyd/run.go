@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,13 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 		Example: "  dutyd run --beacon-nodes http://127.0.0.1:5052 --validators cluster-lock.json",
 		Args:    rejectArguments,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			options.ReadSettings = newSettingsReader(command, options)
+			commandLine, offsets := options, maps.Clone(options.Scheduler.DutyOffsets)
+			options.ReadSettings = newSettingsReader(command, addRunFlags, func(next *daemon.Options) {
+				boundOffsets := next.Scheduler.DutyOffsets // The flag writes to this map.
+				maps.Copy(boundOffsets, offsets)
+				*next = commandLine
+				next.Scheduler.DutyOffsets = boundOffsets
+			})
 			return applySettings(command)
 		},
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -2,14 +2,12 @@ package main
 
 import (
 	"cmp"
-	"maps"
 	"net"
 	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"bifrost.internal/dutyd/internal/daemon"
 	"bifrost.internal/dutyd/internal/settings"
 )
 
@@ -29,25 +27,25 @@ func loadSources(command *cobra.Command) (*settings.Sources, error) {
 	return settings.LoadSources(listSettingKeys(command.Root()), configPath, os.Getenv)
 }
 
-// newSettingsReader returns a function that reads the environment and the configuration file again. commandLine must
-// hold only the values of the flags and the defaults.
-func newSettingsReader(command *cobra.Command, commandLine daemon.Options) func() (*daemon.Options, error) {
-	isSet, offsets := map[string]bool{}, maps.Clone(commandLine.Scheduler.DutyOffsets)
-	// An empty string is copied with commandLine, so SetFlags resets it again.
+// newSettingsReader returns a function that reads the environment and the configuration file again. addFlags binds the
+// command's flags to a T, which copyCommandLine then sets to the values of the command line and the defaults.
+func newSettingsReader[T any](
+	command *cobra.Command, addFlags func(*pflag.FlagSet, *T), copyCommandLine func(*T),
+) func() (*T, error) {
+	isSet := map[string]bool{}
+	// An empty string is copied with the command line, so SetFlags resets it again.
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		isSet[flag.Name] = flag.Value.Type() == "string" || !settings.IsEmpty(flag)
 	})
-	return func() (*daemon.Options, error) {
+	return func() (*T, error) {
 		sources, err := loadSources(command)
 		if err != nil {
 			return nil, err
 		}
-		var options daemon.Options
+		var options T
 		var flags pflag.FlagSet
-		addRunFlags(&flags, &options)
-		boundOffsets := options.Scheduler.DutyOffsets
-		maps.Copy(boundOffsets, offsets)
-		options, options.Scheduler.DutyOffsets = commandLine, boundOffsets
+		addFlags(&flags, &options)
+		copyCommandLine(&options)
 		flags.VisitAll(func(flag *pflag.Flag) { flag.Changed = isSet[flag.Name] })
 		return &options, sources.SetFlags(&flags)
 	}

@@ -41,6 +41,18 @@ func (g *Grant) CoversClusters(clusterIDs []string) bool {
 	return !slices.ContainsFunc(clusterIDs, func(id string) bool { return !g.HasCluster(id) })
 }
 
+// Intersect returns what both grants permit, or nil if they share no cluster.
+func (g *Grant) Intersect(other *Grant) *Grant {
+	shared := &Grant{Role: max(g.Role, other.Role), Clusters: other.Clusters}
+	if g.IsScoped() {
+		shared.Clusters = slices.DeleteFunc(slices.Clone(g.Clusters), func(id string) bool { return !other.HasCluster(id) })
+		if len(shared.Clusters) == 0 {
+			return nil
+		}
+	}
+	return shared
+}
+
 // SelectClusters returns requested, or the token's clusters if that is empty. Its error does not depend on whether a
 // cluster exists.
 func (g *Grant) SelectClusters(requested []string) ([]string, error) {

@@ -32,30 +32,6 @@ func (o *AccessOptions) getTokenFlag() string { return cmp.Or(o.tokenFlag, "--au
 
 func (o *AccessOptions) hasTokens() bool { return o.AuthTokenFile != "" || o.AccessFile != "" }
 
-// readPolicy returns nil unless hasTokens is true.
-func (o *AccessOptions) readPolicy() (policy access.Policy, err error) {
-	if !o.hasTokens() {
-		return nil, nil
-	}
-	grants := map[string]*access.Grant{}
-	if o.AccessFile != "" {
-		if grants, err = settings.ReadAccessFile(o.AccessFile); err != nil {
-			return nil, fmt.Errorf("--access-file: %w", err)
-		}
-	}
-	token, err := settings.ReadToken(o.AuthTokenFile)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", o.getTokenFlag(), err)
-	}
-	if grant := grants[token]; grant != nil && grant.CheckRoute(access.Admin, false) != nil {
-		return nil, fmt.Errorf("%s has an admin token that --access-file restricts; use two tokens", o.getTokenFlag())
-	}
-	if token != "" {
-		grants[token] = &access.Grant{Role: access.Admin}
-	}
-	return access.NewPolicy(grants), nil
-}
-
 // readCertificate returns nil if TLS is off.
 func (o *AccessOptions) readCertificate() (*tls.Certificate, error) {
 	if (o.TLSCertFile == "") != (o.TLSKeyFile == "") {
@@ -90,20 +66,23 @@ type credentials struct {
 	logger *slog.Logger
 	// publicAddress is that of a listener that needs tokens, or nil.
 	publicAddress net.Addr
-	// reloadMutex guards files, and keeps a reload that has read older files from finishing last.
+	// reloadMutex guards files and entries, and keeps a reload that has read older files from finishing last.
 	reloadMutex sync.Mutex
 	// files is what the start or the last reload has named.
 	files *AccessOptions
+	// entries holds the tokens of the policy in use.
+	entries []settings.AccessEntry
 }
 
 // loadFiles must be called before openListener.
 func (c *credentials) loadFiles(options *AccessOptions) error {
-	policy, policyErr := options.readPolicy()
+	tokens := options.readTokens()
 	certificate, certificateErr := options.readCertificate()
 	c.files = options
-	c.SetPolicy(policy)
+	c.entries = tokens.entries
+	c.SetPolicy(newPolicy(tokens.entries))
 	c.SetCertificate(certificate)
-	return cmp.Or(policyErr, certificateErr)
+	return cmp.Or(tokens.err, certificateErr)
 }
 
 // openListener returns a listener without TLS, which its server adds.
@@ -129,40 +108,70 @@ func (c *credentials) formatURL(listener net.Listener) string {
 	return "http://" + listener.Addr().String()
 }
 
-// switchFiles is reloadFiles for the paths of changed settings.
+// switchFiles replaces the tokens and the certificate with those of the files that options names.
 func (c *credentials) switchFiles(options *AccessOptions) error {
 	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
 	c.files = options
-	c.reloadMutex.Unlock()
-	return c.reloadFiles()
+	return c.replaceCredentials(options.readTokens())
 }
 
-// reloadFiles replaces the tokens and the certificate independently, so that an error of one does not delay the other.
-func (c *credentials) reloadFiles() error {
+// revokeAfterSettingsError applies the revocations of the files in use, because settingsErr hides their next paths. It
+// returns the reload's error.
+func (c *credentials) revokeAfterSettingsError(settingsErr error) error {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
-	var errs []error
-	if err := c.reloadPolicy(c.files); err != nil {
-		errs = append(errs, fmt.Errorf("%w; the previous tokens stay in use", err))
-	}
-	if err := c.reloadCertificate(c.files); err != nil {
-		errs = append(errs, fmt.Errorf("%w; the previous certificate stays in use", err))
-	}
-	return errors.Join(errs...)
+	tokens := c.files.readTokens()
+	tokens.err = errors.Join(settingsErr, tokens.err)
+	return c.replacePolicy(tokens)
 }
 
-func (c *credentials) reloadPolicy(options *AccessOptions) error {
-	policy, err := options.readPolicy()
-	if err != nil {
-		return err
+// pollFiles applies changed tokens only if two reads agree. The first part of a file that is being written would revoke
+// the other tokens, and can end inside a cluster's ID.
+func (c *credentials) pollFiles() error {
+	c.reloadMutex.Lock()
+	first := c.files.readTokens()
+	hasChanged := !reflect.DeepEqual(first.selectEntries(c.entries), c.entries)
+	delay := min(c.files.AccessPollInterval, maxDebounceDelay)
+	if !hasChanged {
+		defer c.reloadMutex.Unlock()
+		return c.replaceCredentials(first)
 	}
-	if policy == nil && c.publicAddress != nil {
-		return fmt.Errorf("neither %s nor --access-file is set, but this process listens on %s, which needs a token",
-			options.getTokenFlag(), c.publicAddress)
+	c.reloadMutex.Unlock()
+	time.Sleep(cmp.Or(delay, maxDebounceDelay))
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	second := c.files.readTokens()
+	if !reflect.DeepEqual(first.list, second.list) || !reflect.DeepEqual(first.entries, second.entries) {
+		return errors.New("the tokens have changed between two reads")
 	}
-	if !reflect.DeepEqual(policy, c.GetPolicy()) {
+	return c.replaceCredentials(second)
+}
+
+// replaceCredentials replaces the tokens and the certificate independently, so that an error of one does not delay the
+// other.
+func (c *credentials) replaceCredentials(tokens tokenFiles) error {
+	policyErr := c.replacePolicy(tokens)
+	if err := c.reloadCertificate(c.files); err != nil {
+		return errors.Join(policyErr, fmt.Errorf("%w; the previous certificate stays in use", err))
+	}
+	return policyErr
+}
+
+func (c *credentials) replacePolicy(tokens tokenFiles) error {
+	if tokens.entries == nil && c.publicAddress != nil {
+		return errors.Join(tokens.err, fmt.Errorf("neither %s nor --access-file is set, but this process listens on %s, "+
+			"which needs a token; the previous tokens stay in use", c.files.getTokenFlag(), c.publicAddress))
+	}
+	previousCount := len(c.entries)
+	c.entries = tokens.selectEntries(c.entries)
+	if policy := newPolicy(c.entries); !reflect.DeepEqual(policy, c.GetPolicy()) {
 		c.SetPolicy(policy)
 		c.logger.Info("tokens replaced", "total", len(policy))
+	}
+	if tokens.err != nil {
+		return fmt.Errorf("%w; no access is granted, and %d of %d tokens stay in use",
+			tokens.err, len(c.entries), previousCount)
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, options Options) error {
 	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, d.api)) })
 	group.Go(func() error { return d.runScheduler(groupContext, signals) })
 	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval,
-		d.reloader.tokenClusters.wrapPoll(d.reloader.credentials.reloadFiles))
+		d.reloader.tokenClusters.wrapPoll(d.reloader.credentials.pollFiles))
 	if d.beaconListener != nil {
 		group.Go(func() error { return d.serveBeaconAPI(groupContext) })
 	}

@@ -17,22 +17,27 @@ import (
 	"bifrost.internal/dutyd/internal/inspect"
 )
 
-const exporterTimeout = 30 * time.Second
+const (
+	exporterTimeout   = 30 * time.Second
+	exporterTokenFlag = "--exporter-token-file"
+)
 
 // ExporterOptions configures RunQuorumExporter.
 type ExporterOptions struct {
 	ListenAddress string
 	// AccessOptions must name a token unless ListenAddress is a loopback address.
 	AccessOptions
-	// ReadTargets returns the monitor's targets with the tokens that their files hold now. SIGHUP calls it.
+	// ReadTargets returns the monitor's targets with the tokens that their files hold now.
 	ReadTargets func() ([]inspect.Target, error)
-	Logger      *slog.Logger
+	// ReadSettings returns the present settings, for SIGHUP.
+	ReadSettings func() (*ExporterOptions, error)
+	Logger       *slog.Logger
 }
 
 // RunQuorumExporter serves the monitor's margins at /metrics until ctx is cancelled or the process receives SIGTERM or
 // SIGINT. A scrape gets the last report, so that a slow operator cannot make it time out.
 func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options ExporterOptions) error {
-	options.tokenFlag = "--exporter-token-file"
+	options.tokenFlag = exporterTokenFlag
 	current := &credentials{logger: options.Logger}
 	if err := current.loadFiles(&options.AccessOptions); err != nil {
 		return err
@@ -46,14 +51,14 @@ func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options Ex
 	}
 	ctx, signals := installSignalHandlers(ctx)
 	go handleSignals(ctx, signals.validators, func() {
-		if err := errors.Join(current.reloadFiles(), options.reloadTargets(monitor)); err != nil {
+		if err := options.reloadSettings(current, monitor); err != nil {
 			options.Logger.Error("reload failed", "error", err)
 		} else {
 			options.Logger.Info("reload succeeded")
 		}
 	})
 	accessPoller := &poller{subject: "tokens and certificates", logger: options.Logger}
-	go accessPoller.pollUntilCancelled(ctx, options.AccessPollInterval, current.reloadFiles)
+	go accessPoller.pollUntilCancelled(ctx, options.AccessPollInterval, current.pollFiles)
 	compress, err := gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed))
 	if err != nil {
 		return err
@@ -73,6 +78,15 @@ func RunQuorumExporter(ctx context.Context, monitor *inspect.Monitor, options Ex
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
 	}
 	return nil
+}
+
+func (o *ExporterOptions) reloadSettings(current *credentials, monitor *inspect.Monitor) error {
+	next, err := o.ReadSettings()
+	if err != nil {
+		return current.revokeAfterSettingsError(err)
+	}
+	next.tokenFlag = exporterTokenFlag
+	return errors.Join(current.switchFiles(&next.AccessOptions), next.reloadTargets(monitor))
 }
 
 func (o *ExporterOptions) reloadTargets(monitor *inspect.Monitor) error {

@@ -2,12 +2,11 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"net"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +14,6 @@ import (
 	"bifrost.internal/dutyd/gateway"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/httpapi"
-	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -28,6 +26,8 @@ type GatewayOptions struct {
 	ReplicaTokenFiles []string
 	// CAFile holds the certificates that verify the replicas.
 	CAFile string
+	// ReadGatewaySettings returns the present settings, for a reload.
+	ReadGatewaySettings func() (*GatewayOptions, error)
 }
 
 type gatewayDaemon struct {
@@ -36,6 +36,10 @@ type gatewayDaemon struct {
 	reloader *reloader
 	gateway  *gateway.Gateway
 	listener net.Listener
+	// replicaMutex guards replicaFiles, and keeps a poll that has read older files from finishing last.
+	replicaMutex sync.Mutex
+	// replicaFiles names the replicas' tokens and CAs, as the start or the last reload has.
+	replicaFiles *GatewayOptions
 }
 
 // RunGateway is Run for a gateway.
@@ -60,7 +64,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	api := httpapi.Options{
 		Scheduler: gatewayAPI{d.gateway, groupContext}, Guard: &d.reloader.credentials.Guard,
 		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true, Explain: d.gateway.Explain,
-		Reload: reloads.requestReload, ReadNextPolicy: options.readPolicy,
+		Reload: reloads.requestReload, ReadNextPolicy: d.readNextPolicy,
 	}
 	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),
 		"url", d.reloader.credentials.formatURL(d.listener))
@@ -70,7 +74,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 		_, _ = reloads.requestReload(ctx)
 	}) // The result is logged.
 	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval,
-		d.reloader.tokenClusters.wrapPoll(d.reloadCredentials))
+		d.reloader.tokenClusters.wrapPoll(d.pollCredentials))
 	go d.checkClustersOnceReady(groupContext)
 	go handleSignals(groupContext, signals.faults, func() { d.reloader.logFaultReload(d.gateway.ReloadFaults()) })
 	if err := notifyReady(); err != nil {
@@ -88,44 +92,11 @@ func (d *gatewayDaemon) openGateway() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := d.loadReplicaCredentials(); err != nil {
+	if err := d.loadReplicaCredentials(d.options); err != nil {
 		return err
 	}
 	d.listener, err = d.reloader.openListener()
 	return err
-}
-
-func (d *gatewayDaemon) loadReplicaCredentials() error {
-	rootCAs, err := settings.ReadRootCAs(d.options.CAFile)
-	if err != nil {
-		return fmt.Errorf("--tls-ca-file: %w", err)
-	}
-	d.gateway.SetRootCAs(rootCAs)
-	tokens := make([]string, len(d.options.ReplicaTokenFiles))
-	for index, path := range d.options.ReplicaTokenFiles {
-		if tokens[index], err = settings.ReadListedToken(path); err != nil {
-			return fmt.Errorf("--replica-token-files: %w", err)
-		}
-	}
-	if err := d.gateway.SetReplicaTokens(tokens); err != nil {
-		return fmt.Errorf("--replica-token-files: %w", err)
-	}
-	return nil
-}
-
-func (d *gatewayDaemon) reloadCredentials() error {
-	return errors.Join(d.reloader.credentials.reloadFiles(), d.loadReplicaCredentials())
-}
-
-func (d *gatewayDaemon) reloadFiles() (duty.ValidatorChanges, error) {
-	err := d.reloadCredentials()
-	d.reloader.hasFailed.Store(err != nil)
-	if err != nil {
-		d.reloader.logger.Error("reload failed", "error", err)
-		return duty.ValidatorChanges{}, err
-	}
-	d.reloader.logger.Info("tokens reloaded")
-	return duty.ValidatorChanges{UnlistedClusters: d.reloader.tokenClusters.reportUnlistedClusters()}, nil
 }
 
 // gatewayAPI adapts a gateway to httpapi.Scheduler.

@@ -67,10 +67,8 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	}
 	r.logger.Info("validators reloaded", "total", current.GetStatus().Validators.Total, "added", len(changes.Added),
 		"removed", len(changes.Removed), "pending", len(changes.Pending))
-	changes.RestartRequired = r.reloaded.Load().listRestartSettings(r.options)
-	if len(changes.RestartRequired) > 0 {
-		r.logger.Warn("changed settings are not in use until a restart", "settings", changes.RestartRequired)
-	}
+	changes.RestartRequired = reportRestartSettings(r.logger,
+		r.reloaded.Load().FormatRestartSettings(), r.options.FormatRestartSettings())
 	changes.UnlistedClusters = r.tokenClusters.reportUnlistedClusters()
 	return changes, nil
 }
@@ -78,7 +76,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 	next, err := r.options.ReadSettings()
 	if err != nil {
-		return err
+		return r.credentials.revokeAfterSettingsError(err)
 	}
 	// The tokens come first, so that no other error delays a revocation.
 	if err := r.credentials.switchFiles(&next.AccessOptions); err != nil {
@@ -105,7 +103,7 @@ func (r *reloader) readNextPolicy() (access.Policy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return next.readPolicy()
+	return next.readValidPolicy(), nil
 }
 
 func (r *reloader) reloadFaults() { r.logFaultReload(r.scheduler.current.Load().ReloadFaults()) }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 )
@@ -35,9 +36,21 @@ func (o *Options) FormatRestartSettings() map[string]string {
 	}
 }
 
-// listRestartSettings returns the sorted names of the settings that differ from running and need a restart.
-func (o *Options) listRestartSettings(running *Options) []string {
-	next, current := o.FormatRestartSettings(), running.FormatRestartSettings()
-	maps.DeleteFunc(next, func(name, value string) bool { return current[name] == value })
-	return slices.Sorted(maps.Keys(next))
+// FormatRestartSettings is that method of Options for a gateway.
+func (o *GatewayOptions) FormatRestartSettings() map[string]string {
+	values := o.Options.FormatRestartSettings()
+	values["replicas"] = fmt.Sprint(o.Gateway.Replicas)
+	values["max-drift"] = o.Gateway.MaxDrift.String()
+	values["fault-file"] = o.Gateway.FaultFile
+	return values
+}
+
+// reportRestartSettings logs the names of the settings whose next and running values differ, and returns them sorted.
+func reportRestartSettings(logger *slog.Logger, next, running map[string]string) []string {
+	maps.DeleteFunc(next, func(name, value string) bool { return running[name] == value })
+	names := slices.Sorted(maps.Keys(next))
+	if len(names) > 0 {
+		logger.Warn("changed settings are not in use until a restart", "settings", names)
+	}
+	return names
 }

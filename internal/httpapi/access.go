@@ -43,7 +43,7 @@ func (s *server) findNextGrant(request *http.Request) *access.Grant {
 		return nil
 	}
 	start := time.Now()
-	policy, _ := s.ReadNextPolicy() // Invalid files authorize nobody.
+	policy, _ := s.ReadNextPolicy() // Invalid settings authorize nobody.
 	grant := policy[access.ReadToken(request)]
 	if grant == nil {
 		time.AfterFunc(idleFactor*time.Since(start), func() { <-s.policySemaphore })

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -153,5 +154,29 @@ func TestScopedStatusNamesNoOtherCluster(t *testing.T) {
 	harness.AssertContains(t, string(body), `"own"`, `"(shared)"`, `"dutyd (shared)"`)
 	if len(status.Subscribers[2].Filter.Clusters) != 2 {
 		t.Error("the shared filter was modified")
+	}
+}
+
+func TestOnlyAnUnscopedTokenReadsTheDetailsOfAFault(t *testing.T) {
+	const detail = "quota of acme exceeded"
+	f := newFixture(t)
+	f.setTenantPolicy()
+	f.node.notReadyReasons = []string{"starting: " + detail}
+	f.node.warnings = []duty.Warning{{Kind: duty.WarningStreamClosed, Message: detail}}
+	f.node.replicas = []duty.ReplicaStatus{{State: duty.ReplicaUnreachable, Problem: detail}}
+	f.startServer()
+	for _, test := range []struct {
+		path, token   string
+		expectedCount int
+	}{
+		{"/v1/status", "tenant", 0}, {"/readyz", "tenant", 0}, {"/readyz", "", 0},
+		{"/v1/status", "reader", 3}, {"/readyz", "reader", 3},
+	} {
+		body, err := io.ReadAll(f.sendRequest(http.MethodGet, test.path, "Authorization", "Bearer "+test.token).Body)
+		require.NoError(t, err)
+		harness.AssertContains(t, string(body), `"starting: `, `"stream_closed"`)
+		if strings.Count(string(body), detail) != test.expectedCount {
+			t.Errorf("%s with token %q is %s, expected the detail %d times", test.path, test.token, body, test.expectedCount)
+		}
 	}
 }

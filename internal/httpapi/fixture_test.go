@@ -31,6 +31,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type fakeScheduler struct {
 	*eventlogtest.Node
 	notReadyReasons []string
+	warnings        []duty.Warning
+	replicas        []duty.ReplicaStatus
 	// rowCount is the size of each set, and readRowCount counts the rows that the server has read from them.
 	rowCount     int
 	readRowCount atomic.Int64
@@ -76,7 +78,8 @@ func (f *fakeScheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, 
 
 func (f *fakeScheduler) GetStatus() duty.NodeStatus {
 	return duty.NodeStatus{
-		Ready: f.notReadyReasons == nil, NotReadyReasons: f.notReadyReasons, Chain: &f.Spec,
+		Ready: f.notReadyReasons == nil, NotReadyReasons: f.notReadyReasons,
+		Warnings: f.warnings, Replicas: f.replicas, Chain: &f.Spec,
 		Subscribers: f.Log.GetSubscribers(),
 	}
 }

@@ -51,7 +51,6 @@ type scopedReplica struct {
 	URL      string            `json:"url"`
 	ID       string            `json:"id,omitempty"`
 	State    duty.ReplicaState `json:"state"`
-	Problem  string            `json:"problem,omitempty"`
 	LagSlots int64             `json:"lag_slots"`
 }
 
@@ -61,9 +60,10 @@ func restrictStatus(status *duty.NodeStatus, grant *access.Grant) any {
 		return status
 	}
 	scoped := &scopedStatus{
-		Clusters: grant.Clusters, Ready: status.Ready, NotReadyReasons: status.NotReadyReasons,
-		ReadyTypes: status.ReadyTypes, Warnings: status.Warnings, SnapshotVersion: status.SnapshotVersion,
-		Slot: status.Slot, Epoch: status.Epoch, Chain: status.Chain, Head: status.Head,
+		Clusters: grant.Clusters, Ready: status.Ready, NotReadyReasons: restrictReasons(status.NotReadyReasons, grant),
+		ReadyTypes: status.ReadyTypes, Warnings: restrictWarnings(status.Warnings, grant),
+		SnapshotVersion: status.SnapshotVersion,
+		Slot:            status.Slot, Epoch: status.Epoch, Chain: status.Chain, Head: status.Head,
 		DisabledTypes: status.DisabledTypes, FaultInjection: status.FaultInjection, Clock: status.Clock,
 		Subscribers: restrictSubscribers(status.Subscribers, grant), Store: scopedStore{status.Store.FencedUntil},
 		ReplicaID: status.ReplicaID,
@@ -76,9 +76,35 @@ func restrictStatus(status *duty.NodeStatus, grant *access.Grant) any {
 		scoped.Epochs = append(scoped.Epochs, scopedEpoch{e.Epoch, e.Type, e.Resolved, e.Reason, e.DependentRoot})
 	}
 	for _, r := range status.Replicas {
-		scoped.Replicas = append(scoped.Replicas, scopedReplica{r.URL, r.ID, r.State, r.Problem, r.LagSlots})
+		scoped.Replicas = append(scoped.Replicas, scopedReplica{r.URL, r.ID, r.State, r.LagSlots})
 	}
 	return scoped
+}
+
+// withheldDetail replaces free text, which can quote an upstream, a replica, a path or a count of other clusters.
+const withheldDetail = "the details need a token without clusters"
+
+// restrictReasons reduces each "category: detail" to its category, if grant is nil or scoped.
+func restrictReasons(reasons []string, grant *access.Grant) (restricted []string) {
+	if grant != nil && !grant.IsScoped() {
+		return reasons
+	}
+	for _, reason := range reasons {
+		category, _, _ := strings.Cut(reason, ":")
+		restricted = append(restricted, category+": "+withheldDetail)
+	}
+	return slices.Compact(restricted)
+}
+
+// restrictWarnings reduces each warning to its kind, if grant is nil or scoped.
+func restrictWarnings(warnings []duty.Warning, grant *access.Grant) (restricted []duty.Warning) {
+	if grant != nil && !grant.IsScoped() {
+		return warnings
+	}
+	for _, warning := range warnings {
+		restricted = append(restricted, duty.Warning{Kind: warning.Kind, Message: withheldDetail})
+	}
+	return slices.Compact(restricted)
 }
 
 // restrictSubscribers returns the subscribers that receive duties of the grant's clusters.

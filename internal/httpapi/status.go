@@ -37,14 +37,20 @@ type readiness struct {
 	Warnings []duty.Warning `json:"warnings,omitempty"`
 }
 
-func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) error {
+// handleReadiness needs no token, but gives the details only to a request that could read them in the status.
+func (s *server) handleReadiness(writer http.ResponseWriter, request *http.Request) error {
 	var status duty.NodeStatus
 	s.statusWork.RunTask(func() { status = s.Scheduler.GetStatus() })
-	if status.Ready {
-		return writeJSON(writer, readiness{Ready: true, Warnings: status.Warnings})
+	grant, refusal := s.Guard.GetPolicy().CheckRequest(request)
+	if refusal != nil {
+		grant = nil
 	}
-	err := newError(http.StatusServiceUnavailable, "not ready: %s", strings.Join(status.NotReadyReasons, "; "))
-	err.Reasons, err.Warnings = status.NotReadyReasons, status.Warnings
+	reasons, warnings := restrictReasons(status.NotReadyReasons, grant), restrictWarnings(status.Warnings, grant)
+	if status.Ready {
+		return writeJSON(writer, readiness{Ready: true, Warnings: warnings})
+	}
+	err := newError(http.StatusServiceUnavailable, "not ready: %s", strings.Join(reasons, "; "))
+	err.Reasons, err.Warnings = reasons, warnings
 	return err
 }
 

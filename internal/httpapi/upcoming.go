@@ -18,7 +18,7 @@ func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Reques
 	s.statusWork.RunTask(func() { status = s.Scheduler.GetStatus() })
 	if status.Chain == nil {
 		return newError(http.StatusServiceUnavailable, "the node knows no chain yet: %s",
-			strings.Join(status.NotReadyReasons, "; "))
+			strings.Join(restrictReasons(status.NotReadyReasons, getGrant(request)), "; "))
 	}
 	query := func(dutyType duty.Type, slot duty.Slot) duty.SetResult {
 		if request.Context().Err() != nil {

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -18,82 +19,121 @@ import (
 // maxAccessFileSize holds 100,000 cluster IDs of the length of a lock hash.
 const maxAccessFileSize = 8 << 20
 
-// ReadAccessFile returns the grant of each token that the YAML list at path names. Errors name the file and the line.
-func ReadAccessFile(path string) (map[string]*access.Grant, error) {
-	content, err := textfile.Read(path, maxAccessFileSize)
-	if err != nil {
-		return nil, err
-	}
-	if len(bytes.TrimSpace(content)) == 0 {
-		return nil, fmt.Errorf("%s: the file is empty; write [] for a list without tokens", path)
-	}
-	root, err := decodeDocument(content, yaml.SequenceNode, `"- {token-file: FILE, role: ROLE}"`)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	grants, lines := map[string]*access.Grant{}, map[string]int{}
-	for _, node := range root.Content {
-		token, grant, err := decodeAccessEntry(resolveAlias(node), filepath.Dir(path))
-		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, node.Line, err)
-		}
-		if line, isRepeated := lines[token]; isRepeated {
-			return nil, fmt.Errorf("%s:%d: the token is the same as on line %d; merge the entries", path, node.Line, line)
-		}
-		grants[token] = grant
-		lines[token] = node.Line
-	}
-	return grants, nil
+// AccessEntry is one token with its grant.
+type AccessEntry struct {
+	Token string
+	Grant *access.Grant
+	// TokenPath is the path of the token's file, and TokenPathText that path as the access file spells it. That is
+	// empty for a token that no access file names.
+	TokenPath, TokenPathText string
 }
 
-// decodeAccessEntry refuses an unknown key, because a misspelled "clusters" would grant all clusters.
-func decodeAccessEntry(entry *yaml.Node, directory string) (token string, grant *access.Grant, err error) {
-	if entry.Kind != yaml.MappingNode {
-		return "", nil, errors.New("expected an entry with the keys token-file, role and optionally clusters")
+// AccessList is what an access file says, also if parts of it are invalid.
+type AccessList struct {
+	// Entries holds the valid entries.
+	Entries []AccessEntry
+	// invalidWords holds the words of the invalid entries.
+	invalidWords map[string]bool
+	// isUnreadable is true if nothing is known about the entries.
+	isUnreadable bool
+}
+
+// ReadAccessFile reads the YAML list at path. The error is the first one, and names the file and the line. The list is
+// valid with an error too, so that a reload can apply its revocations.
+func ReadAccessFile(path string) (AccessList, error) {
+	content, err := textfile.Read(path, maxAccessFileSize)
+	if err != nil {
+		return AccessList{isUnreadable: true}, err
 	}
-	grant = &access.Grant{}
+	if len(bytes.TrimSpace(content)) == 0 {
+		return AccessList{isUnreadable: true}, fmt.Errorf("%s: the file is empty; write [] for a list without tokens", path)
+	}
+	list := AccessList{invalidWords: map[string]bool{}}
+	root, err := decodeAccessDocument(content)
+	if err != nil {
+		_ = list.addEntries(list.decodeEntriesSeparately(string(content)), path) // err is the first error.
+		return list, fmt.Errorf("%s: %w", path, err)
+	}
+	err = list.addEntries(root.Content, path)
+	return list, err
+}
+
+func decodeAccessDocument(content []byte) (*yaml.Node, error) {
+	return decodeDocument(content, yaml.SequenceNode, `"- {token-file: FILE, role: ROLE}"`)
+}
+
+func (l *AccessList) addEntries(nodes []*yaml.Node, path string) (firstErr error) {
+	lines := map[string]int{}
+	for _, node := range nodes {
+		entry, err := decodeAccessEntry(resolveAlias(node), filepath.Dir(path))
+		if line, isRepeated := lines[entry.Token]; isRepeated && err == nil {
+			err = fmt.Errorf("the token is the same as on line %d; merge the entries", line)
+		}
+		if err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("%s:%d: %w", path, node.Line, err))
+			l.addInvalidNode(resolveAlias(node))
+			continue
+		}
+		l.Entries = append(l.Entries, entry)
+		lines[entry.Token] = node.Line
+	}
+	return firstErr
+}
+
+// decodeAccessEntry refuses an unknown key, because a misspelled "clusters" would grant all clusters. It also refuses
+// an entry with neither that key nor braces, which is how a half-written entry of a scoped token reads.
+func decodeAccessEntry(node *yaml.Node, directory string) (entry AccessEntry, err error) {
+	if node.Kind != yaml.MappingNode {
+		return entry, errors.New("expected an entry with the keys token-file, role and clusters")
+	}
+	entry.Grant = &access.Grant{}
 	var keys []string
-	for index := 0; index < len(entry.Content); index += 2 {
-		key, value := entry.Content[index].Value, resolveAlias(entry.Content[index+1])
+	for index := 0; index < len(node.Content); index += 2 {
+		key, value := node.Content[index].Value, resolveAlias(node.Content[index+1])
 		if slices.Contains(keys, key) {
-			return "", nil, fmt.Errorf("the key %s is repeated; start each entry with a dash", key)
+			return entry, fmt.Errorf("the key %s is repeated; start each entry with a dash", key)
 		}
 		keys = append(keys, key)
 		switch key {
 		case "token-file":
-			token, err = readEntryToken(value.Value, directory)
+			err = entry.readToken(value.Value, directory)
 		case "role":
-			grant.Role, err = parseRole(value.Value)
+			entry.Grant.Role, err = parseRole(value.Value)
 		case "clusters":
-			grant.Clusters, err = decodeClusters(value)
+			entry.Grant.Clusters, err = decodeClusters(value)
 		default:
-			return "", nil, fmt.Errorf("unknown key %.16q, expected token-file, role or clusters", key)
+			return entry, fmt.Errorf("unknown key %.16q, expected token-file, role or clusters", key)
 		}
 		if err != nil {
-			return "", nil, fmt.Errorf("%s: %w", key, err)
+			return entry, fmt.Errorf("%s: %w", key, err)
 		}
 	}
 	for _, required := range []string{"token-file", "role"} {
 		if !slices.Contains(keys, required) {
-			return "", nil, fmt.Errorf("the entry lacks the key %s", required)
+			return entry, fmt.Errorf("the entry lacks the key %s", required)
 		}
 	}
-	return token, grant, nil
+	if node.Style&yaml.FlowStyle == 0 && !slices.Contains(keys, "clusters") {
+		return entry, errors.New(`the entry lacks the key clusters; write "clusters: all" to grant all validators`)
+	}
+	return entry, nil
 }
 
-// readEntryToken resolves a relative path against directory.
-func readEntryToken(path, directory string) (string, error) {
-	if path == "" {
-		return "", errors.New("expected the path of one file")
+// readToken resolves a relative pathText against directory.
+func (e *AccessEntry) readToken(pathText, directory string) (err error) {
+	if pathText == "" {
+		return errors.New("expected the path of one file")
 	}
-	path, err := ExpandPath(path)
+	e.TokenPathText = pathText
+	e.TokenPath, err = ExpandPath(pathText)
 	if err != nil {
-		return "", err
+		return err
 	}
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(directory, path)
+	if !filepath.IsAbs(e.TokenPath) {
+		e.TokenPath = filepath.Join(directory, e.TokenPath)
 	}
-	return ReadToken(path)
+	e.Token, err = ReadToken(e.TokenPath)
+	return err
 }
 
 func parseRole(text string) (access.Role, error) {
@@ -109,8 +149,11 @@ func parseRole(text string) (access.Role, error) {
 // decodeClusters takes each ID as it is written, so 007 and 0x1f are not numbers. It refuses an empty list, which a
 // failed export leaves and which must not grant all clusters.
 func decodeClusters(list *yaml.Node) (clusterIDs []string, err error) {
+	if strings.EqualFold(list.Value, "all") {
+		return nil, nil
+	}
 	if list.Kind != yaml.SequenceNode || len(list.Content) == 0 {
-		return nil, errors.New("expected a list of at least one ID, such as [alpha]; omit the key to grant all clusters")
+		return nil, errors.New("expected a list of at least one ID, such as [alpha], or the word all")
 	}
 	for index, node := range list.Content {
 		id := strings.TrimSpace(resolveAlias(node).Value)

@@ -18,7 +18,7 @@ data:
     {{- include "dutyd.gatewayConfig" . | nindent 4 }}
   {{- end }}
   access.yaml: |
-    {{- toYaml $entries | nindent 4 }}
+    {{- toPrettyJson $entries | nindent 4 }}
   # This time is not in the pod's spec, so that its removal by the first upgrade restarts nothing.
   await-init.yaml: |
     data-dir: /var/lib/dutyd/store

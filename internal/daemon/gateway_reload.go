@@ -1,0 +1,81 @@
+package daemon
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/gateway"
+	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/settings"
+)
+
+func (d *gatewayDaemon) reloadFiles() (duty.ValidatorChanges, error) {
+	logger := d.reloader.logger
+	next, err := d.reloadSettings()
+	d.reloader.hasFailed.Store(err != nil)
+	if err != nil {
+		err = errors.New(settings.RedactURLs(err.Error()))
+		logger.Error("reload failed", "error", err)
+		return duty.ValidatorChanges{}, err
+	}
+	logger.Info("tokens reloaded")
+	return duty.ValidatorChanges{
+		RestartRequired:  reportRestartSettings(logger, next.FormatRestartSettings(), d.options.FormatRestartSettings()),
+		UnlistedClusters: d.reloader.tokenClusters.reportUnlistedClusters(),
+	}, nil
+}
+
+func (d *gatewayDaemon) reloadSettings() (*GatewayOptions, error) {
+	next, err := d.options.ReadGatewaySettings()
+	if err != nil {
+		return nil, d.reloader.credentials.revokeAfterSettingsError(err)
+	}
+	accessErr := d.reloader.credentials.switchFiles(&next.AccessOptions)
+	replicaFiles := next
+	if !slices.Equal(next.Gateway.Replicas, d.options.Gateway.Replicas) {
+		replicaFiles = nil // The next paths belong to replicas that are not in use until a restart.
+	}
+	if err := errors.Join(accessErr, d.loadReplicaCredentials(replicaFiles)); err != nil {
+		return nil, err
+	}
+	_, err = gateway.New(next.Gateway)
+	return next, cmp.Or(err, next.checkListeners())
+}
+
+func (d *gatewayDaemon) readNextPolicy() (access.Policy, error) {
+	next, err := d.options.ReadGatewaySettings()
+	if err != nil {
+		return nil, err
+	}
+	return next.readValidPolicy(), nil
+}
+
+func (d *gatewayDaemon) pollCredentials() error {
+	return errors.Join(d.reloader.credentials.pollFiles(), d.loadReplicaCredentials(nil))
+}
+
+// loadReplicaCredentials reads the files that options names, or those in use if options is nil.
+func (d *gatewayDaemon) loadReplicaCredentials(options *GatewayOptions) error {
+	d.replicaMutex.Lock()
+	defer d.replicaMutex.Unlock()
+	d.replicaFiles = cmp.Or(options, d.replicaFiles)
+	rootCAs, err := settings.ReadRootCAs(d.replicaFiles.CAFile)
+	if err != nil {
+		return fmt.Errorf("--tls-ca-file: %w", err)
+	}
+	d.gateway.SetRootCAs(rootCAs)
+	tokens := make([]string, len(d.replicaFiles.ReplicaTokenFiles))
+	for index, path := range d.replicaFiles.ReplicaTokenFiles {
+		tokens[index], err = settings.ReadListedToken(path)
+		if err != nil {
+			return fmt.Errorf("--replica-token-files: %w", err)
+		}
+	}
+	if err := d.gateway.SetReplicaTokens(tokens); err != nil {
+		return fmt.Errorf("--replica-token-files: %w", err)
+	}
+	return nil
+}
