@@ -5,7 +5,6 @@ import (
 	"iter"
 	"net"
 	"os"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +35,7 @@ type gatewayDaemon struct {
 	reloader *reloader
 	gateway  *gateway.Gateway
 	listener net.Listener
+	lists    sharedLists
 	// replicaMutex guards replicaFiles, and keeps a poll that has read older files from finishing last.
 	replicaMutex sync.Mutex
 	// replicaFiles names the replicas' tokens and CAs, as the start or the last reload has.
@@ -62,7 +62,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	d.reloader.tokenClusters = d.newClusterCheck(groupContext)
 	reloads := newReloadQueue(d.reloadFiles)
 	api := httpapi.Options{
-		Scheduler: gatewayAPI{d.gateway, groupContext}, Guard: &d.reloader.credentials.Guard,
+		Scheduler: gatewayAPI{d.gateway, groupContext, &d.lists}, Guard: &d.reloader.credentials.Guard,
 		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true, Explain: d.gateway.Explain,
 		Reload: reloads.requestReload, ReadNextPolicy: d.readNextPolicy,
 	}
@@ -102,7 +102,8 @@ func (d *gatewayDaemon) openGateway() (err error) {
 // gatewayAPI adapts a gateway to httpapi.Scheduler.
 type gatewayAPI struct {
 	*gateway.Gateway
-	ctx context.Context
+	ctx   context.Context
+	lists *sharedLists
 }
 
 // QueryFilteredDuty is unresolved after an error, which means that the gateway is stopping.
@@ -126,7 +127,10 @@ func (a gatewayAPI) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clus
 
 func (a gatewayAPI) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
 	validators, err := a.ListFilteredValidators(a.ctx, clusterIDs)
-	return slices.Values(validators), err
+	if err != nil {
+		return nil, err
+	}
+	return a.lists.openReader(validators)
 }
 
 func (a gatewayAPI) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {
