@@ -286,7 +286,12 @@ func TestEachProcessReloadsFromThePathsOfItsConfiguration(t *testing.T) {
 	replica := newNode(t, beaconURL)
 	replica.writeFile("new", "new")
 	_, replicaURL := replica.startDaemon("--auth-token-file new")
-	replicaURLs := fmt.Sprintf("%s,http://%s,http://%s", replicaURL, harness.FindFreeAddress(t), harness.FindFreeAddress(t))
+	replicaURLs := fmt.Sprintf(
+		"%s,http://%s,http://%s",
+		replicaURL,
+		harness.FindFreeAddress(t),
+		harness.FindFreeAddress(t),
+	)
 	for name, test := range map[string]struct{ arguments, path, expectedPart string }{
 		"node":     {"run", "/v1/status", `"ready"`},
 		"gateway":  {"gateway --replicas " + replicaURLs, "/v1/status", `"id":`},

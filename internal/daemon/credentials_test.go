@@ -115,7 +115,10 @@ func TestPollIgnoresAnAccessFileThatIsBeingWritten(t *testing.T) {
 		current, directory := newLoadedCredentials(t)
 		prefix := "- token-file: tenant\n  role: read\n  clusters:\n    - al"
 		harness.WriteFile(t, directory, "access.yaml", prefix)
-		time.AfterFunc(time.Millisecond, func() { harness.WriteFile(t, directory, "access.yaml", prefix+"pha\n"+signerEntry) })
+		time.AfterFunc(
+			time.Millisecond,
+			func() { harness.WriteFile(t, directory, "access.yaml", prefix+"pha\n"+signerEntry) },
+		)
 		if err := current.pollFiles(); err == nil || formatGrants(current) != initialGrants {
 			t.Errorf("grants %q and error %v, expected %q and an error", formatGrants(current), err, initialGrants)
 		}
