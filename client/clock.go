@@ -36,6 +36,11 @@ func (r *clockReading) extrapolateDeadline(event *duty.Event, now time.Time) (de
 	return now.Add(remaining - rateError), remaining > 2*rateError
 }
 
+// isAfterSlot reports whether this reading, which can be nil, was taken after the daemon's deadline for the event's slot.
+func (r *clockReading) isAfterSlot(event *duty.Event) bool {
+	return r != nil && !r.Latest.Before(event.SlotEnd)
+}
+
 // clockRequests lets the overlapping calls of readClock share requests.
 type clockRequests struct {
 	mutex sync.Mutex

@@ -42,15 +42,14 @@ func (c *Client) isStaleNotice(event *duty.Event) bool {
 
 // findDeadline reports whether true time is certainly inside the event's slot, and until when that holds on this host's
 // clock. Deadline is exact on the daemon's host, and SlotEnd minus MaxDrift is safe on another. The client cannot tell
-// where it runs, so it takes the earlier one. It reads the daemon's clock if only the later one leaves time to start a
-// duty.
+// where it runs, so it takes the earlier one. It reads the daemon's clock if that can leave more time to start a duty.
 func (c *Client) findDeadline(ctx context.Context, event *duty.Event, now time.Time) (deadline time.Time, isOpen bool) {
 	localDeadline := event.SlotEnd.Add(-c.options.MaxDrift)
 	localMargin, daemonMargin := localDeadline.Sub(now), event.Deadline.Sub(now)
 	if c.needsDaemonClock(event, now) {
 		deadline, isOpen = c.clock.Load().extrapolateDeadline(event, now)
 		if !isOpen {
-			deadline, isOpen = c.fetchDeadline(ctx, event, max(localMargin, daemonMargin))
+			deadline, isOpen = c.fetchDeadline(ctx, event, c.getClockTimeout(event, now))
 		}
 		if isOpen && (daemonMargin <= 0 || deadline.Before(event.Deadline)) {
 			return deadline, true
@@ -64,11 +63,24 @@ func (c *Client) findDeadline(ctx context.Context, event *duty.Event, now time.T
 	return deadline, localMargin > 0 && time.Now().Before(deadline)
 }
 
-// needsDaemonClock reports whether only the later of the two deadlines leaves time to start a duty at now.
+// needsDaemonClock reports whether only the later of the two deadlines leaves time to start a duty at now. It also does
+// if neither does, but the slot can still be open, because the daemon's clock can be 2 × MaxDrift behind this host's.
 func (c *Client) needsDaemonClock(event *duty.Event, now time.Time) bool {
 	localMargin, daemonMargin := event.SlotEnd.Sub(now)-c.options.MaxDrift, event.Deadline.Sub(now)
+	if max(localMargin, daemonMargin) <= 0 {
+		return c.getClockTimeout(event, now) > 0 && !c.clock.Load().isAfterSlot(event)
+	}
 	isLocalMarginShort := localMargin < duty.LateThreshold && daemonMargin > 2*duty.LateThreshold
 	return (localMargin > 0) != (daemonMargin > 0) || isLocalMarginShort
+}
+
+// getClockTimeout returns the time after which a reading of the daemon's clock cannot show the event's slot to be open.
+func (c *Client) getClockTimeout(event *duty.Event, now time.Time) time.Duration {
+	margin := max(event.SlotEnd.Sub(now)-c.options.MaxDrift, event.Deadline.Sub(now))
+	if margin > 0 {
+		return margin
+	}
+	return event.SlotEnd.Sub(now) + c.options.MaxDrift
 }
 
 // fetchDeadline converts the end of the event's slot by a new reading of the daemon's clock.

@@ -80,6 +80,12 @@ func TestDaemonClockDecidesIfTheDeadlinesDisagree(t *testing.T) {
 		},
 		"only the daemon's clock is fast":   {-time.Second, 58500 * millisecond, 500 * millisecond, false, duty.Expired},
 		"only the daemon's clock is slow":   {4 * time.Second, -56500 * millisecond, 500 * millisecond, false, duty.Fired},
+		"the daemon's clock is 300 ms slow": {360 * millisecond, -140 * millisecond, 200 * millisecond, false, duty.Fired},
+		"the daemon's clock is 1 s behind":  {-340 * millisecond, -840 * millisecond, -500 * millisecond, false, duty.Fired},
+		"equal clocks are past the deadline": {
+			360 * millisecond, -140 * millisecond, 500 * millisecond, false, duty.Expired,
+		},
+		"the slot has certainly ended":      {-500 * millisecond, -time.Second, -time.Minute, false, duty.Expired},
 		"the daemon's clock cannot be read": {360 * millisecond, 660 * millisecond, -300 * millisecond, true, duty.Expired},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -51,6 +51,24 @@ func TestReconnectBeforeTheFirstEventStartsAtTheSlotOfSubscribing(t *testing.T) 
 	})
 }
 
+func TestReconnectKeepsTheClustersOfSubscribing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &scriptedTransport{responses: []scriptedResponse{
+			{chunks: []string{formatEvent(1, 1)}}, {chunks: []string{formatEvent(1, 2)}, staysOpen: true},
+		}}
+		clusterIDs := []string{"alpha"}
+		subscription, err := transport.newClient(t).Subscribe(t.Context(), duty.SubscribeOptions{Clusters: clusterIDs})
+		require.NoError(t, err)
+		defer subscription.Close()
+		clusterIDs[0] = "beta"
+		expectEvent(t, subscription, "1-1-1", duty.Fired)
+		expectEvent(t, subscription, "1-1-2", duty.Fired)
+		if query := transport.queries[1]; query != "cluster=alpha" {
+			t.Errorf("resumed with the query %q, expected cluster=alpha", query)
+		}
+	})
+}
+
 // lossyNetwork connects a client and a server in memory. An increment of generation silently drops all further bytes
 // of the existing connections.
 type lossyNetwork struct {

@@ -63,6 +63,7 @@ func (c *Client) Subscribe(ctx context.Context, options duty.SubscribeOptions) (
 // cloneOptions lets the caller of Subscribe reuse the slots and slices of options.
 func cloneOptions(options duty.SubscribeOptions) duty.SubscribeOptions {
 	options.Types, options.Notices = slices.Clone(options.Types), slices.Clone(options.Notices)
+	options.Clusters = slices.Clone(options.Clusters)
 	for _, slot := range []**duty.Slot{&options.FromSlot, &options.ToSlot} {
 		if *slot != nil {
 			*slot = new(**slot)

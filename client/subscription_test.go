@@ -158,9 +158,10 @@ func TestHeartbeatsAndNextTimeoutsKeepTheConnection(t *testing.T) {
 func TestDeadlineIsRecheckedWhenNextReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		chunks := []string{formatEvent(1, 1) + formatEvent(1, 2), formatEvent(2, 0)}
-		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(
-			t,
-		)
+		transport := &scriptedTransport{responses: []scriptedResponse{
+			{chunks: chunks, staysOpen: true}, newStatusResponse(t, time.Hour),
+		}}
+		subscription := transport.openSubscription(t)
 		time.Sleep(time.Hour - DefaultMaxDrift - time.Nanosecond)
 		expectEvent(t, subscription, "1-1-1", duty.Fired)
 		time.Sleep(time.Nanosecond)

@@ -27,7 +27,7 @@ type DutyStore struct {
 	started map[dutyKey]duty.Event
 	// runError is the result of Run, or nil until it returns.
 	runError error
-	// changed is closed and replaced at each event, and when runError changes.
+	// changed is closed and replaced at each batch, slot and epoch notice, and when runError changes.
 	changed chan struct{}
 }
 
@@ -39,13 +39,22 @@ func NewDutyStore(source duty.Source) *DutyStore {
 // Run calls startDuty for each fired event of a type and slot that has the first one's dependent root. A later event
 // has further validators, whose duties resolved late. One of another root, such as another validator's proposal after a
 // reorg, would need a second instance, which such a host cannot run. startDuty must pass the event to
-// [StartLog.RecordStart], or a restart repeats it.
+// [StartLog.RecordStart], or a restart repeats it. It is called once all events of that instant have arrived, because a
+// gateway sends one per validator.
 func (s *DutyStore) Run(ctx context.Context, startDuty func(duty.Event)) error {
 	s.setRunError(nil)
-	options := duty.SubscribeOptions{Notices: []duty.EventKind{duty.EpochNotice}}
+	options := duty.SubscribeOptions{Notices: []duty.EventKind{duty.EpochNotice, duty.BatchEndNotice}}
+	var batch []duty.Event
 	err := consumeEvents(ctx, s.source, options, func(event duty.Event) error {
-		if s.addEvent(event) {
-			startDuty(event)
+		batch = append(batch, event)
+		switch event.Kind {
+		case duty.BatchEndNotice, duty.SlotEvent:
+			for _, fired := range s.addEvents(batch) {
+				startDuty(fired)
+			}
+			batch = nil
+		case duty.EpochNotice:
+			s.addEvents(nil)
 		}
 		return nil
 	})
@@ -66,10 +75,16 @@ func (s *DutyStore) wakeWaiters() {
 	s.changed = make(chan struct{})
 }
 
-func (s *DutyStore) addEvent(event duty.Event) (mayStart bool) {
+// addEvents wakes the waiters, and returns the events that may start.
+func (s *DutyStore) addEvents(events []duty.Event) []duty.Event {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.wakeWaiters()
+	return slices.DeleteFunc(events, func(event duty.Event) bool { return !s.addEvent(event) })
+}
+
+// addEvent requires the mutex.
+func (s *DutyStore) addEvent(event duty.Event) (mayStart bool) {
 	if event.Kind == duty.SlotEvent {
 		maps.DeleteFunc(s.started, func(_ dutyKey, started duty.Event) bool { return started.Epoch+1 < event.Epoch })
 	}
@@ -78,7 +93,7 @@ func (s *DutyStore) addEvent(event duty.Event) (mayStart bool) {
 	if event.Status != duty.Fired || (isStarted && started.DependentRoot != event.DependentRoot) {
 		return false
 	}
-	event.Definitions = slices.Concat(started.Definitions, event.Definitions)
+	event.Definitions = append(started.Definitions, event.Definitions...)
 	s.started[key] = event
 	return true
 }
@@ -95,7 +110,7 @@ func (s *DutyStore) WaitForDefinitions(
 		changed, runError := s.changed, s.runError
 		s.mutex.Unlock()
 		if isStarted {
-			return event.Definitions, nil
+			return slices.Clip(event.Definitions), nil
 		}
 		switch result, err := readDuties(ctx, s.source, dutyType, slot); {
 		case errors.Is(err, duty.ErrUnavailable):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -215,7 +216,7 @@ func TestDutiesThatResolveLateAreStartedToo(t *testing.T) {
 		source.events = append(source.events, duty.Event{
 			Kind: duty.DutyEvent, Type: duty.Aggregator, Status: duty.Fired,
 			Definitions: []duty.Definition{{ValidatorIndex: index}},
-		})
+		}, duty.Event{Kind: duty.BatchEndNotice})
 	}
 	store := host.NewDutyStore(source)
 	if err := store.Run(t.Context(), func(event duty.Event) {
@@ -227,4 +228,82 @@ func TestDutiesThatResolveLateAreStartedToo(t *testing.T) {
 	if err != nil || len(definitions) != 2 || startCount != 2 {
 		t.Errorf("%d duties started, definitions %v, error %v; expected 2 of each", startCount, definitions, err)
 	}
+}
+
+// listGatewayEvents returns the fired events of one instant, with one validator each.
+func listGatewayEvents(count int) (events []duty.Event) {
+	for index := range duty.ValidatorIndex(count) {
+		events = append(events, duty.Event{
+			ID: duty.EventID{Slot: 1, Incarnation: uint64(index), Sequence: 1}, Kind: duty.DutyEvent, Type: duty.Attester,
+			Slot: 1, Status: duty.Fired, Definitions: []duty.Definition{{ValidatorIndex: index}},
+			Deadline: time.Now().Add(time.Hour),
+		})
+	}
+	return events
+}
+
+func TestDutyStartsWithAllDefinitionsOfAGateway(t *testing.T) {
+	const eventCount = 25
+	source := &eventList{events: append(listGatewayEvents(eventCount), duty.Event{Kind: duty.BatchEndNotice})}
+	store, startCount := host.NewDutyStore(source), 0
+	err := store.Run(t.Context(), func(event duty.Event) {
+		startCount++
+		if definitions, err := store.WaitForDefinitions(t.Context(), event.Type, event.Slot); len(definitions) != eventCount {
+			t.Fatalf("%d definitions with error %v, expected %d", len(definitions), err, eventCount)
+		}
+	})
+	if !errors.Is(err, io.EOF) || startCount != eventCount {
+		t.Errorf("%d events started with error %v, expected %d", startCount, err, eventCount)
+	}
+}
+
+func TestStartLogWritesOneRecordForTheEventsOfAGateway(t *testing.T) {
+	directory, events := t.TempDir(), listGatewayEvents(100)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, events[0].ID.String()), nil, 0o600)) // As release 0.4.0 does
+	for _, expectedCount := range []int{len(events) - 1, 0} {
+		startLog, err := host.OpenStartLog(directory)
+		require.NoError(t, err)
+		startCount := 0
+		for _, event := range append(events, events...) {
+			mayStart, err := startLog.RecordStart(event)
+			require.NoError(t, err)
+			if mayStart {
+				startCount++
+			}
+		}
+		if entries, _ := os.ReadDir(directory); startCount != expectedCount || len(entries) != 2 {
+			t.Errorf("%d starts and %d files, expected %d and 2", startCount, len(entries), expectedCount)
+		}
+	}
+}
+
+// slowGateway has no quorum for its first query.
+type slowGateway struct {
+	duty.Source
+	hasAnswered atomic.Bool
+}
+
+func (s *slowGateway) ReadDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
+) (duty.SetResult, error) {
+	if !s.hasAnswered.Swap(true) {
+		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}, nil
+	}
+	return s.Source.ReadDuties(ctx, dutyType, slot, clusterID)
+}
+
+func TestFollowCommitteesRepeatsAQueryWithoutAQuorum(t *testing.T) {
+	runWithFixture(t, nil, func(f *fixture) {
+		takeCalls := recordCalls(f, func(ctx context.Context, subscribe func([]duty.Definition)) error {
+			return host.FollowCommittees(ctx, &slowGateway{Source: f.source}, subscribe)
+		})
+		f.sleepUntil(startSlot+4, 0)
+		slots := map[duty.Slot]bool{}
+		for _, call := range takeCalls() {
+			slots[call.argument[0].Slot] = true
+		}
+		if len(slots) != 64 {
+			f.t.Errorf("%d slots were subscribed to, expected the 64 of two epochs", len(slots))
+		}
+	})
 }

@@ -15,9 +15,12 @@ func FollowCommittees(ctx context.Context, source duty.Source, subscribeToSubnet
 	options := duty.SubscribeOptions{
 		Types: []duty.Type{duty.Attester}, OmitDefinitions: true, Notices: []duty.EventKind{duty.EpochNotice},
 	}
-	// pendingEpochs holds the epochs that have resolved and are not read yet. Each event retries them.
+	// pendingEpochs holds the epochs that have resolved and are not read yet. Each slot and notice retries them.
 	pendingEpochs := map[duty.Epoch]bool{}
 	return consumeEvents(ctx, source, options, func(event duty.Event) error {
+		if event.Kind == duty.DutyEvent {
+			return nil // A gateway sends thousands.
+		}
 		if event.Status == duty.Resolved {
 			pendingEpochs[event.Epoch] = true
 		}
@@ -44,6 +47,9 @@ func readCommittees(
 		result, err := readDuties(ctx, source, duty.Attester, slot)
 		if err != nil {
 			return err
+		}
+		if result.Reason == duty.ReasonNoQuorum { // A gateway's replicas were slow, which no notice follows.
+			return duty.ErrUnavailable
 		}
 		if result.Status == duty.Assigned { // If the epoch is unresolved again, another notice follows.
 			subscribeToSubnets(slices.Collect(result.Definitions.Values()))

@@ -60,8 +60,8 @@ export class Signer {
   }
 
   /**
-   * The deadline field is exact on dutyd's host, and the slot's end minus maxDriftMs is safe on another. If they
-   * disagree, dutyd's clock decides.
+   * The deadline field is exact on dutyd's host, and the slot's end minus maxDriftMs is safe on another. Unless both
+   * are open, dutyd's clock decides while the slot can still be in progress.
    * @param {DutyEvent} event
    * @param {number} slotEnd
    * @param {number} slotDurationMs
@@ -69,8 +69,10 @@ export class Signer {
    */
   async #isBeforeDeadline(event, slotEnd, slotDurationMs) {
     const now = Date.now();
-    const isOpen = now + this.#options.maxDriftMs < slotEnd;
-    if (isOpen === now < Date.parse(event.deadline)) return isOpen;
+    const { maxDriftMs } = this.#options;
+    const isBeforeDeadline = now < Date.parse(event.deadline);
+    if (isBeforeDeadline && now + maxDriftMs < slotEnd) return true;
+    if (!isBeforeDeadline && now - maxDriftMs >= slotEnd) return false;
     const sentAt = performance.now();
     // The events of one instant share a request. Its result is dutyd's latest time minus performance.now().
     this.#clockRequest ??= this.#options

@@ -100,6 +100,14 @@ test("dutyd's clock decides if the deadline field and the slot's end disagree", 
   }
 });
 
+test("dutyd's clock decides if it is slow and both tests fail", async (context) => {
+  for (const [remainingMs, expectedCount] of [[400, 1], [-500, 0]]) {
+    let startCount = 0;
+    await newSignerFactory(context, -60_000)(async () => void startCount++).handleEvent(newEvent("1-a-1", remainingMs));
+    assert.equal(startCount, expectedCount);
+  }
+});
+
 test("a duty starts while the previous one's completion is being written", async (context) => {
   /** @type {string[]} */
   const steps = [];
