@@ -29,9 +29,10 @@ type BeaconAPIOptions struct {
 
 // NewBeaconAPIHandler returns a handler of the standard Beacon API, for an unchanged validator client. It serves duties
 // from the scheduler, and forwards the other routes to those of Config.BeaconNodes that are on the winning branch.
+// Once the context of Run has ended, every request fails.
 func (s *Scheduler) NewBeaconAPIHandler(options BeaconAPIOptions) (http.Handler, error) {
 	return beaconapi.NewHandler(beaconapi.Options{
-		Node: beaconAPINode{s}, HasGate: options.Gate, CheckAccess: options.CheckAccess,
+		Node: beaconAPINode{s}, Lifetime: s.lifetime, HasGate: options.Gate, CheckAccess: options.CheckAccess,
 		Logger: s.config.Logger, Registerer: options.Registerer, Clients: s.beaconClients,
 		Transport: s.getHostTransport(), Deliveries: s.log.GetDeliveries(),
 	})
@@ -45,10 +46,11 @@ func (s *Scheduler) getHostTransport() http.RoundTripper {
 	return s.upstreams.httpClient.Transport
 }
 
-// upstreamView holds a pool and the status of the same step, whose upstreams are parallel.
+// upstreamView holds a pool, and the status and the specs of the same step, whose upstreams are parallel.
 type upstreamView struct {
 	pool   *upstreamPool
 	status *duty.NodeStatus
+	specs  []*duty.ChainSpec
 }
 
 // changeSignal wakes any number of readers. Its zero value is ready for use.
@@ -80,7 +82,8 @@ func (n beaconAPINode) GetView() beaconapi.View {
 		view.Head = current.status.Head
 		for index, status := range current.status.Upstreams {
 			if client, isHTTP := current.pool.clients[index].(*beaconhttp.Client); isHTTP {
-				view.Upstreams = append(view.Upstreams, beaconapi.Upstream{UpstreamStatus: status, Client: client})
+				upstream := beaconapi.Upstream{UpstreamStatus: status, Client: client, Spec: current.specs[index]}
+				view.Upstreams = append(view.Upstreams, upstream)
 			}
 		}
 	}

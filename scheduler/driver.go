@@ -155,7 +155,7 @@ func (d *driver) ObserveStep(_ core.Input, effects *core.Effects) {
 		}
 		d.fences.Store(fences)
 		d.status.Store(&status)
-		d.upstreamView.Store(&upstreamView{d.pool.Load(), &status})
+		d.upstreamView.Store(&upstreamView{d.pool.Load(), &status, d.actor.ListUpstreamSpecs()})
 		d.observations.wakeup.wakeWorker()
 	}
 }

@@ -54,6 +54,9 @@ type Scheduler struct {
 	viewChange   changeSignal
 	// beaconClients is shared by all handlers of the Beacon API.
 	beaconClients *beaconapi.ClientTable
+	// lifetime ends with the context of Run, or with its return.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// fences is nil while no fence blocks a duty.
 	fences atomic.Pointer[[]firing.FenceStatus]
 
@@ -109,6 +112,7 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.clock = host.New(s.faults)
 	s.beaconClients = beaconapi.NewClientTable()
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.actor, err = actor.New(s.newActorConfig(network))
 	if err != nil {
 		return nil, err
@@ -139,6 +143,8 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		return errors.New("scheduler has already been run; create another with New")
 	}
 	defer close(s.stopped)
+	defer s.endLifetime()
+	defer context.AfterFunc(ctx, s.endLifetime)()
 	defer s.log.Close()
 	unregister, err := s.telemetry.Register(s.config.Registerer)
 	if err != nil {

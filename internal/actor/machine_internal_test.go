@@ -167,6 +167,8 @@ func (m *scriptedMachine) GetStatus() duty.NodeStatus { return duty.NodeStatus{C
 
 func (m *scriptedMachine) GetFiringStatus() firing.Status { return m.firer.GetStatus() }
 
+func (*scriptedMachine) ListUpstreamSpecs() []*duty.ChainSpec { return nil }
+
 func (m *scriptedMachine) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool) {
 	return m.firer.DescribeHandover(moved, listsUnfenced)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/internal/beaconhttp"
 )
@@ -39,6 +38,10 @@ func (a *attempt) isFinal() bool {
 	return a.err == nil && a.reply.statusCode < 500 && !slices.Contains(retriedCodes, a.reply.statusCode)
 }
 
+func (a *attempt) isSuccess() bool {
+	return a.err == nil && a.reply.statusCode < http.StatusMultipleChoices
+}
+
 func (h *handler) sendWithFailover(ctx context.Context, c *call) (*reply, error) {
 	if c.isInterim {
 		if err := h.interimRequests.Acquire(ctx, 1); err != nil {
@@ -49,116 +52,53 @@ func (h *handler) sendWithFailover(ctx context.Context, c *call) (*reply, error)
 	if err := h.forwardLimiter.Wait(ctx); err != nil {
 		return nil, err
 	}
-	hasUpstream := func(v *View) bool { return len(v.listUpstreams(c.lastRank)) > 0 }
+	hasUpstream := func(v *View) bool { return v.Spec != nil && len(v.listUpstreams(c.lastRank)) > 0 }
 	view, ok := h.waitForView(ctx, voteTimeout, hasUpstream)
 	if !ok {
 		return nil, cmp.Or[error](ctx.Err(), errNoUpstream)
 	}
-	upstreams := view.listUpstreams(c.lastRank)
-	if c.isBroadcast {
-		return h.broadcastCall(ctx, c, upstreams)
+	candidates := h.listCandidates(&view, c)
+	switch c.class {
+	case classPublication:
+		return h.sendPublication(ctx, c, &view, candidates)
+	case classSetting:
+		return h.sendSetting(ctx, c, &view, candidates)
+	default:
+		r, err := h.sendRead(ctx, c, &view, candidates)
+		if c.isProduction && err == nil && r.statusCode == http.StatusOK {
+			h.recordBuilder(c, r.client)
+		}
+		return r, err
 	}
-	producerIndex := slices.IndexFunc(upstreams, func(u *Upstream) bool { return u.Client == h.lastProducer.Load() })
-	if c.followsProduction && producerIndex > 0 {
-		upstreams[0], upstreams[producerIndex] = upstreams[producerIndex], upstreams[0]
-	}
-	r, err := h.hedgeCall(ctx, c, upstreams, view.getHedgeDelay())
-	if c.isProduction && err == nil && r.statusCode == http.StatusOK {
-		h.lastProducer.Store(r.client)
-	}
-	return r, err
 }
 
-// hedgeCall asks the next upstream after each failure and after each hedgeDelay, and returns the first final reply. A
-// slow request goes on meanwhile, because a hung upstream looks like one that builds a block.
-func (h *handler) hedgeCall(
-	ctx context.Context, c *call, upstreams []*Upstream, hedgeDelay time.Duration,
-) (*reply, error) {
-	results, failures := make(chan attempt, len(upstreams)), make([]attempt, len(upstreams))
-	var cancels []context.CancelFunc
-	chosenIndex := -1
-	defer func() {
-		for index, cancel := range cancels {
-			if index != chosenIndex {
-				cancel()
-			}
-		}
-	}()
-	for failureCount := 0; failureCount < len(upstreams); {
-		if index := len(cancels); index < len(upstreams) {
-			attemptContext, cancel := context.WithCancel(ctx)
-			cancels = append(cancels, cancel)
-			go func() { results <- h.sendAttempt(attemptContext, c, upstreams[index], index) }()
-		}
-		select {
-		case result := <-results:
-			if result.isFinal() {
-				chosenIndex = result.index
-				return result.reply, nil
-			}
-			failures[result.index] = result
-			failureCount++
-		case <-time.After(hedgeDelay):
-			if first := failures[0].reply; first != nil && first.statusCode == http.StatusNotFound {
-				return first, nil // That is an ordinary answer, which a hung fallback must not hold.
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+func (h *handler) recordBuilder(c *call, client *beaconhttp.Client) {
+	view := h.Node.GetView()
+	if slot, err := parseSlot(c); err == nil && view.Spec != nil {
+		h.getLink(client).recordBlock(slot, view.Spec.SlotAt(view.Clock.Estimate))
 	}
-	return chooseFailure(failures)
 }
 
-// broadcastCall returns the first success. The other requests go on, also if the client leaves.
-func (h *handler) broadcastCall(ctx context.Context, c *call, upstreams []*Upstream) (*reply, error) {
-	results, failures := make(chan attempt, len(upstreams)), make([]attempt, len(upstreams))
-	for index, upstream := range upstreams {
-		go func() {
-			attemptContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-			defer cancel()
-			attemptContext, closeAccount := h.memory.openAccount(attemptContext, nil)
-			defer closeAccount()
-			if err := h.memory.reserveBytes(attemptContext, max(len(c.body), firstBufferBytes)); err != nil {
-				results <- attempt{index: index, err: err}
-				return
-			}
-			results <- h.sendAttempt(attemptContext, c, upstream, index)
-		}()
-	}
-	var graceTimeout <-chan time.Time
-	for range upstreams {
-		select {
-		case result := <-results:
-			if result.err == nil && result.reply.statusCode < 300 {
-				return result.reply, nil
-			}
-			failures[result.index] = result
-			if graceTimeout == nil && result.isFinal() {
-				graceTimeout = time.After(voteTimeout) // A hung upstream must not hold the answer to an invalid request.
-			}
-		case <-graceTimeout:
-			return chooseFailure(failures)
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return chooseFailure(failures)
-}
-
-// chooseFailure returns the first upstream's error response, or else all errors.
-func chooseFailure(failures []attempt) (*reply, error) {
+// chooseFailure returns the first upstream's error response, or else all errors. results has nil for a pending attempt.
+func chooseFailure(results []*attempt) (*reply, error) {
 	var errs []error
-	for _, failure := range failures {
-		if failure.reply != nil {
-			return failure.reply, nil
+	for _, result := range results {
+		switch {
+		case result == nil:
+		case result.reply != nil:
+			return result.reply, nil
+		default:
+			errs = append(errs, result.err)
 		}
-		errs = append(errs, failure.err)
 	}
 	return nil, errors.Join(errs...)
 }
 
 func (h *handler) sendAttempt(ctx context.Context, c *call, upstream *Upstream, index int) attempt {
 	result := attempt{index: index}
+	if c.isProduction {
+		h.restoreFeeRecipients(ctx, upstream)
+	}
 	if c.duties != nil {
 		result.reply, result.err = h.fetchDuties(ctx, c, upstream)
 	} else {
@@ -173,7 +113,7 @@ func (h *handler) sendAttempt(ctx context.Context, c *call, upstream *Upstream, 
 
 func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (*reply, error) {
 	forwarded := beaconhttp.Forwarded{Method: c.method, Path: c.path, Query: c.query, Header: c.header, Body: c.body}
-	response, err := upstream.Client.Forward(ctx, h.requestTransport, forwarded)
+	response, err := upstream.Client.Forward(ctx, h.getTransport(upstream.Client, c.getConnectionPool()), forwarded)
 	if err != nil {
 		return nil, err
 	}

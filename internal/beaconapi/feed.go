@@ -95,7 +95,7 @@ func (f *feed) followUpstream(ctx context.Context, client *beaconhttp.Client) {
 		}
 	}
 	for ctx.Err() == nil {
-		err := client.ForwardEvents(ctx, f.handler.streamTransport, url.Values{"topics": f.topics},
+		err := client.ForwardEvents(ctx, f.handler.getTransport(client, streamPool), url.Values{"topics": f.topics},
 			func() { send(feedInput{client: client}) },
 			func(event sse.Event) { send(feedInput{client: client, event: &event}) })
 		send(feedInput{client: client, err: err})

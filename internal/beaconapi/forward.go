@@ -23,8 +23,6 @@ import (
 const (
 	jsonType = "application/json"
 	sszType  = "application/octet-stream"
-	// maxUpstreamConnections bounds the clients' requests that can queue at an upstream ahead of the scheduler's.
-	maxUpstreamConnections = 64
 	// mergeWindow is the age up to which a request is shared, so that one without an answer does not hold its retries.
 	mergeWindow = time.Second
 )
@@ -52,13 +50,8 @@ type reply struct {
 	body       []byte
 	// rest is the unread part of the body, or nil.
 	rest io.Reader
-}
-
-func newTransport(maxConnections int) http.RoundTripper {
-	transport := beaconhttp.NewHTTPClient().Transport.(*http.Transport)
-	transport.MaxConnsPerHost = maxConnections
-	transport.MaxIdleConnsPerHost = maxConnections
-	return transport
+	// checkValidity is nil, or returns an error once no further byte may be sent.
+	checkValidity func() error
 }
 
 func (h *handler) readCall(request *http.Request, target route) (*call, error) {
@@ -86,6 +79,9 @@ type replyTransport func() (*reply, error)
 // RoundTrip implements http.RoundTripper.
 func (getReply replyTransport) RoundTrip(*http.Request) (*http.Response, error) {
 	r, err := getReply()
+	if err == nil && r.checkValidity != nil {
+		err = r.checkValidity()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +92,26 @@ func (getReply replyTransport) RoundTrip(*http.Request) (*http.Response, error) 
 	} else {
 		response.Body = io.NopCloser(io.MultiReader(response.Body, r.rest))
 	}
+	if r.checkValidity != nil {
+		response.Body = io.NopCloser(checkedReader{response.Body, r.checkValidity})
+	}
 	return response, nil
+}
+
+// checkedReader makes the proxy abort a response that becomes invalid while a slow client reads it.
+type checkedReader struct {
+	io.Reader
+	checkValidity func() error
+}
+
+func (r checkedReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.Reader.Read(buffer)
+	if byteCount > 0 {
+		if err := r.checkValidity(); err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, err
 }
 
 // proxyRequest writes the result of getReply.

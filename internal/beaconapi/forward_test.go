@@ -57,6 +57,7 @@ func TestFirstUpstreamDecidesUnlessItFails(t *testing.T) {
 		f := newFixture(t, 2, nil).startAndResolveDuties()
 		f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon0.test")
 		f.upstreams[0].overridePath(publishPath, respondWith(http.StatusBadRequest, `{"failures":[{"index":1}]}`))
+		f.upstreams[1].overridePath(publishPath, respondWith(http.StatusBadRequest, "second refusal"))
 		f.expectResponse(f.sendRequest(publishPath, "block"), http.StatusBadRequest, `{"failures":[{"index":1}]}`)
 		if requests := f.upstreams[1].takeRequests("/validator/attestation_data"); len(requests) > 0 {
 			t.Errorf("the second upstream has %d requests, expected none", len(requests))

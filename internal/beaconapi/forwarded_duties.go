@@ -60,10 +60,32 @@ func (h *handler) fetchDuties(ctx context.Context, c *call, upstream *Upstream) 
 	}
 	// The response can be ahead of the vote, which then follows with the upstream's next event.
 	isConfirmed := func(v *View) bool { return v.isOnWinningBranch(r.client) && votedQuery.isRootInUse(v, root) }
-	if _, ok := h.waitForView(ctx, view.getHedgeDelay(), isConfirmed); !ok {
+	view, ok := h.waitForView(ctx, view.getHedgeDelay(), isConfirmed)
+	if !ok {
 		return nil, errUnconfirmedRoot
 	}
+	r.checkValidity = h.newReorgCheck(&view, votedQuery)
 	return r, nil
+}
+
+// newReorgCheck returns a function that fails once a reorg has replaced or contradicted the last root of confirmed on
+// which the duties depend.
+func (h *handler) newReorgCheck(confirmed *View, query *dutyQuery) func() error {
+	boundary, epoch := query.getDependency(confirmed).Boundary, confirmed.GetEpoch()
+	boundary = min(max(boundary, dutytable.GetPreviousEpoch(epoch)), epoch)
+	confirmedRoot := confirmed.findRoot(boundary)
+	return func() error {
+		view := h.Node.GetView()
+		root := view.findRoot(boundary)
+		if root.IsZero() {
+			if _, reason := view.FindSet(view.Clock.Elapsed, query.dutyType, query.epoch, nil); reason == duty.ReasonReorg {
+				return errUnconfirmedRoot
+			}
+		} else if root != confirmedRoot && !confirmedRoot.IsZero() {
+			return errUnconfirmedRoot
+		}
+		return nil
+	}
 }
 
 func (q *dutyQuery) getDependency(view *View) dutytable.Dependency {

@@ -3,7 +3,6 @@
 package beaconapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,9 +25,13 @@ import (
 // requestTimeout bounds every request but an event stream.
 const requestTimeout = 2 * time.Minute
 
+var errStopped = newError(http.StatusServiceUnavailable, "the scheduler has stopped")
+
 // Options configures NewHandler. Node and Logger are required.
 type Options struct {
 	Node Node
+	// Lifetime ends with the scheduler. It ends every request and goroutine of the handler, and is required by NewHandler.
+	Lifetime context.Context
 	// Clients is required by NewHandler.
 	Clients *ClientTable
 	// HasGate holds each production request until its duty has fired.
@@ -48,8 +50,6 @@ type Options struct {
 type handler struct {
 	Options
 	metrics metrics
-	// Event streams have their own transport, so that they do not count against maxUpstreamConnections.
-	requestTransport, streamTransport http.RoundTripper
 	// work runs whatever takes time in proportion to the number or the size of the requests. A small request passes it
 	// only once, because in a burst each pass waits for all others.
 	work lowpriority.Queue
@@ -62,11 +62,11 @@ type handler struct {
 	forwardLimiter  *rate.Limiter
 	flights         singleflight.Group
 	feeds           feedTable
-	// lastProducer is the upstream whose block a client has received last.
-	lastProducer atomic.Pointer[beaconhttp.Client]
+	links           linkTable
+	settings        settingLog
 }
 
-// NewHandler returns the handler of all routes. It runs goroutines only for requests.
+// NewHandler returns the handler of all routes. It runs goroutines only for requests and their settings.
 func NewHandler(options Options) (http.Handler, error) {
 	h := newHandler(options)
 	return h, h.metrics.registerCollectors(options.Registerer)
@@ -77,10 +77,10 @@ func newHandler(options Options) *handler {
 		options.CheckAccess = func(*http.Request) ([]string, int, error) { return nil, http.StatusOK, nil }
 	}
 	return &handler{
-		Options:          options,
-		metrics:          newMetrics(),
-		requestTransport: cmp.Or(options.Transport, newTransport(maxUpstreamConnections)),
-		streamTransport:  cmp.Or(options.Transport, newTransport(maxFeedCount)),
+		Options:  options,
+		metrics:  newMetrics(),
+		links:    linkTable{links: map[*beaconhttp.Client]*link{}},
+		settings: settingLog{byteCounts: map[string]int{}},
 		// One processor stays free for the actor, unless there is no other.
 		work:            lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
 		eventWork:       lowpriority.NewQueue(1, lowpriority.TimeSlice),
@@ -94,7 +94,10 @@ func newHandler(options Options) *handler {
 // ServeHTTP implements http.Handler.
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.work.YieldProcessor()
-	ctx, closeAccount := h.memory.openAccount(request.Context(), writer)
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	defer context.AfterFunc(h.Lifetime, cancel)()
+	ctx, closeAccount := h.memory.openAccount(ctx, writer)
 	defer closeAccount()
 	request = request.WithContext(ctx)
 	if err := h.serveRequest(writer, request); err != nil {
@@ -107,6 +110,9 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 	clusterIDs, statusCode, err := h.CheckAccess(request)
 	if err != nil {
 		return newError(statusCode, "%v", err)
+	}
+	if h.Lifetime.Err() != nil {
+		return errStopped
 	}
 	target, err := parseRoute(request)
 	if err != nil {
@@ -165,6 +171,8 @@ func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, 
 	document, isAPIError := errors.AsType[*apiError](err)
 	switch {
 	case isAPIError:
+	case h.Lifetime.Err() != nil:
+		document = errStopped
 	case errors.Is(context.Cause(request.Context()), errMemoryLimit):
 		document = errMemoryLimit
 	case errors.Is(request.Context().Err(), context.Canceled):

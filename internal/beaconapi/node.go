@@ -40,6 +40,8 @@ type View struct {
 type Upstream struct {
 	duty.UpstreamStatus
 	Client *beaconhttp.Client
+	// Spec is nil unless the upstream has shown this chain.
+	Spec *duty.ChainSpec
 }
 
 // upstreamRank orders the upstreams by how well they can answer.
@@ -47,19 +49,22 @@ type upstreamRank int
 
 const (
 	rankAtHead    upstreamRank = iota // It is on the winning branch, answers, and has the winning head.
-	rankOnBranch                      // It is on the winning branch, and under quorum.OutOfSyncSlots slots behind.
+	rankLagging                       // It is on the winning branch, answers, and is under quorum.OutOfSyncSlots slots behind.
+	rankOnBranch                      // It is like rankLagging, but slow, unreachable, optimistic or frozen.
 	rankSameChain                     // It has shown this chain.
 	rankUnusable
 )
 
 func (v *View) getRank(upstream *Upstream) upstreamRank {
 	switch {
-	case upstream.State == duty.UpstreamOtherChain, upstream.DependentRoot.IsZero():
+	case upstream.State == duty.UpstreamOtherChain, upstream.Spec == nil && upstream.DependentRoot.IsZero():
 		return rankUnusable
 	case !upstream.OnWinningBranch, upstream.HeadSlot+quorum.OutOfSyncSlots <= v.Head.Slot:
 		return rankSameChain
-	case upstream.State != duty.UpstreamVoting, upstream.HeadSlot < v.Head.Slot:
+	case upstream.State != duty.UpstreamVoting:
 		return rankOnBranch
+	case upstream.HeadSlot < v.Head.Slot:
+		return rankLagging
 	}
 	return rankAtHead
 }
@@ -76,8 +81,17 @@ func (v *View) listUpstreams(lastRank upstreamRank) (upstreams []*Upstream) {
 	return upstreams
 }
 
+// findUpstream returns nil for an upstream that a reload has removed.
+func (v *View) findUpstream(client *beaconhttp.Client) *Upstream {
+	if index := slices.IndexFunc(v.Upstreams, func(u Upstream) bool { return u.Client == client }); index >= 0 {
+		return &v.Upstreams[index]
+	}
+	return nil
+}
+
 func (v *View) isOnWinningBranch(client *beaconhttp.Client) bool {
-	return slices.ContainsFunc(v.Upstreams, func(u Upstream) bool { return u.Client == client && u.OnWinningBranch })
+	upstream := v.findUpstream(client)
+	return upstream != nil && upstream.OnWinningBranch
 }
 
 // isOptimistic reports whether every upstream of the winning branch has an unverified head.
@@ -92,6 +106,11 @@ func (v *View) findRoot(boundary duty.Epoch) duty.Root { return v.FindRoot(v.Clo
 
 // getHedgeDelay returns how long an upstream has a request to itself: 1 s of a 12 s slot. It requires a spec.
 func (v *View) getHedgeDelay() time.Duration { return v.Spec.SlotDuration / 12 }
+
+// getEpochDuration requires a spec.
+func (v *View) getEpochDuration() time.Duration {
+	return time.Duration(v.Spec.SlotsPerEpoch) * v.Spec.SlotDuration
+}
 
 // waitForView returns the first view that isExpected accepts, or false after timeout or the end of ctx.
 func (h *handler) waitForView(ctx context.Context, timeout time.Duration, isExpected func(*View) bool) (View, bool) {

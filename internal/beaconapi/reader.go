@@ -17,11 +17,7 @@ type ChainFetcher struct{ handler *handler }
 func NewChainFetcher(options Options) ChainFetcher { return ChainFetcher{newHandler(options)} }
 
 // CloseIdleConnections does nothing if the connections belong to Options.Transport.
-func (f ChainFetcher) CloseIdleConnections() {
-	if f.handler.Transport == nil {
-		f.handler.requestTransport.(*http.Transport).CloseIdleConnections()
-	}
-}
+func (f ChainFetcher) CloseIdleConnections() { f.handler.links.closeIdleConnections() }
 
 // FetchTarget is an inclusion.FetchFunc.
 func (f ChainFetcher) FetchTarget(ctx context.Context, target string) ([]byte, error) {

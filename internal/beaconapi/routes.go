@@ -43,46 +43,100 @@ func parseRoute(request *http.Request) (route, error) {
 // getResource returns the one or two segments after the version, such as "validator/duties".
 func (r *route) getResource() string { return strings.Join(r.segments[1:min(len(r.segments), 3)], "/") }
 
-// policy says how a request is forwarded. Each one can be sent again, because a request of the Beacon API
-// either reads, or submits a signed message or a setting whose repetition has no effect.
+// routeClass selects the rule by which a request is forwarded. Each request can be sent again, because it either reads,
+// or submits a signed message or a setting whose repetition has no effect.
+type routeClass int
+
+const (
+	classRead        routeClass = iota // Data to sign, and any other answer that depends on the upstream. See read.
+	classPublication                   // A signed message. See sendPublication.
+	classSetting                       // State that each upstream needs before it can take over. See sendSetting.
+)
+
+// policy says how a request is forwarded.
 type policy struct {
+	class routeClass
 	// lastRank is the worst rank of an upstream that gets the request. Signed messages do not wait for the vote.
 	lastRank upstreamRank
 	// isMerged lets concurrent identical requests share one response, which must fit into maxMergedBytes.
 	isMerged bool
-	// isBroadcast sends the request to every upstream, because each needs it before it can take over.
-	isBroadcast bool
+	// isUrgent is true if a client's timeout can be shorter than the hedge delay.
+	isUrgent bool
+	// isSelfVerifying is true if a success is right whichever upstream has sent it.
+	isSelfVerifying bool
+	// needsVotedSpec excludes the upstreams whose spec has lost the vote.
+	needsVotedSpec bool
 	// isProduction is true for a request that makes an upstream build a block. That upstream keeps the payload and the
 	// blobs, so it comes first for the requests with followsProduction.
 	isProduction, followsProduction bool
 }
 
 func (r *route) getPolicy(method string) policy {
-	switch r.getResource() {
-	case "beacon/genesis", "config/spec", "node/syncing":
-		return policy{lastRank: rankSameChain, isMerged: true}
-	case "beacon/headers", "validator/duties":
-		return policy{lastRank: rankOnBranch, isMerged: true}
+	resource := r.getResource()
+	if p, isSubmission := submissionPolicies[resource]; isSubmission && method == http.MethodPost {
+		return p
+	}
+	switch resource {
+	case "beacon/genesis":
+		return policy{lastRank: rankSameChain, isMerged: true, isSelfVerifying: true}
+	case "config/spec", "config/fork_schedule":
+		return policy{lastRank: rankSameChain, isMerged: true, isSelfVerifying: true, needsVotedSpec: true}
+	case "node/syncing":
+		return policy{lastRank: rankSameChain, isMerged: true, isUrgent: true}
+	case "validator/duties": // fetchDuties checks the dependent root.
+		return policy{lastRank: rankOnBranch, isMerged: true, isSelfVerifying: true}
+	case "beacon/headers":
+		return policy{lastRank: rankOnBranch, isMerged: true, isUrgent: true}
 	case "beacon/states":
 		return policy{lastRank: rankOnBranch, isMerged: strings.HasSuffix(r.path, "/finality_checkpoints")}
-	case "validator/prepare_beacon_proposer", "validator/register_validator", "validator/proposer_preferences",
-		"validator/beacon_committee_subscriptions", "validator/sync_committee_subscriptions":
-		return policy{lastRank: rankSameChain, isBroadcast: true}
+	case "validator/attestation_data", "validator/payload_attestation_data", "validator/aggregate_attestation",
+		"validator/sync_committee_contribution":
+		return policy{lastRank: rankOnBranch, isUrgent: true}
+	case "beacon/blocks": // A sync committee message signs the head's root.
+		return policy{lastRank: rankOnBranch, isUrgent: strings.HasSuffix(r.path, "/root")}
 	case "validator/blocks", "validator/blinded_blocks":
 		return policy{lastRank: rankOnBranch, isProduction: true}
-	case "validator/execution_payload_envelopes":
-		return policy{lastRank: rankSameChain, followsProduction: true}
-	case "beacon/blocks", "beacon/blinded_blocks", "beacon/execution_payload_envelopes":
-		if method == http.MethodPost {
-			return policy{lastRank: rankSameChain, followsProduction: true}
-		}
-	case "beacon/pool", "validator/aggregate_and_proofs", "validator/contribution_and_proofs":
-		if method == http.MethodPost {
-			return policy{lastRank: rankSameChain}
-		}
+	case "validator/execution_payload_envelopes": // The path names the block's root.
+		return policy{lastRank: rankSameChain, isSelfVerifying: true, followsProduction: true}
 	}
 	if r.segments[1] == "config" || r.segments[1] == "node" {
 		return policy{lastRank: rankSameChain}
 	}
 	return policy{lastRank: rankOnBranch}
+}
+
+var (
+	messagePolicy = policy{class: classPublication, lastRank: rankSameChain}
+	blockPolicy   = policy{class: classPublication, lastRank: rankSameChain, followsProduction: true}
+	settingPolicy = policy{class: classSetting, lastRank: rankSameChain}
+)
+
+// submissionPolicies has the resources whose POST is no read.
+var submissionPolicies = map[string]policy{
+	"beacon/blocks":                      blockPolicy,
+	"beacon/blinded_blocks":              blockPolicy,
+	"beacon/execution_payload_envelopes": blockPolicy,
+
+	"beacon/pool":                       messagePolicy,
+	"beacon/execution_payload_bids":     messagePolicy,
+	"validator/aggregate_and_proofs":    messagePolicy,
+	"validator/contribution_and_proofs": messagePolicy,
+
+	"validator/prepare_beacon_proposer":        settingPolicy,
+	"validator/register_validator":             settingPolicy,
+	"validator/proposer_preferences":           settingPolicy,
+	"validator/builder_preferences":            settingPolicy,
+	"validator/beacon_committee_subscriptions": settingPolicy,
+	"validator/sync_committee_subscriptions":   settingPolicy,
+}
+
+func (c *call) getConnectionPool() connectionPool {
+	switch c.class {
+	case classPublication:
+		return publicationPool
+	case classSetting:
+		return connectionPool{c.getResource(), maxSettingConnections}
+	default:
+		return readPool
+	}
 }

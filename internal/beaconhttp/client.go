@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -26,6 +27,8 @@ type Client struct {
 	httpClient http.Client
 	secrets    secretList
 	link       linkMeter
+	// disconnectCount is the result of GetDisconnectCount.
+	disconnectCount atomic.Uint64
 }
 
 var _ upstream.Client = (*Client)(nil)
@@ -73,6 +76,10 @@ func NewHTTPClient() *http.Client {
 
 // GetName returns scheme://host:port, which identifies the node in logs, metrics and the status.
 func (c *Client) GetName() string { return c.name }
+
+// GetDisconnectCount increases whenever the node can have restarted: when an event stream of FollowEvents ends, and
+// when a request other than a forwarded one fails without a response, or with a proxy's status 502.
+func (c *Client) GetDisconnectCount() uint64 { return c.disconnectCount.Load() }
 
 // parseBaseURL returns the URL and its name. Errors do not quote rawURL, since any part of it can be a credential.
 func parseBaseURL(rawURL string) (*url.URL, string, error) {

@@ -54,7 +54,12 @@ func (c *Client) followEvents(
 		}
 		onOpen()
 		stream := bufio.NewReader(response.Body)
-		if err := readErrorDocument(stream); err != nil {
+		err := readErrorDocument(stream)
+		if _, isRefused := errors.AsType[*upstream.StatusError](err); isRefused {
+			return err
+		}
+		defer c.disconnectCount.Add(1)
+		if err != nil {
 			return err
 		}
 		return readEvents(stream, topics, onEvent)

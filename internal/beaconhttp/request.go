@@ -62,6 +62,9 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	var monitor atomic.Pointer[activityMonitor]
 	ctx = traceSharedConnection(ctx, func(_ *tls.Conn, shared *activityMonitor) { monitor.Store(shared) })
 	response, err := c.httpClient.Do(c.buildRequest(ctx, call))
+	if (err != nil && ctx.Err() == nil) || (err == nil && response.StatusCode == http.StatusBadGateway) {
+		c.disconnectCount.Add(1)
+	}
 	if err != nil {
 		// Do wraps every cause in a url.Error, which quotes the URL.
 		return fmt.Errorf("%s: %w", call.path, c.redactError(ctx, errors.Unwrap(err)))

@@ -1,0 +1,56 @@
+package beaconapi
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// fixedNode has only a view.
+type fixedNode struct {
+	Node
+	view View
+}
+
+func (n fixedNode) GetView() View { return n.view }
+
+func newPostCall(resource string, body []byte, clusterIDs ...string) *call {
+	target := route{path: "/eth/v1/" + resource, segments: strings.Split("v1/"+resource, "/")}
+	return &call{route: target, policy: target.getPolicy(http.MethodPost), body: body, clusterIDs: clusterIDs}
+}
+
+func TestNoBacklogOccupiesTheConnectionsOfAnotherUpstreamOrClass(t *testing.T) {
+	var node fixedNode
+	for _, url := range []string{"http://proxy.test/first", "http://proxy.test/second"} {
+		client, err := beaconhttp.NewClient(url, nil, http.DefaultClient)
+		require.NoError(t, err)
+		node.view.Upstreams = append(node.view.Upstreams, Upstream{Client: client})
+	}
+	h, users := newHandler(Options{Node: node}), map[http.RoundTripper]string{}
+	for _, upstream := range node.view.Upstreams {
+		for _, resource := range []string{
+			"validator/blocks", "beacon/blocks", preparationResource, "validator/register_validator",
+		} {
+			transport := h.getTransport(upstream.Client, newPostCall(resource, nil).getConnectionPool())
+			if other, isShared := users[transport]; isShared {
+				t.Errorf("%s shares its connections with %s", resource, other)
+			}
+			users[transport] = resource
+		}
+	}
+}
+
+func TestLargeSettingsDisplaceOnlyThoseOfTheirOwner(t *testing.T) {
+	log, body := settingLog{byteCounts: map[string]int{}}, make([]byte, maxRequestBytes)
+	victim, _ := log.addSetting(newPostCall(preparationResource, []byte("[]"), "alpha"), time.Hour, nil)
+	for length := range 2 * maxSettingBytes / maxRequestBytes {
+		log.addSetting(newPostCall(preparationResource, body[:length], "beta"), time.Hour, nil)
+	}
+	if log.entries[0] != victim || log.totalBytes > maxSettingBytes {
+		t.Errorf("the log has %d bytes and starts with an entry of %q", log.totalBytes, log.entries[0].owner)
+	}
+}

@@ -1,0 +1,89 @@
+package beaconapi
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// sendPublication forwards a call of classPublication. Neither an answer nor the client's departure cancels an attempt
+// or the failover, because an upstream can accept a message that it has no peers to send to.
+func (h *handler) sendPublication(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
+	outcome := make(chan attempt, 1)
+	go func() {
+		r, err := h.waitForAcceptance(c, view.getHedgeDelay(), candidates)
+		outcome <- attempt{reply: r, err: err}
+	}()
+	select {
+	case result := <-outcome:
+		return result.reply, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// waitForAcceptance asks the block's builders at once, and the next upstream after each failure and each hedgeDelay.
+// One acceptance is success. A refusal counts once no upstream of a better standing can accept. Those of the same
+// standing are asked too, and have voteTimeout.
+func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidates []candidate) (*reply, error) {
+	completions := make(chan attempt, len(candidates))
+	var results []*attempt
+	var graceTimeout <-chan time.Time
+	for h.Lifetime.Err() == nil {
+		if index := len(results); index < len(candidates) {
+			upstream := candidates[index].Upstream
+			results = append(results, nil)
+			go func() { completions <- h.sendDetachedAttempt(c, upstream, index) }()
+			if index+1 < len(candidates) && candidates[index+1].isBuilder() {
+				continue
+			}
+		}
+		select {
+		case result := <-completions:
+			if result.isSuccess() {
+				return result.reply, nil
+			}
+			results[result.index] = &result
+		case <-time.After(hedgeDelay):
+		case <-graceTimeout:
+			return chooseFailure(results)
+		case <-h.Lifetime.Done():
+		}
+		switch order, isPending := comparePendingToRefusal(candidates, results); {
+		case !isPending, order > 0:
+			return chooseFailure(results)
+		case order == 0 && graceTimeout == nil:
+			graceTimeout = time.After(voteTimeout)
+		}
+	}
+	return nil, errStopped
+}
+
+// comparePendingToRefusal compares the best upstream without a result to the best one that has refused the message.
+// order is negative if none has.
+func comparePendingToRefusal(candidates []candidate, results []*attempt) (order int, isPending bool) {
+	pendingIndex := slices.Index(results, nil)
+	if pendingIndex < 0 {
+		pendingIndex = len(results)
+	}
+	if pendingIndex == len(candidates) {
+		return 0, false
+	}
+	refusalIndex := slices.IndexFunc(results, func(result *attempt) bool { return result != nil && result.isFinal() })
+	if refusalIndex < 0 {
+		return -1, true
+	}
+	return compareStandings(candidates[pendingIndex].standing, candidates[refusalIndex].standing), true
+}
+
+// sendDetachedAttempt ends only with requestTimeout, the scheduler's stop, or an eviction from the memory budget.
+func (h *handler) sendDetachedAttempt(c *call, upstream *Upstream, index int) attempt {
+	ctx, cancel := context.WithTimeout(h.Lifetime, requestTimeout)
+	defer cancel()
+	ctx, closeAccount := h.memory.openAccount(ctx, nil)
+	defer closeAccount()
+	if err := h.memory.reserveBytes(ctx, max(len(c.body), firstBufferBytes)); err != nil {
+		return attempt{index: index, err: err}
+	}
+	return h.sendAttempt(ctx, c, upstream, index)
+}

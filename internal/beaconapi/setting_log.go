@@ -1,0 +1,214 @@
+package beaconapi
+
+import (
+	"bytes"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"bifrost.internal/dutyd/internal/beaconhttp"
+)
+
+const (
+	// settingRetentionEpochs is how long a beacon node keeps a fee recipient: the request's epoch and two more.
+	settingRetentionEpochs = 3
+	maxSettingBytes        = 256 << 20
+
+	preparationResource = "validator/prepare_beacon_proposer"
+)
+
+// feeResources holds the resources that set a block's fee recipient, before and from Gloas.
+var feeResources = []string{preparationResource, "validator/proposer_preferences"}
+
+// settingLog holds the recent calls of classSetting in the order of their arrival, and knows which upstream has each.
+// It is safe for concurrent use.
+type settingLog struct {
+	mutex        sync.Mutex
+	entries      []*setting
+	lastSequence uint64
+	// byteCounts has the size of each owner's entries, and totalBytes their sum.
+	byteCounts map[string]int
+	totalBytes int
+	hasWorker  bool
+}
+
+// setting is one entry of a settingLog. call and sequence are immutable.
+type setting struct {
+	call     *call
+	sequence uint64
+	// owner is the resource and the client's clusters.
+	owner     string
+	expiresAt time.Time
+	// isAccepted is true once an upstream has accepted the setting, or an equal one that it replaces.
+	isAccepted bool
+	// acceptedSequence is lastSequence at the first acceptance by an upstream, and zero before it. An entry with a
+	// higher sequence can be the client's correction of this one.
+	acceptedSequence uint64
+	// generations has the disconnect count under which an upstream has taken the setting.
+	generations map[*beaconhttp.Client]uint64
+	// attemptCounts counts the attempts in progress.
+	attemptCounts map[*beaconhttp.Client]int
+}
+
+type settingFilter func(*setting, *beaconhttp.Client) bool
+
+// isMissing reports whether an upstream has accepted s, but client has not since its last disconnect.
+func isMissing(s *setting, client *beaconhttp.Client) bool {
+	generation, hasTaken := s.generations[client]
+	return s.isAccepted && (!hasTaken || generation != client.GetDisconnectCount())
+}
+
+func isOverdue(s *setting, client *beaconhttp.Client) bool {
+	return isMissing(s, client) && s.attemptCounts[client] == 0
+}
+
+func (s *setting) getSize() int { return max(cap(s.call.body), firstBufferBytes) }
+
+// addSetting replaces an equal entry, and counts an attempt for each candidate. After needsWorker, the caller must call
+// removeExpired until that returns false.
+func (l *settingLog) addSetting(
+	c *call, retention time.Duration, candidates []candidate,
+) (_ *setting, needsWorker bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastSequence++
+	entry := &setting{
+		call: c, sequence: l.lastSequence, owner: c.getResource() + " " + strings.Join(c.clusterIDs, ","),
+		expiresAt:   time.Now().Add(retention),
+		generations: map[*beaconhttp.Client]uint64{}, attemptCounts: map[*beaconhttp.Client]int{},
+	}
+	for _, candidate := range candidates {
+		entry.attemptCounts[candidate.Client] = 1
+	}
+	l.removeEntries(func(earlier *setting) bool {
+		isEqual := earlier.call.path == c.path && bytes.Equal(earlier.call.body, c.body)
+		if isEqual && earlier.isAccepted {
+			entry.isAccepted = true
+			entry.generations = maps.Clone(earlier.generations)
+		}
+		return isEqual
+	})
+	l.entries = append(l.entries, entry)
+	l.byteCounts[entry.owner] += entry.getSize()
+	l.totalBytes += entry.getSize()
+	for l.totalBytes > maxSettingBytes {
+		l.evictEntry()
+	}
+	needsWorker = !l.hasWorker
+	l.hasWorker = true
+	return entry, needsWorker
+}
+
+// evictEntry removes the oldest entry of the largest owner, so that no tenant can displace another's fee recipients.
+func (l *settingLog) evictEntry() {
+	largest := slices.MaxFunc(slices.Collect(maps.Keys(l.byteCounts)), func(a, b string) int {
+		return l.byteCounts[a] - l.byteCounts[b]
+	})
+	oldest := l.entries[slices.IndexFunc(l.entries, func(s *setting) bool { return s.owner == largest })]
+	l.removeEntries(func(s *setting) bool { return s == oldest })
+}
+
+func (l *settingLog) removeEntries(isRemoved func(*setting) bool) {
+	l.entries = slices.DeleteFunc(l.entries, func(s *setting) bool {
+		if !isRemoved(s) {
+			return false
+		}
+		l.totalBytes -= s.getSize()
+		l.byteCounts[s.owner] -= s.getSize()
+		if l.byteCounts[s.owner] == 0 {
+			delete(l.byteCounts, s.owner)
+		}
+		return true
+	})
+}
+
+// removeExpired also removes the entries that every upstream has failed, because their clients know that. It reports
+// whether any entry remains.
+func (l *settingLog) removeExpired() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	l.removeEntries(func(s *setting) bool {
+		return now.After(s.expiresAt) || (!s.isAccepted && len(s.attemptCounts) == 0)
+	})
+	l.hasWorker = len(l.entries) > 0
+	return l.hasWorker
+}
+
+// recordAttempt reports whether a repetition is useless. generation is the client's disconnect count before the attempt.
+func (l *settingLog) recordAttempt(s *setting, client *beaconhttp.Client, generation uint64, result *attempt) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s.attemptCounts[client]--
+	if s.attemptCounts[client] == 0 {
+		delete(s.attemptCounts, client)
+	}
+	if !isSettled(s.call, result) {
+		delete(s.generations, client)
+		return false
+	}
+	s.generations[client] = generation
+	if !result.isSuccess() {
+		return true
+	}
+	if s.acceptedSequence == 0 {
+		s.acceptedSequence = l.lastSequence
+		s.isAccepted = true
+	}
+	for _, later := range slices.Backward(l.entries) { // s can have overridden those that the upstream took before it.
+		if later.sequence <= s.acceptedSequence {
+			break
+		}
+		if later.call.getResource() == s.call.getResource() {
+			delete(later.generations, client)
+		}
+	}
+	return true
+}
+
+// isSettled is true after a success, and at an upstream without the route. It is also true after a refusal, since an
+// upstream refuses a signed setting that it has from gossip, and a subscription whose slot has passed.
+func isSettled(c *call, result *attempt) bool {
+	if result.err != nil {
+		return false
+	}
+	lacksRoute := slices.Contains([]int{http.StatusNotFound, http.StatusNotImplemented}, result.reply.statusCode)
+	isRefusal := result.isFinal() && c.getResource() != preparationResource
+	return result.isSuccess() || lacksRoute || isRefusal
+}
+
+// startReplay counts an attempt for the first selected entry after sequence, and returns it, or nil.
+func (l *settingLog) startReplay(
+	client *beaconhttp.Client, resource string, sequence uint64, isSelected settingFilter,
+) *setting {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.entries {
+		if s.sequence > sequence && isSelected(s, client) && s.call.getResource() == resource {
+			s.attemptCounts[client]++
+			return s
+		}
+	}
+	return nil
+}
+
+// listMissingResources returns the resources of which the upstream lacks a setting.
+func (l *settingLog) listMissingResources(client *beaconhttp.Client) (resources []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.entries {
+		if isMissing(s, client) && !slices.Contains(resources, s.call.getResource()) {
+			resources = append(resources, s.call.getResource())
+		}
+	}
+	return resources
+}
+
+func (l *settingLog) lacksFeeRecipient(client *beaconhttp.Client) bool {
+	return slices.ContainsFunc(l.listMissingResources(client), func(resource string) bool {
+		return slices.Contains(feeResources, resource)
+	})
+}

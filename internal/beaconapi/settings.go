@@ -1,0 +1,151 @@
+package beaconapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"bifrost.internal/dutyd/internal/beaconhttp"
+)
+
+// maxSettingConnections bounds the requests of each resource at an upstream. Each resource has its own connections, so
+// that registrations at a slow relay do not delay fee recipients.
+const maxSettingConnections = 16
+
+// sendSetting forwards a call of classSetting to every upstream, and returns the first success. The other attempts go
+// on, also if the client leaves. An upstream that misses or loses the setting gets it again from replaySettings.
+func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
+	retention := settingRetentionEpochs * view.getEpochDuration()
+	entry, needsWorker := h.settings.addSetting(c, retention, candidates)
+	if needsWorker {
+		go h.replaySettings()
+	}
+	completions, results := make(chan attempt, len(candidates)), make([]*attempt, len(candidates))
+	for index, candidate := range candidates {
+		go func() {
+			generation := candidate.Client.GetDisconnectCount()
+			result := h.sendDetachedAttempt(c, candidate.Upstream, index)
+			h.settings.recordAttempt(entry, candidate.Client, generation, &result)
+			completions <- result
+		}()
+	}
+	var graceTimeout <-chan time.Time
+	for range candidates {
+		select {
+		case result := <-completions:
+			if result.isSuccess() {
+				return result.reply, nil
+			}
+			results[result.index] = &result
+			if graceTimeout == nil && result.isFinal() {
+				graceTimeout = time.After(voteTimeout) // A hung upstream must not hold the answer to an invalid request.
+			}
+		case <-graceTimeout:
+			return chooseFailure(results)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return chooseFailure(results)
+}
+
+// replayTarget is the unit of a replay, so that one resource's backlog delays no other.
+type replayTarget struct {
+	client   *beaconhttp.Client
+	resource string
+}
+
+// replaySettings runs until the log is empty or the scheduler stops.
+func (h *handler) replaySettings() {
+	var running sync.Map // It has each replayTarget with a goroutine.
+	for h.settings.removeExpired() {
+		view := h.Node.GetView()
+		for _, upstream := range view.listUpstreams(rankSameChain) {
+			for _, resource := range h.settings.listMissingResources(upstream.Client) {
+				target := replayTarget{upstream.Client, resource}
+				if _, isRunning := running.LoadOrStore(target, true); !isRunning {
+					go func() {
+						defer running.Delete(target)
+						h.replayUntilComplete(target)
+					}()
+				}
+			}
+		}
+		if !h.sleepUnlessStopped(view.getHedgeDelay()) {
+			return
+		}
+	}
+}
+
+// replayUntilComplete doubles the delay between its passes, up to an epoch, because an upstream can refuse a setting
+// permanently. It returns after a disconnect, so that a restart is followed by a pass at once.
+func (h *handler) replayUntilComplete(target replayTarget) {
+	generation := target.client.GetDisconnectCount()
+	var passTime time.Time
+	for delay := time.Duration(0); target.client.GetDisconnectCount() == generation; {
+		view := h.Node.GetView()
+		upstream := view.findUpstream(target.client)
+		if upstream == nil || view.getRank(upstream) == rankUnusable {
+			return
+		}
+		if time.Since(passTime) >= delay {
+			if h.replayResource(h.Lifetime, upstream, target.resource, isOverdue) {
+				return
+			}
+			passTime = time.Now()
+			delay = min(max(2*delay, view.getHedgeDelay()), view.getEpochDuration())
+		}
+		if !h.sleepUnlessStopped(view.getHedgeDelay()) {
+			return
+		}
+	}
+}
+
+// replayResource sends the settings that isSelected accepts, one at a time and in the order of their arrival, because a
+// later one overrides an earlier one. It reports whether upstream has taken all of them.
+func (h *handler) replayResource(
+	ctx context.Context, upstream *Upstream, resource string, isSelected settingFilter,
+) bool {
+	isComplete := true
+	for sequence := uint64(0); ctx.Err() == nil; {
+		entry := h.settings.startReplay(upstream.Client, resource, sequence, isSelected)
+		if entry == nil {
+			return isComplete
+		}
+		sequence = entry.sequence
+		generation := upstream.Client.GetDisconnectCount()
+		result := h.sendDetachedAttempt(entry.call, upstream, 0)
+		isComplete = h.settings.recordAttempt(entry, upstream.Client, generation, &result) && isComplete
+		if result.err != nil {
+			break
+		}
+	}
+	return false
+}
+
+// restoreFeeRecipients precedes a request for a block. It waits for at most the hedge delay, because a block that pays
+// the upstream's default address is better than none.
+func (h *handler) restoreFeeRecipients(ctx context.Context, upstream *Upstream) {
+	if !h.settings.lacksFeeRecipient(upstream.Client) {
+		return
+	}
+	view := h.Node.GetView()
+	ctx, cancel := context.WithTimeout(ctx, view.getHedgeDelay())
+	defer cancel()
+	go func() {
+		defer cancel()
+		for _, resource := range feeResources {
+			h.replayResource(ctx, upstream, resource, isMissing)
+		}
+	}()
+	<-ctx.Done()
+}
+
+func (h *handler) sleepUnlessStopped(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-h.Lifetime.Done():
+		return false
+	}
+}
