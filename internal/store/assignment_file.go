@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -43,27 +45,50 @@ type assignmentEntry struct {
 	offset, length int64
 }
 
-// scanAssignments returns the entries before the first torn or corrupt header, and the offset after them.
-func (r *fileReader) scanAssignments() (entries []assignmentEntry, endOffset int64) {
-	for {
-		d := codec.NewBlockDecoder(r.readBytes(endOffset, assignmentHeaderSize))
+// scanAssignments returns the entries with a valid header, and the offset of the next one. An entry that the end of the
+// file cuts off is a write that has not returned, unless it starts before durableLength. The error is codec.ErrCorrupt
+// if the file has other bytes.
+func (r *fileReader) scanAssignments(durableLength int64) (entries []assignmentEntry, endOffset int64, err error) {
+	for offset := int64(0); offset+assignmentHeaderSize <= r.size && r.readErr == nil; {
+		d := codec.NewBlockDecoder(r.readBytes(offset, assignmentHeaderSize))
 		key := miss.Key{
 			FirstSlot: duty.Slot(d.ReadUint64()), EndSlot: duty.Slot(d.ReadUint64()), GapEndSlot: duty.Slot(d.ReadUint64()),
 			Endpoint: dutyset.Endpoint(d.ReadUint64()),
 		}
-		offset, length := endOffset+assignmentHeaderSize, d.ReadUint64()
-		if d.CheckComplete() != nil || length > uint64(r.size-offset) {
-			return entries, endOffset
+		blockOffset, length := offset+assignmentHeaderSize, d.ReadUint64()
+		switch {
+		case d.CheckComplete() != nil:
+			endOffset, err = r.size, codec.ErrCorrupt
+			offset++
+		case length > uint64(r.size-blockOffset):
+			endOffset, offset = offset, r.size
+		default:
+			entries = append(entries, assignmentEntry{key, blockOffset, int64(length)})
+			offset = blockOffset + int64(length)
+			endOffset = offset
 		}
-		entries = append(entries, assignmentEntry{key, offset, int64(length)})
-		endOffset = offset + int64(length)
 	}
+	if endOffset < durableLength {
+		return entries, durableLength, codec.ErrCorrupt
+	}
+	return entries, endOffset, err
+}
+
+// readAssignmentFile runs read on a file with its durable length. A missing file is an error only if it had durable
+// content, and is not pruned.
+func (c *catalog) readAssignmentFile(file assignmentFile, read func(*fileReader, int64) error) error {
+	durableLength := c.assignments.getDurableLength(file)
+	err := c.directory.readFile(file.getName(), func(reader *fileReader) error { return read(reader, durableLength) })
+	if errors.Is(err, fs.ErrNotExist) && (durableLength == 0 || c.directory.mayBePruned(duty.Slot(file))) {
+		return nil
+	}
+	return err
 }
 
 // readAssignment returns the last assignment that matches query, or nil.
-func (d *dataDirectory) readAssignment(query assignmentQuery) (assignment *miss.Assignment, err error) {
-	err = d.readFile(getAssignmentFile(query.gapEndSlot).getName(), func(reader *fileReader) (err error) {
-		entries, _ := reader.scanAssignments()
+func (c *catalog) readAssignment(query assignmentQuery) (assignment *miss.Assignment, err error) {
+	err = c.readAssignmentFile(getAssignmentFile(query.gapEndSlot), func(reader *fileReader, durableLength int64) error {
+		entries, _, err := reader.scanAssignments(durableLength)
 		for _, entry := range slices.Backward(entries) {
 			if query.matchesKey(entry.Key) {
 				assignment, err = decodeAssignment(entry.Key, reader.readBytes(entry.offset, entry.length))
@@ -78,13 +103,25 @@ func (d *dataDirectory) readAssignment(query assignmentQuery) (assignment *miss.
 	return assignment, nil
 }
 
-// appendAssignment makes assignment durable after the readable entries of its file. After an error it truncates the
-// entry, so that retries do not grow the file.
-func (d *dataDirectory) appendAssignment(assignment *miss.Assignment) error {
-	name := getAssignmentFile(assignment.GapEndSlot).getName()
-	var offset int64
+// verifyAssignments checks the checksums of a file.
+func (c *catalog) verifyAssignments(file assignmentFile) error {
+	return c.readAssignmentFile(file, func(reader *fileReader, durableLength int64) error {
+		entries, _, err := reader.scanAssignments(durableLength)
+		for _, entry := range entries {
+			err = cmp.Or(err, codec.NewBlockDecoder(reader.readBytes(entry.offset, entry.length)).GetError())
+		}
+		return err
+	})
+}
+
+// appendAssignment makes assignment durable at the end of its file, in place of a torn entry. After an error it
+// truncates the entry, so that retries do not grow the file.
+func (c *catalog) appendAssignment(assignment *miss.Assignment) error {
+	d, file := c.directory, getAssignmentFile(assignment.GapEndSlot)
+	// A deleted or truncated file gets zeros up to its durable length, so that its loss stays visible.
+	name, offset := file.getName(), c.assignments.getDurableLength(file)
 	if err := d.readFile(name, func(reader *fileReader) error {
-		_, offset = reader.scanAssignments()
+		_, offset, _ = reader.scanAssignments(offset)
 		return nil
 	}); ignoreMissing(err) != nil {
 		return err
@@ -97,11 +134,17 @@ func (d *dataDirectory) appendAssignment(assignment *miss.Assignment) error {
 	key, block := assignment.Key, encodeAssignment(assignment)
 	header := codec.AppendUint64s(nil, uint64(key.FirstSlot), uint64(key.EndSlot), uint64(key.GapEndSlot),
 		uint64(key.Endpoint), uint64(len(block)))
-	if err = writer.WriteBuffers(offset, codec.AppendChecksum(header, 0), block); err == nil {
+	// The rest of a longer torn entry would read as damage.
+	if err = writer.Truncate(offset); err == nil {
+		err = writer.WriteBuffers(offset, codec.AppendChecksum(header, 0), block)
+	}
+	if err == nil {
 		err = errors.Join(writer.Sync(), d.syncEntries())
 	}
 	if err != nil {
 		err = errors.Join(err, writer.Truncate(offset))
+	} else {
+		c.assignments.setDurableLength(file, offset+assignmentHeaderSize+int64(len(block)))
 	}
 	return errors.Join(err, writer.Close())
 }
@@ -118,19 +161,20 @@ func (r *recovery) removeLaterAssignments() {
 	}
 	for _, file := range slices.Sorted(maps.Keys(r.catalog.assignments.files)) {
 		if duty.Slot(file) > lastSlot {
-			_ = r.catalog.directory.truncateAssignments(file, lastSlot)
+			_ = r.catalog.truncateAssignments(file, lastSlot)
 		}
 	}
 }
 
 // truncateAssignments keeps the entries before the first one whose gap ends after lastSlot.
-func (d *dataDirectory) truncateAssignments(file assignmentFile, lastSlot duty.Slot) error {
-	return d.readFile(file.getName(), func(reader *fileReader) error {
-		entries, length := reader.scanAssignments()
+func (c *catalog) truncateAssignments(file assignmentFile, lastSlot duty.Slot) error {
+	return c.readAssignmentFile(file, func(reader *fileReader, durableLength int64) error {
+		entries, length, _ := reader.scanAssignments(durableLength)
 		if index := slices.IndexFunc(entries, func(e assignmentEntry) bool { return e.GapEndSlot > lastSlot }); index >= 0 {
 			length = entries[index].offset - assignmentHeaderSize
 		}
-		writer, err := d.openWriter(file.getName())
+		c.assignments.setDurableLength(file, min(length, durableLength))
+		writer, err := c.directory.openWriter(file.getName())
 		if err != nil {
 			return err
 		}

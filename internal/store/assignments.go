@@ -18,7 +18,8 @@ type assignmentIndex struct {
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
-	files map[assignmentFile]bool
+	// files has the length up to which each file must be readable. It is zero if that is unknown.
+	files map[assignmentFile]int64
 	// unsaved is in the order of addition.
 	unsaved []*miss.Assignment
 	// recent holds each endpoint's assignment that was read last.
@@ -45,10 +46,43 @@ func (x *assignmentIndex) runLocked(access func()) {
 func (x *assignmentIndex) addFile(file assignmentFile) {
 	x.runLocked(func() {
 		if x.files == nil {
-			x.files = map[assignmentFile]bool{}
+			x.files = map[assignmentFile]int64{}
 		}
-		x.files[file] = true
+		if _, isListed := x.files[file]; !isListed {
+			x.files[file] = 0
+		}
 	})
+}
+
+func (x *assignmentIndex) getDurableLength(file assignmentFile) (length int64) {
+	x.runLocked(func() { length = x.files[file] })
+	return length
+}
+
+func (x *assignmentIndex) setDurableLength(file assignmentFile, length int64) {
+	x.addFile(file)
+	x.runLocked(func() { x.files[file] = length })
+}
+
+// listChangedLengths returns the durable lengths that differ from committed, or nil.
+func (x *assignmentIndex) listChangedLengths(committed map[duty.Slot]int64) (changed map[duty.Slot]int64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	compareLength := func(slot duty.Slot) {
+		if length := x.files[assignmentFile(slot)]; length != committed[slot] {
+			if changed == nil {
+				changed = map[duty.Slot]int64{}
+			}
+			changed[slot] = length
+		}
+	}
+	for file := range x.files {
+		compareLength(duty.Slot(file))
+	}
+	for slot := range committed {
+		compareLength(slot)
+	}
+	return changed
 }
 
 // findInMemory returns the assignment if it is in memory, and whether it may exist.
@@ -60,21 +94,22 @@ func (x *assignmentIndex) findInMemory(query assignmentQuery) (found *miss.Assig
 			found = assignment
 		}
 	}
-	return found, found != nil || x.files[getAssignmentFile(query.gapEndSlot)]
+	_, hasFile := x.files[getAssignmentFile(query.gapEndSlot)]
+	return found, found != nil || hasFile
 }
 
-// loadAssignment returns nil if the slot of gap has none, or if its entry is damaged or deleted.
+// loadAssignment returns nil if the slot of gap has none. The error is codec.ErrCorrupt if damage may hide it.
 func (c *catalog) loadAssignment(endpoint dutyset.Endpoint, slot duty.Slot, gap miss.Gap) (*miss.Assignment, error) {
 	query := assignmentQuery{endpoint, slot, gap.EndSlot}
 	assignment, mayExist := c.assignments.findInMemory(query)
 	if assignment != nil || !mayExist {
 		return assignment, nil
 	}
-	assignment, err := c.directory.readAssignment(query)
+	assignment, err := c.readAssignment(query)
 	if assignment != nil {
 		c.assignments.runLocked(func() { c.assignments.recent[endpoint] = assignment })
 	}
-	return assignment, ignoreCorruption(err)
+	return assignment, err
 }
 
 // AddAssignment makes assignment readable. It performs no I/O: SaveAssignments or Maintain writes it.
@@ -113,7 +148,7 @@ func (s *Store) maintainAssignments(pruneBefore duty.Slot) (err error) {
 	}
 	for _, assignment := range unsaved {
 		x.addFile(getAssignmentFile(assignment.GapEndSlot))
-		if writeErr := s.directory.appendAssignment(assignment); writeErr != nil {
+		if writeErr := s.catalog.appendAssignment(assignment); writeErr != nil {
 			return errors.Join(err, writeErr)
 		}
 		x.runLocked(func() { x.unsaved = slices.Delete(x.unsaved, 0, 1) })

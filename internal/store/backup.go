@@ -69,12 +69,15 @@ func (b *backup) lockOutput() error {
 	if relativePath, err := filepath.Rel(sourcePath, outputPath); err == nil && filepath.IsLocal(relativePath) {
 		return fmt.Errorf("it is inside the data directory %s, expected one outside", b.source.path)
 	}
-	names, err := b.output.listDataFiles()
+	entries, err := b.output.fileSystem.ListDirectory(b.output.path)
 	if ignoreMissing(err) != nil {
 		return err
 	}
-	if len(names) > 0 {
-		return fmt.Errorf("it contains %s, expected an empty or missing directory", names[0].Name)
+	for _, entry := range entries {
+		// A failed backup leaves the lock file, and the root of an empty ext4 volume has lost+found.
+		if entry.Name != vfs.LockFileName && entry.Name != "lost+found" {
+			return fmt.Errorf("it contains %s, expected an empty or missing directory", entry.Name)
+		}
 	}
 	b.output.path = outputPath
 	return b.output.acquireLock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -103,6 +104,12 @@ func TestBackupRefusesUnusableDirectories(t *testing.T) {
 	requireEqual(t, "other files", n.disk.TakeSnapshot("/other"), memfs.Snapshot{"notes.txt": []byte("text")})
 }
 
+func TestBackupRefusesAnOutputDirectoryWithASubdirectory(t *testing.T) {
+	n, outputDir := newDiskNode(t), t.TempDir()
+	require.NoError(t, Backup(vfs.OS{}, n.options.DataDir, filepath.Join(outputDir, "monday")))
+	requireErrorText(t, Backup(vfs.OS{}, n.options.DataDir, outputDir), "it contains monday")
+}
+
 func TestFailedBackupLeavesNoFiles(t *testing.T) {
 	n, writeCount := newMemoryNode(t, 1), 0
 	n.runSlot(1)
@@ -118,7 +125,7 @@ func TestFailedBackupLeavesNoFiles(t *testing.T) {
 	requireEqual(t, "number of files", len(n.disk.TakeSnapshot(testOutputDir)), 0)
 }
 
-// The lowest bit of every 13th byte is inverted in turn. A start repairs a manifest or a set from its other file.
+// The lowest bit of every 13th byte is inverted in turn.
 func TestBackupOfACorruptStoreIsRetainedAndNamesTheFile(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	for slot := range duty.Slot(12) {
@@ -129,10 +136,11 @@ func TestBackupOfACorruptStoreIsRetainedAndNamesTheFile(t *testing.T) {
 	require.NoError(t, n.Close())
 	intact := n.disk.TakeSnapshot(testDataDir)
 	for name, content := range intact {
-		if strings.HasPrefix(name, "manifest.") || strings.HasSuffix(name, copyExtension) {
-			continue
+		length := len(bytes.TrimRight(content, "\x00"))
+		if strings.HasPrefix(name, "manifest.") { // The rest is of a longer, earlier version.
+			length = int(codec.NewDecoder(content).ReadUint64())
 		}
-		for offset := 0; offset < len(bytes.TrimRight(content, "\x00")); offset += 13 {
+		for offset := 0; offset < length; offset += 13 {
 			files, disk := maps.Clone(intact), memfs.New(1)
 			files[name] = slices.Clone(content)
 			files[name][offset] ^= 1
@@ -174,17 +182,19 @@ func takePlainCopy(snapshots []memfs.Snapshot, random *rand.Rand) memfs.Snapshot
 	return files
 }
 
-// checkPlainCopy requires that files restores without a report of corruption, with the first earlierCount of events and
-// with no others. It returns the number of reports of a partial copy.
+// checkPlainCopy requires that files restores with the first earlierCount of events and with no others, and that each
+// slot that lacks a record is reported. It returns the number of reports of a partial copy and of damage.
 func checkPlainCopy(
 	t *testing.T, name string, files memfs.Snapshot, events []duty.Event, earlierCount int,
-) (partialCount int) {
+) (partialCount, damageCount int) {
 	restored := restoreNode(t, files)
 	var copied []duty.Event
 	for event, err := range ReadRecordsFrom(restored.disk, testDataDir, Filter{}) {
 		switch {
 		case errors.Is(err, ErrPartialCopy):
 			partialCount++
+		case errors.Is(err, codec.ErrCorrupt):
+			damageCount++
 		case err != nil:
 			t.Fatalf("%s: %v", name, err)
 		case !slices.ContainsFunc(events, func(e duty.Event) bool { return e.ID == event.ID }):
@@ -194,16 +204,18 @@ func checkPlainCopy(
 		}
 	}
 	requireEqual(t, name+": earlier records", copied[:min(len(copied), earlierCount)], events[:earlierCount])
-	if _, err := restored.loadEvents(0); restored.historyLoss == lossCorrupt ||
-		err != nil && !errors.Is(err, ErrPartialCopy) {
+	if _, err := restored.loadEvents(0); damageCount == 0 &&
+		(restored.historyLoss == lossCorrupt || err != nil && !errors.Is(err, ErrPartialCopy)) {
 		t.Fatalf("%s: the history loss is %q, and the error %v", name, restored.historyLoss, err)
 	}
 	for slot := duty.Slot(1); slot < copied[len(copied)-1].Slot; slot++ {
-		if records, err := restored.ReadSlot(slot); !errors.Is(err, record.ErrNoRecord) && (err != nil || len(records) != 2) {
-			t.Fatalf("%s: slot %d has %d records and the error %v, expected both or ErrNoRecord", name, slot, len(records), err)
+		records, err := restored.ReadSlot(slot)
+		isReported := errors.Is(err, record.ErrNoRecord) || damageCount > 0 && errors.Is(err, codec.ErrCorrupt)
+		if !isReported && (err != nil || len(records) != 2) || err != nil && partialCount+damageCount == 0 {
+			t.Fatalf("%s: slot %d has %d records and the error %v, expected both or a report", name, slot, len(records), err)
 		}
 	}
-	return partialCount
+	return partialCount, damageCount
 }
 
 // runSlotsWithSnapshots returns the data directory after each of 40 slots, and their events.
@@ -216,14 +228,15 @@ func runSlotsWithSnapshots(t *testing.T) (snapshots []memfs.Snapshot, events []d
 	return snapshots, events
 }
 
-func TestPlainCopyOfARunningNodeIsNotCorruptInAnyOrder(t *testing.T) {
+func TestPlainCopyOfARunningNodeHasItsEarlierRecordsInAnyOrder(t *testing.T) {
 	snapshots, events := runSlotsWithSnapshots(t)
 	partialCount := 0
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		firstIndex := random.IntN(30)
 		files := takePlainCopy(snapshots[firstIndex:], random)
-		partialCount += checkPlainCopy(t, fmt.Sprint("seed ", seed), files, events, 2*(firstIndex+1))
+		count, _ := checkPlainCopy(t, fmt.Sprint("seed ", seed), files, events, 2*(firstIndex+1))
+		partialCount += count
 	}
 	if partialCount == 0 {
 		t.Error("no copy lacks a record, expected some that span a rotation")
@@ -239,9 +252,9 @@ func listMidWriteCopies(after, final []byte, offset int) [][]byte {
 	}
 }
 
-func TestPlainCopyOfALogInMidWriteIsNotCorrupt(t *testing.T) {
+func TestPlainCopyOfALogInMidWriteReportsWhatItLacks(t *testing.T) {
 	snapshots, events := runSlotsWithSnapshots(t)
-	final, partialCount := snapshots[len(snapshots)-1], 0
+	final, damageCount := snapshots[len(snapshots)-1], 0
 	getLength := func(log []byte) int { return len(bytes.TrimRight(log, "\x00")) }
 	for index := 1; index < len(snapshots); index++ {
 		for name, content := range snapshots[index] {
@@ -250,13 +263,14 @@ func TestPlainCopyOfALogInMidWriteIsNotCorrupt(t *testing.T) {
 				for _, copied := range listMidWriteCopies(content, final[name], offset) {
 					for _, files := range []memfs.Snapshot{maps.Clone(snapshots[index]), maps.Clone(final)} {
 						files[name] = copied
-						partialCount += checkPlainCopy(t, fmt.Sprint(name, " up to ", offset), files, events, 2*index)
+						_, count := checkPlainCopy(t, fmt.Sprint(name, " up to ", offset), files, events, 2*index)
+						damageCount += count
 					}
 				}
 			}
 		}
 	}
-	if partialCount == 0 {
+	if damageCount == 0 {
 		t.Error("no copy lacks a record, expected some with a torn frame")
 	}
 }

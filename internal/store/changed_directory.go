@@ -126,6 +126,7 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 	s.state.Chain, s.saver = cmp.Or(s.state.Chain, bound), newStateSaver(m.sequence)
 	s.saver.manifest.syncedParity = m.getParity()
 	s.catalog.keyTables.setCurrent(nil)
+	s.pruneLimit = nil
 	s.directoryGeneration.Add(1)
 	s.catalog.pending.adoptRecords(found.pending.records)
 	s.unsyncedLogs = recovered.listUnsyncedLogs()

@@ -79,7 +79,7 @@ func TestVolumeThatIsMountedLateKeepsItsRecords(t *testing.T) {
 	}
 	n.reopenStore()
 	events, err := collectEvents(ReadRecords(n.options.DataDir, Filter{}))
-	require.NoError(t, err)
+	requireErrorText(t, err, ".log: corrupt or missing data") // The volume hides the slots 4 and 5.
 	requireEqual(t, "records", events, expected)
 	requireSameState(t, n.loadStart().State, newState(t, 6))
 	_, hiddenErr := n.loadEvents(5)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -24,9 +25,13 @@ const (
 	clusterListExtension = ".clusters"
 )
 
-// getClusterListName starts with the slot after the last one that can refer to the file.
+// getClusterListEnd returns the slot after the last one that can refer to the same file as slot.
+func getClusterListEnd(slot duty.Slot) duty.Slot {
+	return (slot/clusterListSlots + 1) * clusterListSlots
+}
+
 func getClusterListName(slot duty.Slot, digest record.ClusterKey) string {
-	return fmt.Sprintf("%d-%016x%s", (slot/clusterListSlots+1)*clusterListSlots, uint64(digest), clusterListExtension)
+	return fmt.Sprintf("%d-%016x%s", getClusterListEnd(slot), uint64(digest), clusterListExtension)
 }
 
 // saveClusterLists returns outcomes with references in place of long lists. A list that cannot be written is left out,
@@ -51,15 +56,17 @@ func (s *Store) saveClusterLists(outcomes []record.Record) []record.Record {
 			_, err := writer.Write(content)
 			return err
 		}
-		if !s.directory.isOwned(name) && s.directory.writeFile(name, write) != nil {
+		if !s.directory.isOwned(name) &&
+			errors.Join(s.directory.writeFile(name, write), s.directory.syncEntries()) != nil {
 			r.UnresolvedClusters = nil
 		}
 	}
 	return outcomes
 }
 
-// loadClusterLists replaces the references of saveClusterLists. A damaged or missing list stands for every cluster.
-func (r *recordReader) loadClusterLists(events []*locatedEvent) error {
+// loadClusterLists replaces the references of saveClusterLists. A damaged or missing list stands for every cluster,
+// and is noted in clusterListErrs unless it is pruned.
+func (r *recordReader) loadClusterLists(events []*locatedEvent) (err error) {
 	listsByName := map[string][]record.ClusterKey{}
 	for _, event := range events {
 		reference := event.UnresolvedClusters
@@ -67,21 +74,31 @@ func (r *recordReader) loadClusterLists(events []*locatedEvent) error {
 			continue
 		}
 		name := getClusterListName(event.Header.Slot, reference[0])
-		if listsByName[name] == nil {
-			err := r.catalog.directory.readFile(name, func(reader *fileReader) error {
-				d := codec.NewBlockDecoder(reader.readBytes(0, reader.size))
-				if clusters := codec.ReadDeltas[record.ClusterKey](d); d.CheckComplete() == nil {
-					listsByName[name] = clusters
-				}
-				return nil
-			})
+		if _, isRead := listsByName[name]; !isRead {
+			listsByName[name], err = r.catalog.directory.readClusterList(name)
 			if ignoreCorruption(err) != nil {
 				return err
+			}
+			isPruned := errors.Is(err, fs.ErrNotExist) && r.catalog.directory.mayBePruned(getClusterListEnd(event.Header.Slot))
+			if err != nil && !isPruned {
+				r.clusterListErrs = append(r.clusterListErrs, err)
 			}
 		}
 		event.UnresolvedClusters = listsByName[name]
 	}
 	return nil
+}
+
+func (d *dataDirectory) readClusterList(name string) (clusters []record.ClusterKey, err error) {
+	err = d.readFile(name, func(reader *fileReader) error {
+		decoder := codec.NewBlockDecoder(reader.readBytes(0, reader.size))
+		clusters = codec.ReadDeltas[record.ClusterKey](decoder)
+		return decoder.CheckComplete()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return clusters, nil
 }
 
 // pruneClusterLists deletes the lists that only slots before pruneBefore refer to.

@@ -149,6 +149,7 @@ func (s *Store) encodeCommit(
 	if !slices.EqualFunc(commit.CompleteRanges, s.state.CompleteRanges, record.TimeRange.Equal) {
 		metadata.CompleteRanges = commit.CompleteRanges
 	}
+	metadata.AssignmentLengths = s.catalog.assignments.listChangedLengths(s.state.AssignmentLengths)
 	if s.coversEarlierSegments(commit.Fences) {
 		metadata.FencedSegment = s.firstOwnSegment
 	}

@@ -39,7 +39,8 @@ type dataDirectory struct {
 func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
 
 func (d *dataDirectory) listFiles() ([]vfs.FileInfo, error) {
-	return d.fileSystem.ListDirectory(d.path)
+	entries, err := d.fileSystem.ListDirectory(d.path)
+	return slices.DeleteFunc(entries, func(entry vfs.FileInfo) bool { return entry.IsDirectory }), err
 }
 
 func (d *dataDirectory) isOwned(name string) bool {

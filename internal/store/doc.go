@@ -45,7 +45,8 @@
 // gaps that end in the 256 slots before slot N. Each is a block with its first slot, its end slot, the end slot of its
 // gap, its endpoint and a length as u64, and then the block of encodeAssignment. A cluster list is one block with a
 // count and the differences of the sorted keys. A reader treats an assignment or a list as unknown if it is damaged or
-// missing.
+// missing, and reports that. Commits store the durable length of each N.assignments. The empty file N.pruned tells a
+// pruned file from a lost one: pruning has deleted only files whose slots precede N.
 //
 // # The marker
 //

@@ -2,10 +2,8 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -85,9 +83,6 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 		table, err = keytable.Read(reader.newStream(0), id, cache.getListedNames())
 		return err
 	}); err != nil {
-		if errors.Is(err, fs.ErrNotExist) && c.hasEarlierKeyTable(id) {
-			err = fmt.Errorf("%s is missing: %w", c.directory.getPath(getKeyTableName(id)), ErrPartialCopy)
-		}
 		return nil, err
 	}
 	cache.recent = append(slices.DeleteFunc(cache.recent, hasID), table)

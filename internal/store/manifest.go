@@ -130,17 +130,7 @@ func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest, or
 // readManifest returns the newest valid copy, or the zero value.
 func readManifest(directory *dataDirectory) (newest manifest, err error) {
 	for copyIndex := range uint64(manifestCopyCount) {
-		var m manifest
-		err := directory.readFile(getManifestName(copyIndex), func(reader *fileReader) error {
-			length := codec.NewDecoder(reader.readBytes(0, 8)).ReadUint64()
-			block := reader.readBytes(0, int64(length))
-			if len(block) < manifestHeaderSize+codec.ChecksumSize || codec.NewBlockDecoder(block).GetError() != nil ||
-				json.Unmarshal(block[manifestHeaderSize:length-codec.ChecksumSize], &m) != nil {
-				return codec.ErrCorrupt
-			}
-			m.sequence, m.headSlot = binary.LittleEndian.Uint64(block[8:]), duty.Slot(binary.LittleEndian.Uint64(block[16:]))
-			return nil
-		})
+		m, err := directory.readManifestCopy(getManifestName(copyIndex))
 		if ignoreCorruption(err) != nil {
 			return manifest{}, err
 		}
@@ -149,4 +139,18 @@ func readManifest(directory *dataDirectory) (newest manifest, err error) {
 		}
 	}
 	return newest, nil
+}
+
+func (d *dataDirectory) readManifestCopy(name string) (m manifest, err error) {
+	err = d.readFile(name, func(reader *fileReader) error {
+		length := codec.NewDecoder(reader.readBytes(0, 8)).ReadUint64()
+		block := reader.readBytes(0, int64(length))
+		if len(block) < manifestHeaderSize+codec.ChecksumSize || codec.NewBlockDecoder(block).GetError() != nil ||
+			json.Unmarshal(block[manifestHeaderSize:length-codec.ChecksumSize], &m) != nil {
+			return codec.ErrCorrupt
+		}
+		m.sequence, m.headSlot = binary.LittleEndian.Uint64(block[8:]), duty.Slot(binary.LittleEndian.Uint64(block[16:]))
+		return nil
+	})
+	return m, err
 }

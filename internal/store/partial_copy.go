@@ -2,8 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
-	"slices"
 
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/frame"
@@ -12,8 +10,9 @@ import (
 // sectorSize divides the offsets at which a copying tool ends one read of a file and starts the next.
 const sectorSize = 512
 
-// ErrPartialCopy means that a file lacks what a node wrote after that file was copied, although a later copied file
-// refers to it. It also matches codec.ErrCorrupt, so only the report differs: a start that needs the records is fenced.
+// ErrPartialCopy means that a log ends with a whole frame and its free space, although a later log refers to further
+// frames: it was the newest log when it was copied. It also matches codec.ErrCorrupt, so only the report differs: a
+// start that needs the records is fenced.
 var ErrPartialCopy error = partialCopyError{}
 
 type partialCopyError struct{}
@@ -42,6 +41,7 @@ func (r *fileReader) hasUnwrittenBytes(offset, length int64) bool {
 }
 
 // isFrameUnwritten is hasUnwrittenBytes for the invalid frame at offset, or for its header if that is invalid too.
+// It applies only to the last frame of the newest log, because any other frame was synced whole.
 func (r *fileReader) isFrameUnwritten(offset int64) bool {
 	if header, err := r.readHeader(offset); err == nil {
 		return r.hasUnwrittenBytes(offset, header.GetEndOffset()-offset)
@@ -49,35 +49,18 @@ func (r *fileReader) isFrameUnwritten(offset int64) bool {
 	return r.hasUnwrittenBytes(offset, frame.HeaderSize)
 }
 
-// resolveBlockError is resolveError for the decoding of the length bytes at offset of a log.
-func (r *fileReader) resolveBlockError(err error, offset, length int64) error {
-	if errors.Is(err, codec.ErrCorrupt) && r.hasUnwrittenBytes(offset, length) {
-		err = ErrPartialCopy
-	}
-	return r.resolveError(err)
-}
-
-// findGapError returns why frames does not cover a log up to durableLength.
-func (r *fileReader) findGapError(frames []frame.Header, logID uint64, durableLength int64) error {
+// findGapError returns why frames does not cover a log up to its durable length.
+func (r *fileReader) findGapError(frames []frame.Header, logID uint64) error {
 	var endOffset int64
-	isCorruptBefore := func(offset int64) bool { return endOffset < offset && !r.isFrameUnwritten(endOffset) }
 	for _, header := range frames {
-		if header.FileID != logID || isCorruptBefore(header.Offset) {
+		if header.FileID != logID || header.Offset != endOffset {
 			return codec.ErrCorrupt
 		}
 		endOffset = header.GetEndOffset()
 	}
-	if isCorruptBefore(durableLength) {
-		return codec.ErrCorrupt
+	hasFreeSpace := r.size > endOffset && r.size%pageSize == 0
+	if endOffset > 0 && hasFreeSpace && r.isZeroFrom(endOffset) {
+		return ErrPartialCopy
 	}
-	return ErrPartialCopy
-}
-
-// hasEarlierKeyTable reports whether a key table exists that records used before the table id. That one can then be
-// newer than a copy's list of files.
-func (c *catalog) hasEarlierKeyTable(id uint64) bool {
-	ids := c.getContents(getAllSlots()).KeyTables
-	return slices.ContainsFunc(ids[:max(slices.Index(ids, id), 0)], func(earlierID uint64) bool {
-		return c.directory.readFile(getKeyTableName(earlierID), func(*fileReader) error { return nil }) == nil
-	})
+	return codec.ErrCorrupt
 }

@@ -35,7 +35,7 @@ func (c *catalog) readSlots(slots frame.SlotRange, detail rowDetail) ([]record.R
 	if err == nil && (isPruned || reader.lacksRecords) {
 		err = record.ErrNoRecord
 	}
-	return records, cmp.Or(err, reader.skippedErr)
+	return records, cmp.Or(err, reader.skippedErr, errors.Join(reader.clusterListErrs...))
 }
 
 // LoadHistory returns what earlier processes stored. Commit a record again before its delivery,

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/frame"
 )
 
@@ -33,7 +35,7 @@ func (a *Archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 		return records, err
 	}
 	misses, err := a.deriveMisses(slot, records)
-	if err != nil && !errors.Is(err, record.ErrNoRecord) {
+	if ignoreCorruption(err) != nil && !errors.Is(err, record.ErrNoRecord) {
 		return nil, fmt.Errorf("derive the misses of slot %d: %w", slot, err)
 	}
 	records = append(records, misses...)
@@ -41,23 +43,29 @@ func (a *Archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	return records, err
 }
 
-// deriveMisses returns nothing outside a gap. records holds all stored records of slot.
+// deriveMisses returns nothing outside a gap. records holds all stored records of slot. With codec.ErrCorrupt, the
+// duties of a corrupt assignment are unknown.
 func (a *Archive) deriveMisses(slot duty.Slot, records []record.Record) (misses []record.Record, err error) {
 	gap, isInGap := a.FindGap(slot)
 	if !isInGap {
 		return nil, nil
 	}
 	gapSlot := miss.GapSlot{Timing: a.Timing, Slot: slot, Records: records, FirstCoveredSlot: a.FirstSlot}
+	var corruptionErr error
 	for endpoint := range dutyset.EndpointCount {
 		gapSlot.Assignments[endpoint], err = a.catalog.loadAssignment(endpoint, slot, gap)
-		if err != nil {
+		if ignoreCorruption(err) != nil {
 			return nil, err
 		}
+		corruptionErr = cmp.Or(corruptionErr, err)
 	}
 	if gapSlot.Assignments[dutyset.AttesterEndpoint] != nil {
 		earlier, err := a.readEarlierAttestations(slot)
 		switch {
-		case errors.Is(err, record.ErrNoRecord) || err != nil && ignoreCorruption(err) == nil:
+		case errors.Is(err, codec.ErrCorrupt):
+			corruptionErr = cmp.Or(corruptionErr, err)
+			fallthrough
+		case errors.Is(err, record.ErrNoRecord):
 			gapSlot.Assignments[dutyset.AttesterEndpoint] = nil // A lost record can hold any validator.
 		case err != nil:
 			return nil, err
@@ -66,9 +74,9 @@ func (a *Archive) deriveMisses(slot duty.Slot, records []record.Record) (misses 
 	}
 	misses, isComplete := gapSlot.DeriveMisses()
 	if !isComplete {
-		err = record.ErrNoRecord
+		return misses, cmp.Or(corruptionErr, record.ErrNoRecord)
 	}
-	return misses, err
+	return misses, corruptionErr
 }
 
 // readEarlierAttestations returns the attester records that miss.GapSlot needs besides those of slot.
@@ -156,10 +164,16 @@ func (q *query) listMisses(recovered *recovery) iter.Seq2[duty.Event, error] {
 			yield(duty.Event{}, err)
 			return
 		}
-		if m.Spec == nil || q.filter.Status != nil && *q.filter.Status != duty.Missed {
+		if q.filter.Status != nil && *q.filter.Status != duty.Missed {
 			return
 		}
 		state := &recovered.state
+		if m.Spec == nil {
+			if len(state.CompleteRanges) > 1 { // The gaps between them cannot be listed.
+				q.fileErrs = append(q.fileErrs, q.catalog.verifyManifests(&m)...)
+			}
+			return
+		}
 		ranges := miss.JoinRanges(state.CompleteRanges, state.CompleteSince, state.UnreportedSince)
 		timing := miss.Timing{Spec: m.Spec, MaxDrift: m.MaxDrift}
 		archive := &Archive{timing, miss.NewCoverage(m.Spec, ranges), q.catalog}
@@ -173,12 +187,16 @@ func (q *query) listMisses(recovered *recovery) iter.Seq2[duty.Event, error] {
 	}
 }
 
-// visitSlotMisses returns false at the end of the iteration. It leaves damage to the read of the stored events.
+// visitSlotMisses returns false at the end of the iteration. It leaves a damaged log of the slot to the read of the
+// stored events.
 func (q *query) visitSlotMisses(archive *Archive, slot duty.Slot, yield func(duty.Event, error) bool) bool {
 	var misses []record.Record
 	records, err := q.catalog.readSlot(slot)
 	if err == nil {
 		misses, err = archive.deriveMisses(slot, records)
+		if errors.Is(err, codec.ErrCorrupt) {
+			q.fileErrs = removeRepeatedErrors(append(q.fileErrs, err))
+		}
 	}
 	if ignoreCorruption(err) != nil && !errors.Is(err, record.ErrNoRecord) {
 		yield(duty.Event{}, err)

@@ -40,7 +40,7 @@ func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) i
 		})
 		// Each ErrPartialCopy is an element of its own, so that a caller can pass over it and still fail at the others.
 		var errs []error
-		for _, cause := range append(q.listCorruptionErrors(q.probeLogExists), q.keyTableErr) {
+		for _, cause := range q.listDamage() {
 			if errors.Is(cause, ErrPartialCopy) {
 				errs = append(errs, cause)
 			} else {
@@ -65,6 +65,14 @@ type query struct {
 	cluster    record.ClusterKey
 	// keyTableErr names an unreadable key table, which may have held more candidates.
 	keyTableErr error
+	// fileErrs has the damage that is found outside the reads of records.
+	fileErrs []error
+}
+
+// listDamage returns the distinct errors of the damaged files that the query has read.
+func (q *query) listDamage() []error {
+	errs := slices.Concat(q.listCorruptionErrors(q.probeLogUnpruned), q.clusterListErrs, q.fileErrs)
+	return removeRepeatedErrors(append(errs, q.keyTableErr))
 }
 
 func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
@@ -79,6 +87,7 @@ func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
 	if len(q.catalog.segments) == 0 {
 		return errNoStore
 	}
+	q.fileErrs = append(q.fileErrs, recovered.verifyNewestFrame())
 	if q.filter.Epoch != nil {
 		err = q.narrowToEpoch(*q.filter.Epoch)
 	}

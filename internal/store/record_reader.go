@@ -19,10 +19,12 @@ const maxOpenFileCount = 8
 // recordReader serves one read of a catalog. It skips what is corrupt, and fails at a read error.
 type recordReader struct {
 	catalog *catalog
-	// corruptions holds the first error of each segment in which a durable commit was unreadable.
+	// corruptions holds the distinct errors of each segment in which a durable commit was unreadable.
 	corruptions []corruption
 	// skippedErr names the last corrupt file in which an event of the requested slots may have been skipped.
 	skippedErr error
+	// clusterListErrs has an error for each corrupt or deleted cluster list. Such a list hides no record.
+	clusterListErrs []error
 	// lacksRecords is true if a segment of the requested slots has no log, or a partial copy lacks one of their
 	// records.
 	lacksRecords bool
@@ -76,11 +78,7 @@ func (r *recordReader) skipCorruption(file fileID, err error) error {
 		return err
 	}
 	r.addCorruption(file, err)
-	// A frame after the gap of a partial copy can share rows with one inside it.
-	hasUncopiedFrames := slices.ContainsFunc(r.corruptions, func(c corruption) bool {
-		return c.segmentNumber == file.segmentNumber && errors.Is(c.err, ErrPartialCopy)
-	})
-	if hasUncopiedFrames {
+	if errors.Is(err, ErrPartialCopy) {
 		r.lacksRecords = true
 	} else {
 		r.skippedErr = err
@@ -89,8 +87,10 @@ func (r *recordReader) skipCorruption(file fileID, err error) error {
 }
 
 func (r *recordReader) addCorruption(file fileID, err error) {
-	if file.kind == logFile &&
-		!slices.ContainsFunc(r.corruptions, func(c corruption) bool { return c.segmentNumber == file.segmentNumber }) {
+	isListed := slices.ContainsFunc(r.corruptions, func(c corruption) bool {
+		return c.segmentNumber == file.segmentNumber && c.err.Error() == err.Error()
+	})
+	if file.kind == logFile && !isListed {
 		r.corruptions = append(r.corruptions, corruption{file.segmentNumber, err})
 	}
 }
@@ -100,6 +100,17 @@ func (r *recordReader) addCorruption(file fileID, err error) {
 func (r *recordReader) probeLogExists(segmentNumber uint64) bool {
 	_, err := r.ensureOpen(fileID{segmentNumber, logFile}.getName())
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// probeLogUnpruned reports whether a segment's log exists, or has records that something else than pruning has deleted.
+func (r *recordReader) probeLogUnpruned(segmentNumber uint64) bool {
+	if r.probeLogExists(segmentNumber) {
+		return true
+	}
+	missing := r.catalog.selectSegments(func(s *segment) bool {
+		return s.Number == segmentNumber && !s.Slots.IsEmpty() && s.DurableLength > 0
+	})
+	return len(missing) > 0 && !r.catalog.directory.mayBePruned(missing[0].Slots.Last+1)
 }
 
 // listCorruptionErrors returns the errors of the corruptions for whose segment number isRelevant is true.
@@ -142,14 +153,16 @@ func (r *recordReader) addGap(summary *frame.SegmentSummary, index *segmentIndex
 	log, cause := fileID{summary.Number, logFile}, codec.ErrCorrupt
 	reader, err := r.ensureOpen(log.getName())
 	if err == nil {
-		cause = reader.findGapError(index[logFile], summary.FileID, summary.DurableLength)
+		cause = reader.findGapError(index[logFile], summary.FileID)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		r.addCorruption(log, err)
+		r.lacksRecords = true
+		return
 	}
 	gapErr := fmt.Errorf("%s: %w", r.catalog.directory.getPath(log.getName()), cause)
 	r.addCorruption(log, gapErr)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		r.lacksRecords = true
-	case index.mayLackCommit(summary, slots):
+	if index.mayLackCommit(summary, slots) {
 		_ = r.skipCorruption(log, gapErr) // It returns only other errors.
 	}
 }
@@ -166,9 +179,8 @@ func (r *recordReader) appendFileEvents(events []*locatedEvent, summary *frame.S
 		var metadata frame.Metadata
 		reader, err := r.ensureOpen(name)
 		if err == nil {
-			header := &frames[index]
-			metadata, err = reader.readMetadata(header, file.kind)
-			err = reader.resolveBlockError(err, header.Offset+frame.HeaderSize, int64(header.MetadataLength))
+			metadata, err = reader.readMetadata(&frames[index], file.kind)
+			err = reader.resolveError(err)
 		}
 		if err != nil {
 			if err := r.skipCorruption(file, err); err != nil {

@@ -87,6 +87,9 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 			r.referencedFiles = addReferencedFiles(r.referencedFiles, &commit.Changes)
 		}
 	}
+	for slot, length := range r.state.AssignmentLengths {
+		c.assignments.setDurableLength(assignmentFile(slot), length)
+	}
 	// Like a restored backup, a prefix of the history can use its lock. A gap can hide a fence that the lock must not
 	// lift.
 	for index := range r.state.Locks {

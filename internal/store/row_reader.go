@@ -92,7 +92,7 @@ func (r *recordReader) decodeRows(
 ) (*record.Rows, error) {
 	validators, rowCount, err := frame.DecodeValidators(file.readValidatorBlock(location))
 	if err != nil {
-		return nil, file.resolveBlockError(err, location.Offset, location.ValidatorLength)
+		return nil, file.resolveError(err)
 	}
 	rows, getRowIndex := &record.Rows{}, func(index int) int { return index }
 	if selectRows == nil {
@@ -111,7 +111,7 @@ func (r *recordReader) decodeRows(
 	}
 	details, err := frame.DecodeDetails(slices.Clone(file.readDetailBlock(location)), rowCount)
 	if err != nil {
-		return nil, file.resolveBlockError(err, location.Offset+location.ValidatorLength, location.DetailLength)
+		return nil, file.resolveError(err)
 	}
 	tables, err := r.catalog.loadKeyTables(details.KeyTables)
 	if err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -75,6 +76,13 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 	state.CompleteSince = cmp.Or(metadata.CompleteSince, state.CompleteSince)
 	if len(metadata.CompleteRanges) > 0 {
 		state.CompleteRanges = metadata.CompleteRanges
+	}
+	if len(metadata.AssignmentLengths) > 0 {
+		lengths := map[duty.Slot]int64{} // A checkpoint can share the earlier map.
+		maps.Copy(lengths, state.AssignmentLengths)
+		maps.Copy(lengths, metadata.AssignmentLengths)
+		maps.DeleteFunc(lengths, func(_ duty.Slot, length int64) bool { return length == 0 })
+		state.AssignmentLengths = lengths
 	}
 }
 

@@ -60,6 +60,9 @@ type Store struct {
 	saver              stateSaver
 	orphanedSetsLength int64
 
+	// pruneLimit is nil until Maintain has made one durable in the present directory.
+	pruneLimit *duty.Slot
+
 	// shared is guarded by the mutex of catalog.
 	shared sharedState
 

@@ -3,8 +3,7 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
+	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/internal/record"
@@ -12,9 +11,8 @@ import (
 	"bifrost.internal/dutyd/internal/store/codec"
 )
 
-// verifyStore checks the checksums of the logs, and of each file that they or the manifest refer to. It returns an
-// error for each corrupt file. A pruned log and the gaps of a partial copy are no corruption. No process may write to
-// directory.
+// verifyStore returns an error for each file that is corrupt, or that is missing although a log or the manifest refers
+// to it. No process may write to directory.
 func verifyStore(directory *dataDirectory) error {
 	c := &catalog{directory: directory}
 	recovered, err := recoverCatalog(c)
@@ -22,10 +20,12 @@ func verifyStore(directory *dataDirectory) error {
 		return err
 	}
 	m, err := readManifest(directory)
-	errs, keyTableIDs := []error{err}, slices.Clone(m.KeyTables)
+	errs := append(c.verifyManifests(&m), err, recovered.verifyNewestFrame())
+	keyTableIDs, reader := slices.Clone(m.KeyTables), recordReader{catalog: c}
+	defer reader.closeFiles()
 	for _, s := range c.segments {
-		if err := recovered.verifyLog(s); !errors.Is(err, fs.ErrNotExist) {
-			errs = append(errs, err)
+		if reader.probeLogUnpruned(s.Number) {
+			errs = append(errs, reader.verifyLog(s))
 			keyTableIDs = append(keyTableIDs, s.Contents.KeyTables...)
 		}
 	}
@@ -35,36 +35,73 @@ func verifyStore(directory *dataDirectory) error {
 	for _, set := range m.Sets {
 		digest := record.SetDigest(set.Digest)
 		_, err := directory.readSetFile(getSetName(digest), digest)
-		errs = append(errs, err)
+		_, copyErr := directory.readSetFile(getSetCopyName(digest), digest)
+		errs = append(errs, err, ignoreMissing(copyErr))
+	}
+	for _, lock := range recovered.state.Locks {
+		for _, name := range []string{getSetName(lock.Set), getSetCopyName(lock.Set)} {
+			_, err := directory.readSetFile(name, lock.Set)
+			errs = append(errs, ignoreMissing(err))
+		}
 	}
 	if recovered.state.ListOrigin == stored.ListLoaded {
 		_, err := directory.readList(context.Background(), recovered.state.List)
 		errs = append(errs, err)
 	}
-	if m.sequence == 0 && len(keyTableIDs) > 0 {
-		errs = append(errs, fmt.Errorf("%s: %w", directory.getPath("manifest.*"), codec.ErrCorrupt))
+	for _, file := range slices.Sorted(maps.Keys(c.assignments.files)) {
+		errs = append(errs, c.verifyAssignments(file))
 	}
-	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrPartialCopy) })...)
+	return errors.Join(removeRepeatedErrors(slices.Concat(errs, reader.clusterListErrs))...)
 }
 
-// verifyLog checks the durable frames of s. In the newest log, a last frame that a power loss has torn counts as
-// corrupt.
-func (r *recovery) verifyLog(s *segment) error {
+// verifyManifests returns the errors of the copies that are corrupt, or missing although a later one was written.
+// newest is the result of readManifest. Records refer to a key table only after the first manifest.
+func (c *catalog) verifyManifests(newest *manifest) (errs []error) {
+	hasKeyTables := len(c.getContents(getAllSlots()).KeyTables) > 0
+	for sequence := uint64(1); sequence <= manifestCopyCount; sequence++ {
+		_, err := c.directory.readManifestCopy(getManifestName(sequence))
+		if newest.sequence < sequence && (newest.sequence > 0 || !hasKeyTables) {
+			err = ignoreMissing(err)
+		}
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+// verifyNewestFrame fails if the invalid bytes of the newest log are not those of an incomplete write. It reads them
+// again, because a running node can have been writing them.
+func (r *recovery) verifyNewestFrame() error {
+	if r.invalidSegment == nil {
+		return nil
+	}
+	offset := r.intactLengths[r.invalidSegment]
+	name := fileID{r.invalidSegment.Number, logFile}.getName()
+	return ignoreMissing(r.catalog.directory.readFile(name, func(reader *fileReader) error {
+		header, err := reader.readHeader(offset)
+		if err == nil && reader.verifyChecksums(&header, logFile) || reader.isFrameUnwritten(offset) {
+			return nil
+		}
+		return codec.ErrCorrupt
+	}))
+}
+
+// verifyLog checks the durable frames of s, and notes the damage of their cluster lists in clusterListErrs.
+func (r *recordReader) verifyLog(s *segment) error {
 	_, index, err := r.catalog.loadIndex(s)
 	if err != nil {
 		return err
 	}
+	if _, err := r.readEvents(s.Slots); err != nil {
+		return err
+	}
 	return r.catalog.directory.readFile(fileID{s.Number, logFile}.getName(), func(reader *fileReader) error {
-		if s == r.invalidSegment && r.invalidCause == lossCorrupt {
-			return codec.ErrCorrupt
-		}
 		for _, header := range index[logFile] {
-			if !reader.verifyChecksums(&header, logFile) && !reader.isFrameUnwritten(header.Offset) {
+			if !reader.verifyChecksums(&header, logFile) {
 				return codec.ErrCorrupt
 			}
 		}
 		if index.getIntactLength(s.FileID) < s.DurableLength {
-			return reader.findGapError(index[logFile], s.FileID, s.DurableLength)
+			return reader.findGapError(index[logFile], s.FileID)
 		}
 		return nil
 	})
@@ -76,4 +113,14 @@ func (c *catalog) verifyKeyTable(id uint64) error {
 		return err
 	}
 	return c.directory.verifyKeys(table)
+}
+
+// removeRepeatedErrors also removes nil.
+func removeRepeatedErrors(errs []error) (distinct []error) {
+	for _, err := range errs {
+		if err != nil && !slices.ContainsFunc(distinct, func(other error) bool { return other.Error() == err.Error() }) {
+			distinct = append(distinct, err)
+		}
+	}
+	return distinct
 }

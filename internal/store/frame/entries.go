@@ -2,6 +2,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 	unreportedEntry    = 10
 	completeEntry      = 11
 	completeRangeEntry = 12
+	assignmentsEntry   = 13
 )
 
 // An event's entry has from typicalEventSize to typicalBodySize bytes.
@@ -138,6 +140,10 @@ func appendChanges(buffer []byte, c *Changes) []byte {
 	if c.FencedSegment != 0 {
 		buffer = codec.AppendEntry(buffer, fencedSegmentEntry, codec.AppendUvarints(nil, c.FencedSegment))
 	}
+	for _, slot := range slices.Sorted(maps.Keys(c.AssignmentLengths)) {
+		body := codec.AppendUvarints(nil, uint64(slot), uint64(c.AssignmentLengths[slot]))
+		buffer = codec.AppendEntry(buffer, assignmentsEntry, body)
+	}
 	return buffer
 }
 
@@ -167,6 +173,12 @@ func (c *Changes) readEntry(kind uint64, d *codec.Decoder) {
 		c.CompleteRanges = append(c.CompleteRanges, r)
 	case fencedSegmentEntry:
 		c.FencedSegment = d.ReadUvarint()
+	case assignmentsEntry:
+		if c.AssignmentLengths == nil {
+			c.AssignmentLengths = map[duty.Slot]int64{}
+		}
+		slot := duty.Slot(d.ReadUvarint())
+		c.AssignmentLengths[slot] = int64(d.ReadUvarint())
 	}
 }
 

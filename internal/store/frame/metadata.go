@@ -30,6 +30,9 @@ type Changes struct {
 	// FencedSegment is the first segment of the latest process that requested a global fence without an exemption. That
 	// fence covers whatever is missing from earlier segments.
 	FencedSegment uint64
+	// AssignmentLengths has the durable length of each file of assignments, by the slot in its name. A length of zero
+	// removes a file from the State.
+	AssignmentLengths map[duty.Slot]int64
 }
 
 // State is everything that commits make durable, except events.

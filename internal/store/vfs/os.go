@@ -56,8 +56,8 @@ func (OS) ListDirectory(path string) ([]FileInfo, error) {
 		case errors.Is(err, fs.ErrNotExist): // A running node pruned the file after ReadDir.
 		case err != nil:
 			return nil, err
-		case !info.IsDir():
-			files = append(files, FileInfo{entry.Name(), info.Size()})
+		default:
+			files = append(files, FileInfo{entry.Name(), info.Size(), info.IsDir()})
 		}
 	}
 	return files, nil

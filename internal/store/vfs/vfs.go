@@ -27,7 +27,7 @@ type FileSystem interface {
 	CheckPrivateDirectory(path string) error
 	// LockDirectory takes an exclusive lock that ends with the process, or returns ErrLocked. It writes no data.
 	LockDirectory(path string) (Directory, error)
-	// ListDirectory returns the files in path, sorted by name.
+	// ListDirectory returns the entries of path, sorted by name.
 	ListDirectory(path string) ([]FileInfo, error)
 	// SyncDirectory makes the creation and removal of the entries of path durable.
 	SyncDirectory(path string) error
@@ -67,8 +67,9 @@ type Volume struct {
 
 // FileInfo describes a directory entry.
 type FileInfo struct {
-	Name string
-	Size int64
+	Name        string
+	Size        int64
+	IsDirectory bool
 }
 
 // Reader is a file that is open for reading.
