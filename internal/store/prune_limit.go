@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 const (
@@ -63,6 +64,9 @@ func (s *Store) raisePruneLimit(pruneBefore duty.Slot) error {
 	}
 	if !slices.Contains(limits, limit) {
 		err = s.directory.writeFile(getPruneLimitName(limit), func(io.Writer) error { return nil })
+	}
+	if vfs.IsDiskFull(err) { // The commits report that, and the next call tries again.
+		return nil
 	}
 	if err = errors.Join(err, s.directory.syncEntries()); err != nil {
 		return err
