@@ -69,7 +69,7 @@ func (c *catalog) verifyManifests(newest *manifest) (errs []error) {
 }
 
 // verifyNewestFrame fails if the invalid bytes of the newest log are not those of an incomplete write. It reads them
-// again, because a running node can have been writing them.
+// again, because a running node can have been writing them, or releasing the free space of that log.
 func (r *recovery) verifyNewestFrame() error {
 	if r.invalidSegment == nil {
 		return nil
@@ -78,7 +78,8 @@ func (r *recovery) verifyNewestFrame() error {
 	name := fileID{r.invalidSegment.Number, logFile}.getName()
 	return ignoreMissing(r.catalog.directory.readFile(name, func(reader *fileReader) error {
 		header, err := reader.readHeader(offset)
-		if err == nil && reader.verifyChecksums(&header, logFile) || reader.isFrameUnwritten(offset) {
+		isValid := err == nil && reader.verifyChecksums(&header, logFile)
+		if isValid || offset >= reader.size || reader.isFrameUnwritten(offset) {
 			return nil
 		}
 		return codec.ErrCorrupt
