@@ -125,13 +125,15 @@ test-deploy:
 RELEASE_COMMIT_0.1.0 := d34e4db
 RELEASE_COMMIT_0.2.0 := 90bd462
 RELEASE_COMMIT_0.3.0 := 861022f
-bin/0.1.0/dutyd bin/0.2.0/dutyd bin/0.3.0/dutyd: bin/%/dutyd:
+RELEASE_COMMIT_0.4.0 := 0603a58b
+RELEASE_BINARIES := bin/0.1.0/dutyd bin/0.2.0/dutyd bin/0.3.0/dutyd bin/0.4.0/dutyd
+$(RELEASE_BINARIES): bin/%/dutyd:
 	mkdir -p $(@D)/source
 	git archive $(RELEASE_COMMIT_$*) | tar -x -C $(@D)/source
 	cd $(@D)/source && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
-test-upgrade: build bin/0.1.0/dutyd bin/0.2.0/dutyd bin/0.3.0/dutyd
+test-upgrade: build $(RELEASE_BINARIES)
 	go test -tags upgrade -count 1 ./test/upgrade -dutyd "$(CURDIR)/bin/dutyd" \
-		-format-2 "$(CURDIR)/bin/0.2.0/dutyd,$(CURDIR)/bin/0.3.0/dutyd" \
+		-format-2 "$(CURDIR)/bin/0.2.0/dutyd,$(CURDIR)/bin/0.3.0/dutyd" -format-3 "$(CURDIR)/bin/0.4.0/dutyd" \
 		-release "$(CURDIR)/bin/0.1.0/dutyd" -release-source "$(CURDIR)/bin/0.1.0/source"
 
 test-install:

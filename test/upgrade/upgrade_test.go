@@ -25,6 +25,7 @@ import (
 var (
 	releasePath  = flag.String("release", "", "dutyd of release 0.1.0")
 	format2Paths = flag.String("format-2", "", "dutyd of each release with store format 2, separated by commas")
+	format3Path  = flag.String("format-3", "", "dutyd of release 0.4.0")
 	currentPath  = flag.String("dutyd", "", "dutyd of this version")
 )
 
@@ -237,6 +238,26 @@ func TestUpgradeFromFormat2InsideAnEpochKeepsEachRecordAndSetsNoFence(t *testing
 				<-refused.Done()
 			})
 		}
+	}
+}
+
+func TestUpgradeFromFormat3InsideAnEpochKeepsEachRecordAndSetsNoFence(t *testing.T) {
+	for _, stopSignal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(stopSignal.String(), func(t *testing.T) {
+			n := newNode(t)
+			n.stopSignal = stopSignal
+			requireAttestations(t, n.runDaemon(*format3Path), "")
+			records := n.runCommand(*format3Path, "records")
+			if read := n.runCommand(*currentPath, "records"); read != records {
+				t.Errorf("this version reads the release's records as:\n%.2000s", read)
+			}
+			n.runCommand(*currentPath, "backup --output-dir copy")
+			n.stopSignal = syscall.SIGTERM
+			for range 2 {
+				requireAttestations(t, n.runDaemon(*currentPath), "")
+				requireRetainedRecords(t, records, n.runCommand(*currentPath, "records"))
+			}
+		})
 	}
 }
 
