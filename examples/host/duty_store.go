@@ -25,6 +25,8 @@ type DutyStore struct {
 
 	mutex   sync.Mutex
 	started map[dutyKey]duty.Event
+	// addedIDs holds the events of the current slot that started has, because a gateway repeats them after a reconnect.
+	addedIDs map[duty.EventID]bool
 	// runError is the result of Run, or nil until it returns.
 	runError error
 	// changed is closed and replaced at each batch, slot and epoch notice, and when runError changes.
@@ -33,7 +35,10 @@ type DutyStore struct {
 
 // NewDutyStore returns a store that is idle until Run is called.
 func NewDutyStore(source duty.Source) *DutyStore {
-	return &DutyStore{source: source, started: map[dutyKey]duty.Event{}, changed: make(chan struct{})}
+	return &DutyStore{
+		source: source, started: map[dutyKey]duty.Event{}, addedIDs: map[duty.EventID]bool{},
+		changed: make(chan struct{}),
+	}
 }
 
 // Run calls startDuty for each fired event of a type and slot that has the first one's dependent root. A later event
@@ -87,12 +92,17 @@ func (s *DutyStore) addEvents(events []duty.Event) []duty.Event {
 func (s *DutyStore) addEvent(event duty.Event) (mayStart bool) {
 	if event.Kind == duty.SlotEvent {
 		maps.DeleteFunc(s.started, func(_ dutyKey, started duty.Event) bool { return started.Epoch+1 < event.Epoch })
+		maps.DeleteFunc(s.addedIDs, func(id duty.EventID, _ bool) bool { return id.Slot < event.Slot })
 	}
 	key := dutyKey{event.Type, event.Slot}
 	started, isStarted := s.started[key]
 	if event.Status != duty.Fired || (isStarted && started.DependentRoot != event.DependentRoot) {
 		return false
 	}
+	if s.addedIDs[event.ID] {
+		return false
+	}
+	s.addedIDs[event.ID] = true
 	event.Definitions = append(started.Definitions, event.Definitions...)
 	s.started[key] = event
 	return true

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -214,7 +215,7 @@ func TestDutiesThatResolveLateAreStartedToo(t *testing.T) {
 	source, startCount := &eventList{}, 0
 	for index := range duty.ValidatorIndex(2) {
 		source.events = append(source.events, duty.Event{
-			Kind: duty.DutyEvent, Type: duty.Aggregator, Status: duty.Fired,
+			ID: duty.EventID{Sequence: uint32(index)}, Kind: duty.DutyEvent, Type: duty.Aggregator, Status: duty.Fired,
 			Definitions: []duty.Definition{{ValidatorIndex: index}},
 		}, duty.Event{Kind: duty.BatchEndNotice})
 	}
@@ -244,7 +245,8 @@ func listGatewayEvents(count int) (events []duty.Event) {
 
 func TestDutyStartsWithAllDefinitionsOfAGateway(t *testing.T) {
 	const eventCount = 25
-	source := &eventList{events: append(listGatewayEvents(eventCount), duty.Event{Kind: duty.BatchEndNotice})}
+	batch := append(listGatewayEvents(eventCount), duty.Event{Kind: duty.BatchEndNotice})
+	source := &eventList{events: slices.Repeat(batch, 2)} // A reconnect repeats the slot in progress.
 	store, startCount := host.NewDutyStore(source), 0
 	err := store.Run(t.Context(), func(event duty.Event) {
 		startCount++
