@@ -72,8 +72,8 @@ func New(baseURL string, options Options) (*Client, error) {
 			IdleConnTimeout: time.Minute,
 		}}
 	}
-	requestClient := cmp.Or(options.HTTPClient, newRequestClient(defaultClient))
-	options.HTTPClient = cmp.Or(options.HTTPClient, defaultClient)
+	requestClient := preserveRedirectedRequests(cmp.Or(options.HTTPClient, newRequestClient(defaultClient)))
+	options.HTTPClient = preserveRedirectedRequests(cmp.Or(options.HTTPClient, defaultClient))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options, requestClient: requestClient}, nil
 }

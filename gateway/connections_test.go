@@ -135,10 +135,10 @@ func TestQueryFollowsARedirect(t *testing.T) {
 		if request.URL.Path == "/moved" {
 			echoRequest(index, writer, request)
 		} else {
-			http.Redirect(writer, request, "/moved", http.StatusTemporaryRedirect)
+			http.Redirect(writer, request, "/moved?"+request.URL.RawQuery, http.StatusTemporaryRedirect)
 		}
 	})
-	waitForReason(t, g, 1, "/moved Bearer first")
+	waitForReason(t, g, 1, "/moved?cluster=a+b Bearer first")
 }
 
 func TestPipelinedAnswersOfOneNodeAreNoQuorum(t *testing.T) {
