@@ -54,6 +54,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Clock check](clock-check.md) | Heads decide whether a clock is used; this replaced a vote on the current slot |
 | [Time sources](time-sources.md) | The estimator that narrows the interval from NTP or the kernel |
 | [Slot schedule](slot-schedule.md) | Following a fork to shorter slots |
+| [Chain parameters](chain-parameters.md) | What proves a slot duration, and what removes a fork |
 | [Ablations of the clock and the firing](clock-and-firing-ablations.md) | Which conditions of the clock, the firing, the misses and the actor a test or a seed needs |
 | [Indistinguishable clock cases](indistinguishable-clock-cases.md) | The two situations behind each open issue of the clock and the fences |
 

@@ -148,9 +148,21 @@ func TestSlotScheduleOfTheSecondUpstreamAppliesOnceTheFirstLags(t *testing.T) {
 	})
 }
 
-// Until the first upstream lags, its spec and heads are those of a chain without the fork and with empty slots.
 func TestNothingFiresLateWhenTheFirstOfTwoUpstreamsMissesShorterSlots(t *testing.T) {
-	knownbug.ExpectFailure(t, "first-upstream-misses-a-fork", `event "fired" of slot 353 arrived`)
+	runWithMissedFork(t, 2, 0, func(f *fixture) {
+		chain := f.getChain()
+		for _, event := range f.listDeliveries() {
+			end := chain.GetTime(chain.GetSlotStart(event.Slot + 1))
+			if event.Status == duty.Fired && !event.receivedAt.Before(end) {
+				f.t.Errorf("%+v arrived at %s, expected before the slot's end at %s", event.Event, event.receivedAt, end)
+			}
+		}
+	})
+}
+
+// Until the first upstream lags, its spec and heads are those of a chain without the fork and with empty slots.
+func TestSlotEventsAreOnTimeWhenTheFirstOfTwoUpstreamsMissesShorterSlots(t *testing.T) {
+	knownbug.ExpectFailure(t, "first-upstream-misses-a-fork", `Rule:slot_status Operator:operator-0 Slot:353`)
 	runWithMissedFork(t, 2, 0, (*fixture).assertSafety)
 }
 

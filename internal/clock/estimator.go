@@ -188,7 +188,9 @@ func (e *Estimator) replaceRecord() {
 		r.Former = replaced
 	}
 	id := ID(e.wallOffset | 1)
-	*r = Record{ID: id, Offset: e.wallOffset, ValidAt: now, DateOffset: r.DateOffset, Former: r.Former}
+	*r = Record{
+		ID: id, Offset: e.wallOffset, ValidAt: now, DateOffset: r.DateOffset, Former: r.Former, SlotTime: r.SlotTime,
+	}
 	e.isInHoldover = false
 }
 

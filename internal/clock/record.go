@@ -1,6 +1,10 @@
 package clock
 
-import "time"
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
 
 // recordInterval is the period at which the record is rewritten. Its interval widens by 12 ms in that time.
 const recordInterval = time.Minute
@@ -32,7 +36,21 @@ type Record struct {
 	DateOffset time.Duration
 	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
 	Former FormerClock
+	// SlotTime is the last argument of SetSlotTime in this boot.
+	SlotTime SlotTime
 }
+
+// SlotTime is the start of a slot under a spec with which duties can have fired. The zero value describes none.
+type SlotTime struct {
+	Slot           duty.Slot
+	StartUnixNanos int64
+}
+
+// NewSlotTime returns the SlotTime of a slot that begins at start.
+func NewSlotTime(slot duty.Slot, start time.Time) SlotTime { return SlotTime{slot, start.UnixNano()} }
+
+// SetSlotTime adds slotTime to the Record, so that a process that has lost the store can test a spec against it.
+func (e *Estimator) SetSlotTime(slotTime SlotTime) { e.record.SlotTime = slotTime }
 
 // FormerClock is a clock on which duties can have fired. The zero value describes none.
 type FormerClock struct {
@@ -54,7 +72,8 @@ func (r Record) Supersedes(written Record) bool {
 	isOutdated := r.ValidAt.Sub(written.ValidAt) >= recordInterval ||
 		(r.DateOffset-written.DateOffset).Abs() > scaleDuration(recordInterval, maxRateError)
 	isSameClock := r.ID == written.ID && r.State == written.State && r.Former == written.Former
-	return isOutdated || !isSameClock
+	hasFirstSlotTime := r.SlotTime.Slot != 0 && written.SlotTime.Slot == 0
+	return isOutdated || !isSameClock || hasFirstSlotTime
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
@@ -25,6 +26,7 @@ func (m *Machine) startIdentity() {
 		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
 		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
 		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot, LastFiring: m.config.Start.LastFiring,
+		LastSlotTime: m.config.ClockRecord.SlotTime,
 		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool {
 			return set.Endpoint == dutyset.ProposerEndpoint
 		}),
@@ -41,7 +43,7 @@ func (m *Machine) updateChain() {
 		len(m.votes) > 0 && m.schedule.FindSet(dutyset.ProposerEndpoint, m.getEpoch()) != nil) {
 		m.replaceChain(wasBound)
 	}
-	if len(m.votes) > 0 || m.identity.IsBound() && m.savedState.HeadSlot > 0 {
+	if len(m.votes) > 0 || m.identity.IsBound() {
 		previous := m.identity.GetSpec()
 		m.updateParameters()
 		// A change of the slot duration that is learned or removed after its epoch has begun changes the number of the
@@ -69,6 +71,7 @@ func (m *Machine) updateChain() {
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
 	m.updateReportedHeads()
+	m.recordSlotTime()
 	if m.now.Confirmed {
 		m.advanceEpoch(m.spec.EpochOf(m.getEpochSlot()))
 	} else if len(m.votes) > 0 {
@@ -76,15 +79,24 @@ func (m *Machine) updateChain() {
 	}
 }
 
+// recordSlotTime adds the end of the current epoch to the clock's record, once duties can fire under the spec in use.
+func (m *Machine) recordSlotTime() {
+	if m.now.Confirmed && m.identity.IsBound() && m.identity.IsSlotDurationProven() {
+		slot := m.spec.FirstSlot(m.spec.EpochOf(m.getSlot()) + 1)
+		m.now.Record.SlotTime = clock.NewSlotTime(slot, m.spec.SlotStart(slot))
+		m.clock.SetSlotTime(m.now.Record.SlotTime)
+	}
+}
+
 // updateParameters does not wait for a confirmed clock after a restart, because every head is early under a stored spec
 // that lacks a fork to shorter slots.
 func (m *Machine) updateParameters() {
 	if len(m.votes) == 0 {
-		m.identity.UpdateParameters(m.identity.GetSpec().EpochOf(m.savedState.HeadSlot), m.identity.MayGiveSpec)
+		m.identity.UpdateParameters(&m.now, m.identity.GetSpec().EpochOf(m.savedState.HeadSlot), m.identity.MayGiveSpec)
 		return
 	}
 	m.updateReturningUpstreams()
-	m.identity.UpdateParameters(m.getEpoch(), func(upstream int) bool {
+	m.identity.UpdateParameters(&m.now, m.getEpoch(), func(upstream int) bool {
 		return m.hasVoteOnParameters(upstream) || m.identity.IsCurrentInScheduleConflict(upstream, &m.now)
 	})
 }

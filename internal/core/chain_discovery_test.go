@@ -46,7 +46,7 @@ func TestNewStoreDeliversSlotsBesideAnUpstreamThatIsFarBehind(t *testing.T) {
 
 func TestOldHeadDoesNotBindASlotDurationThatAnotherHeadFitsBetter(t *testing.T) {
 	h := &host{}
-	h.runLines("init 2", "set 0 slot-duration=6s", "set 1 head=a335", "start wiped", "advance 343+1s")
+	h.runLines("init 2", "set 0 slot-duration=6s", "set 0,1 head=a335", "start wiped", "advance 343+1s")
 	h.runLines("expect-status chain genesis=1 slot-duration=12s")
 	h.assertSlots(t, 341, 342, 343)
 }

@@ -38,12 +38,20 @@ func (m firingSchedule) IsPreviousEpochJustified(epoch duty.Epoch) bool {
 func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
 	endpoint := dutytable.GetEndpoint(dutyType)
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
+	hasEvidenceConflict := entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict
 	return firing.Duties{
 		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set),
 		IsVerified:          entry.Reason == "",
 		HasViewConflict:     entry.Choice != nil && entry.Choice.State == quorum.ViewConflict,
-		HasEvidenceConflict: entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict,
+		HasEvidenceConflict: hasEvidenceConflict || m.identity.HasScheduleConflict(),
+		HasForkConflict:     hasForkConflict(m.spec, endpoint, m.spec.EpochOf(slot), m.identity.GetPossibleGloasEpoch()),
 	}
+}
+
+// hasForkConflict reports whether the endpoint has no duties in epoch under spec, but has some if Gloas starts in
+// possibleGloasEpoch.
+func hasForkConflict(spec *duty.ChainSpec, endpoint dutyset.Endpoint, epoch, possibleGloasEpoch duty.Epoch) bool {
+	return endpoint == dutyset.PTCEndpoint && possibleGloasEpoch <= epoch && epoch < spec.GloasForkEpoch
 }
 
 func (m firingSchedule) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {
@@ -54,6 +62,8 @@ func (m firingSchedule) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set 
 func (m firingSchedule) GetWaitingSince(dutyType duty.Type, slot duty.Slot) clock.Instant {
 	endpoint := dutytable.GetEndpoint(dutyType)
 	switch choice := m.schedule.FindChoice(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot)); {
+	case m.identity.HasScheduleConflict():
+		return clock.Never
 	case choice == nil:
 		return 0
 	case choice.HasPendingConflict || choice.State == quorum.EvidenceConflict:

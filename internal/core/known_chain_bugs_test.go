@@ -13,11 +13,11 @@ func TestWrongChainOfAFirstStartEndsWhenTheUpstreamIsCorrected(t *testing.T) {
 		"start stored", "advance 343+2s", "expect-status node0 voting")
 }
 
-// The first upstream's spec and heads are those of a chain that has postponed the fork and has empty slots.
-func TestForkThatTheFirstOfTwoUpstreamsMissesStartsOnTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "first-upstream-misses-a-fork", `gloas=18446744073709551615`)
-	(&host{}).runLines("nodes 2", "set 1 gloas=11", "start", "import 351 0,1:a", "import 353 1:a",
-		"expect-status chain .* gloas=11")
+// A new host has no slot time to compare. Its input is that of a start on a chain whose slots last 24 s.
+func TestFrozenHeadDoesNotProveLongerSlotsToANewHost(t *testing.T) {
+	knownbug.ExpectFailure(t, "frozen-head-fits-a-wrong-slot-duration", `actual \[341=a287`)
+	(&host{}).runLines("nodes 1", "set 0 slot-duration=24s", "set-time 680+2s", "start wiped", "advance 682+2s",
+		"expect-fired proposer none")
 }
 
 // The responses equal those of a healthy first upstream beside a faulty second one.

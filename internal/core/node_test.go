@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -174,6 +175,11 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		n.spec.GenesisTime = n.spec.GenesisTime.Add(parseDuration(value))
 	case "slot-duration":
 		n.spec.SlotDuration = parseDuration(value)
+	case "slot-change":
+		epoch, duration, _ := strings.Cut(value, ":")
+		n.spec.SlotSchedule = duty.SlotSchedule{
+			{SlotDuration: n.spec.SlotDuration}, {Epoch: duty.Epoch(parseInt(epoch)), SlotDuration: parseDuration(duration)},
+		}
 	case "slots-per-epoch":
 		n.spec.SlotsPerEpoch = uint64(parseInt(value))
 	case "sync-period":

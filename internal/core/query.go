@@ -110,7 +110,7 @@ func (s *Snapshot) findEntry(elapsed clock.Instant, dutyType duty.Type, slot dut
 		return snapshotEntry{reason: duty.ReasonPruned}
 	case d.Boundary > s.epoch:
 		return snapshotEntry{reason: duty.ReasonBeyondLookahead}
-	case !d.Exists && endpoint == dutyset.PTCEndpoint && epoch >= s.possibleGloasEpoch:
+	case hasForkConflict(s.Spec, endpoint, epoch, s.possibleGloasEpoch):
 		return snapshotEntry{reason: duty.ReasonUnverified}
 	case s.isLookupCurrent() && len(s.Registry.GetIndices()) == 0:
 		return snapshotEntry{}

@@ -5,19 +5,22 @@ import (
 	"fmt"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 const (
 	clockRecordExtension = ".clock"
-	// clockRecordSize has 10 fields, of which the 6th and the 9th are unused. A record can have only the first 4.
+	// clockRecordSize has 10 fields. A record can have only the first 4.
 	clockRecordSize      = sha256.Size + 10*8 + codec.ChecksumSize
 	shortClockRecordSize = sha256.Size + 4*8 + codec.ChecksumSize
 
 	// These are flags of the 5th field. Only release 0.3.0 sets rejectedClockFlag.
 	rejectedClockFlag = 1
 	usedClockFlag     = 2
+	// slotTimeFlag says that the 6th and the 9th field hold the SlotTime. Release 0.3.0 has other values there.
+	slotTimeFlag = 16
 )
 
 // ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
@@ -34,10 +37,12 @@ func (s *Store) ReadClockRecord() clock.Record {
 		r.State = clock.Accepted
 	}
 	if len(block) != shortClockRecordSize {
-		flags, _ := d.ReadUint64(), d.ReadUint64()
+		flags, slot := d.ReadUint64(), d.ReadUint64()
 		r.Former.LatestOffset = time.Duration(d.ReadUint64())
 		r.Former.UsedUntil = clock.Counter(d.ReadUint64())
-		d.ReadUint64()
+		if startUnixNanos := d.ReadUint64(); flags&slotTimeFlag != 0 {
+			r.SlotTime = clock.SlotTime{Slot: duty.Slot(slot), StartUnixNanos: int64(startUnixNanos)}
+		}
 		r.DateOffset = time.Duration(d.ReadUint64())
 		if flags&usedClockFlag != 0 {
 			r.State = max(r.State, clock.Used)
@@ -55,8 +60,9 @@ func (s *Store) ReadClockRecord() clock.Record {
 // WriteClockRecord overwrites the clock record with one unsynced write.
 func (s *Store) WriteClockRecord(r clock.Record) error {
 	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt),
-		codec.PackFlags(r.State == clock.Accepted), codec.PackFlags(false, r.State != clock.Unused), 0,
-		uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil), 0, uint64(r.DateOffset))
+		codec.PackFlags(r.State == clock.Accepted), codec.PackFlags(false, r.State != clock.Unused)|slotTimeFlag,
+		uint64(r.SlotTime.Slot), uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil),
+		uint64(r.SlotTime.StartUnixNanos), uint64(r.DateOffset))
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}

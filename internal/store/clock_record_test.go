@@ -37,6 +37,7 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	}
 	for _, written := range []clock.Record{
 		used, rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, State: clock.Accepted},
+		{ID: 3, SlotTime: clock.NewSlotTime(352, time.Unix(1_600_004_224, 5))},
 	} {
 		require.NoError(t, n.WriteClockRecord(written))
 		assertRecord(written)

@@ -52,8 +52,10 @@ type Duties struct {
 	// HasViewConflict is true if an upstream has left the root.
 	HasViewConflict bool
 	// HasEvidenceConflict is true if the root would lose the vote by evidence that is not confirmed yet. Its duties do
-	// not fire.
+	// not fire. The same holds while the upstreams' heads contradict the time of the slot.
 	HasEvidenceConflict bool
+	// HasForkConflict is true if the type exists only under a fork that the vote has neither adopted nor refuted.
+	HasForkConflict bool
 }
 
 // RootState relates a dependent root to the root in use.

@@ -66,7 +66,8 @@ func (f *Firer) publishMisses(reason duty.Reason) {
 		misses[index].IsRepublished = true
 	}
 	for dutyType := range duty.TypeCount {
-		if !dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift) {
+		canFire := dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift)
+		if !canFire && !f.schedule.GetDuties(dutyType, slot).HasForkConflict {
 			continue
 		}
 		assigned := f.listUnfiredDuties(dutyType, reason)

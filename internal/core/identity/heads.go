@@ -22,54 +22,71 @@ type head struct {
 	// arrivedAt is the first report of slot. The head of a frozen upstream stays early when its slot starts.
 	arrivedAt clock.Counter
 	isKnown   bool
+	// followsClosely is true if the upstream's previous head was under quorum.OutOfSyncSlots lower, and isNewBlock if
+	// it was lower at all. The first head that an upstream reports can have been frozen for any time.
+	followsClosely, isNewBlock bool
 }
 
 // ApplyHead records the slot of the upstream's head, even if it serves another chain.
 func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
-	h := &t.nodes[upstream].head
-	followsClosely := h.isKnown && h.slot < slot && slot < h.slot+quorum.OutOfSyncSlots
+	n := &t.nodes[upstream]
+	h := &n.head
 	if !h.isKnown || h.slot != slot {
-		*h = head{slot, now.Counter, true}
+		isNewBlock := h.isKnown && h.slot < slot
+		*h = head{
+			slot: slot, arrivedAt: now.Counter, isKnown: true,
+			followsClosely: isNewBlock && slot < h.slot+quorum.OutOfSyncSlots, isNewBlock: isNewBlock,
+		}
 	}
 	if t.spec == nil {
 		return
 	}
 	isOfThisChain := t.GetState(upstream) == Matching
 	// An upstream with another slot schedule numbers slots differently, so its lag is measured by its head's time.
-	ownSpec, slotInUse := t.spec, slot
-	if isOfThisChain && t.nodes[upstream].spec.SlotSchedule != t.spec.SlotSchedule {
-		ownSpec = t.nodes[upstream].spec
-		slotInUse = t.spec.SlotAt(ownSpec.SlotStart(slot))
+	ownSpec := t.spec
+	if isOfThisChain {
+		ownSpec = n.spec
 	}
 	if isCurrent(*h, ownSpec, now) {
-		t.newestCurrentSlot = max(t.newestCurrentSlot, slotInUse)
+		t.newestCurrentSlot = max(t.newestCurrentSlot, t.spec.SlotAt(ownSpec.SlotStart(slot)))
 	}
-	if isOfThisChain && isPast(*h, t.spec, now) && !t.IsOnOtherFork(upstream, t.spec.EpochOf(slot)) {
+	if !isOfThisChain {
+		return
+	}
+	if isPast(*h, ownSpec, now) {
+		n.newestSlot = max(n.newestSlot, slot)
+	}
+	if isPast(*h, t.spec, now) && !t.IsOnOtherFork(upstream, t.spec.EpochOf(slot)) {
 		t.newestForkSlot = max(t.newestForkSlot, slot)
 	}
-	if isOfThisChain && slotInUse+quorum.OutOfSyncSlots <= t.newestCurrentSlot {
-		t.nodes[upstream].laggingUntil = t.epoch + 2
-	} else if followsClosely && isCurrent(*h, ownSpec, now) {
-		t.nodes[upstream].laggingUntil = 0 // It has caught up, as after a restart.
+	if t.spec.SlotAt(ownSpec.SlotStart(n.getNewestSlot()))+quorum.OutOfSyncSlots <= t.newestCurrentSlot {
+		n.laggingUntil = t.epoch + 2
+	} else if h.followsClosely && isCurrent(*h, ownSpec, now) {
+		n.laggingUntil = 0 // It has caught up, as after a restart.
 	}
+}
+
+// getNewestSlot includes a head that has arrived before the spec.
+func (n *node) getNewestSlot() duty.Slot { return max(n.newestSlot, n.head.slot) }
+
+// hasCurrentHead reports whether the upstream's head is current under its own spec.
+func (n *node) hasCurrentHead(now *clock.Reading) bool {
+	return n.spec != nil && n.head.isKnown && isCurrent(n.head, n.spec, now)
 }
 
 // IsCurrentInScheduleConflict reports whether the upstreams have different slot schedules, and this one's head is
 // current under its own. It then has a vote on the parameters, although no view takes a head that seems early.
 func (t *Tracker) IsCurrentInScheduleConflict(upstream int, now *clock.Reading) bool {
 	own := &t.nodes[upstream]
-	if t.GetState(upstream) != Matching || !own.head.isKnown {
-		return false
-	}
 	hasOtherSchedule := func(n node) bool { return n.spec != nil && n.spec.SlotSchedule != own.spec.SlotSchedule }
-	return slices.ContainsFunc(t.nodes, hasOtherSchedule) && isCurrent(own.head, own.spec, now)
+	return t.GetState(upstream) == Matching && own.hasCurrentHead(now) && slices.ContainsFunc(t.nodes, hasOtherSchedule)
 }
 
 // refutesSlotDuration reports whether the head fits the slot duration of spec and not that in use. A late head also
-// fits a longer duration by chance, so it counts only an epoch after the last head that was current.
+// fits a longer duration by chance, so it counts only as a new block an epoch after the last head that was current.
 func (t *Tracker) refutesSlotDuration(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
-	isLate := !isCurrent(h, t.spec, now) && h.slot > t.newestCurrentSlot+duty.Slot(spec.SlotsPerEpoch)
-	isCurrentUnderSpec := h.isKnown && isCurrent(h, spec, now)
+	isLate := h.isNewBlock && !isCurrent(h, t.spec, now) && h.slot > t.newestCurrentSlot+duty.Slot(spec.SlotsPerEpoch)
+	isCurrentUnderSpec := !now.Ambiguous && h.isKnown && isCurrent(h, spec, now)
 	return isCurrentUnderSpec && (isLate || !isPast(h, t.spec, now))
 }
 
@@ -112,10 +129,11 @@ func computeFit(h head, spec *duty.ChainSpec, now *clock.Reading) headFit {
 	}
 }
 
-// findBestFit returns the best fit among the heads of the upstreams that serve the chain of spec.
+// findBestFit returns the best fit among the heads of the upstreams that have the genesis of spec. A block is
+// evidence for a slot duration whichever parameters its upstream reports.
 func (t *Tracker) findBestFit(spec *duty.ChainSpec, now *clock.Reading) (best headFit) {
 	for upstream := range t.nodes {
-		if n := &t.nodes[upstream]; n.spec != nil && NewChain(n.spec) == NewChain(spec) {
+		if n := &t.nodes[upstream]; n.hasGenesisOf(spec) {
 			best = max(best, computeFit(n.head, spec, now))
 		}
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	IsStoredSpecConfirmed bool
 	// IsStoreBound is true if a commit has reported a chain, and HasStoredProposers if a set of proposers is stored.
 	IsStoreBound, HasStoredProposers bool
+	// LastSlotTime is that of the clock's record, which outlasts the store.
+	LastSlotTime clock.SlotTime
 	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
 	StoredHeadSlot duty.Slot
 	// LastFiring is stored.Start.LastFiring.
@@ -77,8 +79,9 @@ type Tracker struct {
 	newestCurrentSlot duty.Slot
 	// newestForkSlot is the newest head of an upstream that agreed on the forks up to that head.
 	newestForkSlot duty.Slot
-	// epoch is the epoch of the last UpdateParameters, which also sets possibleGloasEpoch.
+	// epoch is the epoch of the last UpdateParameters, which also sets possibleGloasEpoch and hasScheduleConflict.
 	epoch, possibleGloasEpoch duty.Epoch
+	hasScheduleConflict       bool
 	// selectionDeadline is when the wait for a majority ends, and deadline when SelectChain next stops waiting.
 	selectionDeadline, deadline clock.Instant
 	err                         error
@@ -95,7 +98,9 @@ type node struct {
 	specNeededSince clock.Instant
 	hasFailed       bool
 	head            head
-	// laggingUntil is the second epoch after the last one in which head lagged, or zero once it is in sync again.
+	// newestSlot is the highest head that was not early. A restart moves head back, but does not show a missed fork.
+	newestSlot duty.Slot
+	// laggingUntil is the second epoch after the last one in which newestSlot lagged, or zero once it is in sync again.
 	laggingUntil duty.Epoch
 }
 
@@ -205,6 +210,10 @@ func (t *Tracker) ApplyParameters(upstream int, parameters *exchange.Parameters,
 func (t *Tracker) ChangesMatchingSpec(upstream int, parameters *exchange.Parameters) bool {
 	n := &t.nodes[upstream]
 	return t.GetState(upstream) == Matching && *exchange.CombineSpec(n.genesis, parameters) != *n.spec
+}
+
+func (n *node) hasGenesisOf(spec *duty.ChainSpec) bool {
+	return n.spec != nil && NewChain(n.spec).getGenesis().matches(spec)
 }
 
 func (n *node) combineSpec() {

@@ -148,7 +148,7 @@ func TestForkEpochFollowsTheVote(t *testing.T) {
 	for upstreams, expectedSpecName := range map[string]rune{"agg": 'g', "gaa": 'a', "ga": 'g', "ag": 'a', "rrg": 'g'} {
 		config := identity.Config{StoredSpec: newSpec('a'), IsStoredSpecConfirmed: true}
 		tracker := startTracker(t, config, upstreams, time.Second)
-		tracker.UpdateParameters(100, func(int) bool { return true })
+		tracker.UpdateParameters(newReading(time.Second), 100, func(int) bool { return true })
 		actual, expected := tracker.GetSpec().GloasForkEpoch, newSpec(expectedSpecName).GloasForkEpoch
 		if actual != expected {
 			t.Errorf("%s: GloasForkEpoch is %d, expected %d", upstreams, actual, expected)

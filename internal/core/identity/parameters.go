@@ -6,18 +6,18 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 )
 
 // UpdateParameters takes each parameter that can differ within one chain from a vote. An upstream that has not given
 // its spec yet votes for the spec in use.
 //
 // The upstreams that have a vote decide the forks, because the only one that answers may announce the next. All
-// configured upstreams decide the parameters that are in effect, each with the last spec that it gave.
-//
-// A minority of the configured upstreams cannot remove a fork that has had a block. An upstream that has missed
-// the fork would otherwise, while the others restart, make them count as being on another fork.
-func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) bool) {
+// configured upstreams decide the parameters that are in effect, each with the last spec that it gave. The vote alone
+// neither gives the current slot another time, nor removes a fork that has had a block.
+func (t *Tracker) UpdateParameters(now *clock.Reading, epoch duty.Epoch, hasVote func(upstream int) bool) {
 	t.epoch, t.possibleGloasEpoch = epoch, duty.FarFutureEpoch
+	t.hasScheduleConflict = false
 	hasConflict := t.reported != nil && slices.ContainsFunc(t.nodes, func(n node) bool {
 		return n.spec != nil && *n.spec != *t.reported
 	})
@@ -36,20 +36,29 @@ func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) 
 		}
 		return getLastSpec(upstream)
 	}
-	voted := *t.voteOnParameters(t.reported, getVote)
-	if t.removesForkByMinority(&voted, getVote) {
-		return
-	}
 	configured := t.voteOnParameters(t.reported, getLastSpec)
-	t.possibleGloasEpoch = configured.GloasForkEpoch
+	if voted := *t.voteOnParameters(t.reported, getVote); t.canRemoveForks(&voted, getVote, now) {
+		t.adoptParameters(voted, configured, now)
+	}
+	t.possibleGloasEpoch = min(configured.GloasForkEpoch, t.findConflictingGloasEpoch(getVote))
+	t.hasScheduleConflict = t.findScheduleConflict(getVote, now)
+}
+
+// adoptParameters uses the forks of voted, and the parameters of configured that are in effect.
+func (t *Tracker) adoptParameters(voted duty.ChainSpec, configured *duty.ChainSpec, now *clock.Reading) {
+	previous := t.reported
+	if !previous.HasSameSlots(&voted, now.Latest) && !t.hasProofOfSlotTimes(&voted, previous, now) {
+		voted.SlotSchedule = previous.SlotSchedule
+	}
 	voted.Offsets, voted.EpochsPerSyncCommitteePeriod = configured.Offsets, configured.EpochsPerSyncCommitteePeriod
-	if epoch >= t.reported.AltairForkEpoch {
+	if t.epoch >= previous.AltairForkEpoch {
 		voted.AltairForkEpoch = configured.AltairForkEpoch
 	}
-	if epoch >= t.reported.GloasForkEpoch {
+	if t.epoch >= previous.GloasForkEpoch {
 		voted.GloasOffsets = configured.GloasOffsets
 	}
 	_ = t.adoptSpec(&voted) // A spec that leaves no window does not replace one that works.
+	t.newestCurrentSlot = t.reported.SlotAt(previous.SlotStart(t.newestCurrentSlot))
 }
 
 // MayGiveSpec is false for an upstream that has failed without giving its spec.
@@ -66,26 +75,6 @@ func (t *Tracker) UpdateSlotDuration(instant time.Time) {
 		t.spec = new(*t.spec)
 		t.spec.SlotDuration = duration
 	}
-}
-
-// GetPossibleGloasEpoch returns the Gloas epoch that would win if the upstreams without a vote still had their last
-// spec. If it precedes that of the spec in use, either the fork has been postponed or the voters have missed it.
-func (t *Tracker) GetPossibleGloasEpoch() duty.Epoch { return t.possibleGloasEpoch }
-
-// removesForkByMinority reports whether voted lacks a fork that has had a block, while no majority of the configured
-// upstreams does.
-func (t *Tracker) removesForkByMinority(voted *duty.ChainSpec, getVote func(upstream int) *duty.ChainSpec) bool {
-	provenEpoch := min(t.epoch, t.reported.EpochOf(t.newestForkSlot))
-	lacksFork := func(spec *duty.ChainSpec) bool {
-		return spec != nil && countStartedForks(spec, provenEpoch) < countStartedForks(t.reported, provenEpoch)
-	}
-	lackingCount := 0
-	for upstream := range t.nodes {
-		if lacksFork(getVote(upstream)) {
-			lackingCount++
-		}
-	}
-	return lacksFork(voted) && !t.isMajority(lackingCount)
 }
 
 // voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earliest upstream
@@ -141,22 +130,4 @@ func findPlurality[T comparable](
 		}
 	}
 	return winner, winnerCount
-}
-
-// IsOnOtherFork reports whether the upstream disagrees on which forks have started by epoch, so that its blocks are
-// not those of this chain.
-func (t *Tracker) IsOnOtherFork(upstream int, epoch duty.Epoch) bool {
-	spec := t.nodes[upstream].spec
-	return spec != nil && countStartedForks(spec, epoch) != countStartedForks(t.spec, epoch)
-}
-
-// countStartedForks counts the forks that change a dependent root or the slot duration and, according to spec, have
-// started by epoch.
-func countStartedForks(spec *duty.ChainSpec, epoch duty.Epoch) (forkCount int) {
-	for _, forkEpoch := range [...]duty.Epoch{spec.FuluForkEpoch, spec.GloasForkEpoch} {
-		if epoch >= forkEpoch {
-			forkCount++
-		}
-	}
-	return forkCount + len(spec.SlotSchedule.ListStartedChanges(epoch))
 }

@@ -109,7 +109,9 @@ func (t *Tracker) SelectChain(now *clock.Reading, hasProposers bool) (isReplaced
 		isReplaced = t.followElection(t.electChain(now), now)
 	}
 	if t.spec != nil && !t.isSlotDurationProven {
-		t.isSlotDurationProven = NewChain(t.spec) == t.config.Required || t.findBestFit(t.spec, now) >= recentFit
+		// While the interval covers two clocks, any old head is past on the later one and recent on the earlier one.
+		hasRecentHead := !now.Ambiguous && t.findBestFit(t.spec, now) >= recentFit
+		t.isSlotDurationProven = NewChain(t.spec) == t.config.Required || hasRecentHead
 	}
 	return isReplaced
 }
@@ -120,7 +122,7 @@ func (t *Tracker) followElection(e election, now *clock.Reading) (isReplaced boo
 		t.useNamedNetwork(now)
 		return false
 	case t.isBound && t.reported != nil:
-		isReplaced = t.canReplaceBoundChain(e, now) && t.adoptChain(e.leader) == nil
+		isReplaced = t.canReplaceBoundChain(e, now) && t.adoptChain(t.voteOnChainParameters(e, now)) == nil
 	default:
 		isReplaced = t.selectUnboundChain(e, now)
 	}
@@ -157,31 +159,60 @@ func (t *Tracker) useNamedNetwork(now *clock.Reading) {
 // published under another chain, so a change costs nothing.
 func (t *Tracker) selectUnboundChain(e election, now *clock.Reading) (isReplaced bool) {
 	isNamed, hasMajority := NewChain(e.leader) == t.config.Required, t.isMajority(e.chainCount)
-	// A refused connection ends the wait only if the genesis is given. Otherwise the majority may be about to listen.
-	isPending := func(n node) bool { return n.spec == nil && (!n.hasFailed || !t.isGenesisGiven()) }
-	isWaitOver := t.hasReached(now, t.selectionDeadline) || !slices.ContainsFunc(t.nodes, isPending)
-	if !isNamed && !hasMajority && !isWaitOver {
+	isWaitOver := t.hasReached(now, t.selectionDeadline) || !slices.ContainsFunc(t.nodes, func(n node) bool {
+		return t.isPending(&n, e, now)
+	})
+	isDecided := hasMajority
+	if isNamed {
+		isDecided = !hasChangedSlotDuration(e.leader, now) || e.fit == exactFit
+	}
+	if !isDecided && !isWaitOver {
 		return false
 	}
-	if hadSpec := t.reported != nil; !hadSpec || NewChain(e.leader) != NewChain(t.spec) {
-		if err := t.adoptChain(e.leader); err != nil {
+	voted, hadSpec := t.voteOnChainParameters(e, now), t.reported != nil
+	if isNamed && hasChangedSlotDuration(voted, now) && t.findBestFit(voted, now) < exactFit {
+		voted.SlotSchedule = duty.SlotSchedule{} // The name proves no change. UpdateParameters waits for a head.
+	}
+	hasOtherSlots := t.spec != nil && (NewChain(voted) != NewChain(t.spec) || !t.spec.HasSameSlots(voted, now.Latest))
+	if !hadSpec || hasOtherSlots {
+		if err := t.adoptChain(voted); err != nil {
 			// The upstreams that have yet to answer can outvote an offset that leaves no window.
 			if isWaitOver && !hadSpec {
 				t.err = err
 			}
 			return false
 		}
-		isReplaced = hadSpec
+		isReplaced = hasOtherSlots
 	}
-	// The slot cursor never moves back, so an old head first waits one slot for a better one.
+	t.isBound = isNamed || t.canBindChain(hasMajority, now)
+	return isReplaced
+}
+
+// canBindChain reports whether the slot times in use are proven well enough to start the slot cursor, which never moves
+// back. Slots that are too long would lead to those that have fired, and slots that are too short past the present. A
+// head that is not current first waits one slot for a better one.
+func (t *Tracker) canBindChain(hasMajority bool, now *clock.Reading) bool {
+	known := t.findKnownSlotTime()
+	if known.Slot != 0 && !continuesSlotTime(t.spec, known, now) {
+		return t.hasProofOfSlotTimes(t.spec, nil, now)
+	}
 	minFit := exactFit
 	if t.hasReached(now, t.selectionDeadline.Add(t.spec.SlotDuration)) {
 		minFit = oldFit
 	} else if t.hasHadProposers && hasMajority {
 		minFit = recentFit
 	}
-	t.isBound = isNamed || e.fit >= minFit
-	return isReplaced
+	return t.findBestFit(t.spec, now) >= minFit
+}
+
+// isPending reports whether the upstream's next answer can change the election. A refused connection ends the wait only
+// if the genesis is given. Otherwise the majority may be about to listen.
+func (t *Tracker) isPending(n *node, e election, now *clock.Reading) bool {
+	if n.spec == nil {
+		return !n.hasFailed || !t.isGenesisGiven()
+	}
+	isContender := n.hasGenesisOf(e.leader) && !n.spec.HasSameSlots(e.leader, now.Latest)
+	return !n.head.isKnown && (isContender || hasChangedSlotDuration(n.spec, now))
 }
 
 // canReplaceBoundChain reports whether a majority corrects the chain in use. The genesis time never changes, because
@@ -224,9 +255,20 @@ func (t *Tracker) FindOverrulingChain(now *clock.Reading) (served Chain, isFound
 	return NewChain(e.leader), len(t.listSpecs(func(n *node) bool { return NewChain(n.spec) == NewChain(t.spec) })) > 0
 }
 
-// adoptChain uses the chain of leader, with the parameters of most of its upstreams.
-func (t *Tracker) adoptChain(leader *duty.ChainSpec) error {
-	err := t.adoptSpec(t.voteOnParameters(leader, func(upstream int) *duty.ChainSpec { return t.nodes[upstream].spec }))
+// voteOnChainParameters returns the leader's chain, with the parameters of most of its upstreams whose slot schedule
+// has the best fit.
+func (t *Tracker) voteOnChainParameters(e election, now *clock.Reading) *duty.ChainSpec {
+	return t.voteOnParameters(e.leader, func(upstream int) *duty.ChainSpec {
+		if spec := t.nodes[upstream].spec; spec != nil && t.findBestFit(spec, now) >= e.fit {
+			return spec
+		}
+		return nil
+	})
+}
+
+// adoptChain uses spec, and discards the evidence for the previous one.
+func (t *Tracker) adoptChain(spec *duty.ChainSpec) error {
+	err := t.adoptSpec(spec)
 	if err == nil {
 		t.hasHadProposers, t.isSlotDurationProven = false, false
 		t.newestCurrentSlot, t.newestForkSlot = 0, 0

@@ -9,7 +9,7 @@ chain: {slot_duration: 2s, slots_per_epoch: 8, altair_epoch: "0", fulu_epoch: "0
 topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count: 4, membership_skew: 1, cluster_size_skew: 0.7, site_count: 1, machine_count: 1}
 clocks: {max_error: 500ms, max_rate_ppm: 0, operator_errors: [463ms, -500ms, 500ms, 500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
 daemon: {max_drift: 500ms, retention: 3m20s, max_procs: 2}
-upstreams: {count: 4, per_operator: 4, latency_p50: 150ms, latency_p99: 3s, capacity: 0, nodes: [{max_latency: 3s}, {clock_offset: 500ms, import_delay: 166ms, max_latency: 3s, zero_sync_distance: true, omits_date: true, missing_endpoints: [header_by_root]}, {max_latency: 3s}, {max_latency: 3s}]}
+upstreams: {count: 4, per_operator: 4, latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{max_latency: 3s}, {clock_offset: 500ms, import_delay: 166ms, max_latency: 3s, zero_sync_distance: true, omits_date: true, missing_endpoints: [header_by_root]}, {max_latency: 3s}, {max_latency: 3s}]}
 subscribers: {definitions: true}
 queries: {rate: 8, key_skew: 1.1, cluster_fraction: 0.1}
 faults:

@@ -1,0 +1,48 @@
+# Proof and reversal of the chain's parameters
+
+**Problem.** One upstream's spec could repeat duties, move the cursor, delete records, and keep a node on a dead branch. Five scripts on the real programs and two seeds showed it.
+
+## What proves a slot duration
+
+A head that is current under a duration excludes shorter true slots only if it is not frozen. Under slots of twice the length, a head that froze at slot 339 is current in slot 678.
+
+| Option | 300 seeds of 400 slots from 71000001 | Result |
+|-|-|-|
+| Before: any recent head | 4 fail; 2,717,874 canonical firings | Both seeds of the bug repeat duties. |
+| Every start without a stored spec, except a declared first one, waits for a new block on time | 29 fail; 2,708,851 | Rejected. After an ordinary wipe or a switch to a standby it loses the first proposal, and beside a lagging upstream all slots. It broke 17 tests of those faults. |
+| `sync_distance` as the upstream's own slot | Not built | Teku and Lodestar report 0 there, so a frozen one looks current. |
+| The runtime directory keeps one slot's start, and a named network's genesis implies one. Only a spec that contradicts it waits for a new block. | 4 fail; 2,717,893 | Chosen. It costs nothing while the spec is right. |
+
+A new host on a network without a name stays exposed, and so does a first start whose only head is old and whose slots are too short: its cursor moves ahead. Refusing
+old heads there withholds slots from a first start in two empty epochs (the plan `upstream_is_hours_fast_in_empty_slots`).
+
+**Wrong guess:** A schedule that is learned late first needed a new block too. A restart two slots after a real fork then published one slot at its former time. A frozen head
+cannot be current under shorter slots, so those need no new block.
+
+**Also wrong:** The record was first rewritten in each epoch for its slot time. Any earlier slot serves as well, and the extra write shifted every simulated latency.
+
+## What removes a fork
+
+| Option | Why not |
+|-|-|
+| Only a majority, as before | One of two can add a fork, and never remove it. |
+| Any vote | An outdated upstream excludes an upgraded one that restarts. |
+| A lone voter cannot add a fork either, once the other side has had a block | An outdated first upstream with one block of its own, which is then shut down for its upgrade, would exclude the healthy second. |
+| The vote of all upstreams with their last specs | After a restart the lag of an outdated first upstream is unknown, so it wins the tie. |
+
+The chosen rule needs positive evidence, a current head. A lag is measured by an upstream's highest head, so that a restart behind does not count as a missed fork.
+
+## What stays unavoidable
+
+- **A first start on another network** has the input of a right start whose URL later becomes wrong. Following the new URL would fire another network's duties in the second case.
+- **A downtime across an unannounced change of the slot duration**, with no upstream at the start, has the input of a plain outage. Holding stored duties until an upstream
+  answers would end it, and would lose every duty of a restart in an outage, which `TestStoredSlotScheduleAppliesWithoutAnUpstream` and others require.
+
+## Changed tests
+
+| Test | Change |
+|-|-|
+| `TestForkThatTheFirstOfTwoUpstreamsMissesStartsOnTime`, an expected failure | Deleted. It required the second upstream's fork, which `postponed_fork_does_not_start_in_empty_slots_of_the_first_upstream` forbids on the same input. A script now requires `unresolved` and the misses. |
+| `TestNothingFiresLateWhenTheFirstOfTwoUpstreamsMissesShorterSlots` | It passes, and checks each firing's time. Its former body stays an expected failure, for the slot events. |
+| `TestOldHeadDoesNotBindASlotDurationThatAnotherHeadFitsBetter` | Both heads are old now. The first upstream's current head proved the right duration at once, so the test no longer reached its rule. |
+| The plan `fast_standby_fires_a_slot_of_a_later_gap`, an expected failure | It showed its bug with 5 of 20 seeds, before and after. With short latencies it does with 16 of 16. |
