@@ -590,7 +590,7 @@ components:
       items:
         type: object
         properties:
-          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect, unlisted_validators, poll_failed, no_spare_replica]}
+          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect, unlisted_validators, released_validators, poll_failed, no_spare_replica]}
           message: {type: string}
     NodeStatus:
       type: object

@@ -64,6 +64,8 @@ const (
 	WarningClockSuspect WarningKind = "clock_suspect" // The upstreams or the time sources contradict the wall clock.
 	// WarningUnlistedValidators means that a handover has left validators in use that the next reload or start removes.
 	WarningUnlistedValidators WarningKind = "unlisted_validators"
+	// WarningReleasedValidators means that a poll or a start has not added validators that a handover has moved away.
+	WarningReleasedValidators WarningKind = "released_validators"
 	// WarningPollFailed means that a daemon could not use its last poll of the validator list.
 	WarningPollFailed WarningKind = "poll_failed"
 	// WarningNoSpareReplica means that at most two replicas of a gateway are voting.

@@ -28,6 +28,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [A smaller vote](smaller-vote.md) | A vote with half the lines stays an experiment. | In the later of two comparisons, it failed 25 of 387 seeds, against 20. |
 | [Ablations of the core's rules](ablations.md) | Every mechanism of the vote has a gain, and two small rules are deleted. | Of 18 deletions that the core's tests allowed, 15 were worse with other seeds, in other tests or in a review. |
 | [Replicas](replicas.md) | A duty fires at the second of three replicas, without a shared log. | Beside one upstream on a wrong branch, "first writer wins" loses 19,428 of 40,000 attestations; this loses none. |
+| [Final removals](final-removals.md) | After a downtime, a stored list fires only once its source has confirmed it. | Firing it repeats every duty of moved validators; an empty list instead would lose the epoch. |
 | [Failed reloads](failed-reloads.md) | A failed reload grants nothing, and applies the revocations that the files show. | Keeping the previous tokens ignored ten of ten revocations. |
 | [A gateway's events](gateway-events.md) | A gateway sends one event per validator, not per batch. | Batches are 3 to 8 ms faster, but lost 72 of 112,649 duties. |
 | [Handover](handover.md) | The old node tells the new one what it has fired. | Moving 400 validators behind a fence lost 354 attestations. |

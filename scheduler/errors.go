@@ -1,6 +1,9 @@
 package scheduler
 
-import "bifrost.internal/dutyd/duty"
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/actor"
+)
 
 // Errors that InitStore and Run wrap. Test for them with errors.Is.
 var (
@@ -11,3 +14,8 @@ var (
 	// ErrWrongChain means that Config.DataDir belongs to another chain than the upstreams or the configured network.
 	ErrWrongChain = duty.ErrWrongChain
 )
+
+// ErrListUnavailable can be wrapped by the error of a [ValidatorLoader], so that Run starts with the stored list. Unless
+// [Scheduler.GetStoredValidatorCount] reports that as current, the scheduler is not ready, and fires nothing until the
+// list has been set, reloaded or polled.
+var ErrListUnavailable = actor.ErrListUnavailable

@@ -35,6 +35,7 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	}
 	unfenced, fenced := splitValidators(&receipt)
 	reload := actor.Reload{Validators: slices.Concat(s.listEntries(selection.Names{}, false), unfenced, fenced)}
+	reload.Origin = actor.OriginAcceptance
 	reload.Handover = appendHandoverFence(nil, unfenced, receipt.DependentRoot, receipt.FirstSlot, spec)
 	reload.Handover = appendHandoverFence(reload.Handover, fenced, duty.Root{}, receipt.FirstSlot, spec)
 	accepted := s.handovers.accepted

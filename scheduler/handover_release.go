@@ -51,12 +51,18 @@ func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseR
 	}
 	receipt := release.receipt
 	if isRepeated {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !slices.Contains(s.handovers.releases, release) {
+			return duty.HandoverReceipt{}, errors.New("the release has ended while this request waited for the disk")
+		}
 		// A node that was given the validators by hand can have fired since, but has not attested in the release's
 		// epoch.
 		receipt.FirstSlot = max(receipt.FirstSlot, spec.SlotAt(s.actor.ReadClock().Latest)+1)
 		if spec.EpochOf(receipt.FirstSlot) != spec.EpochOf(release.receipt.FirstSlot) {
 			receipt.Unfenced, receipt.DependentRoot = nil, duty.Root{}
 		}
+		release.lastFirstSlot = receipt.FirstSlot
 	}
 	return receipt, nil
 }
@@ -120,10 +126,8 @@ func (s *Scheduler) ensureRelease(
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := slices.IndexFunc(h.releases,
-		func(r *finishedRelease) bool { return r.receipt.Ticket == request.Ticket }); index >= 0 {
-		_, err := s.loadListWithout(h.releases[index].receipt.Validators)
-		return h.releases[index], true, err
+	if release, err := s.findPendingRelease(request, spec); release != nil || err != nil {
+		return release, true, err
 	}
 	selected, err := s.selectValidators(request.Selection)
 	if err != nil {
@@ -143,11 +147,49 @@ func (s *Scheduler) ensureRelease(
 		Ticket: request.Ticket, Validators: selected, EndSlot: released.EndSlot, FirstSlot: released.FirstSlot,
 		Unfenced: released.Unfenced, DependentRoot: released.Root,
 	}}
+	release.selection, release.lastFirstSlot = request.Selection, released.FirstSlot
 	h.releases = appendBounded(h.releases, release)
 	s.updateUnlistedCount(source, nil)
 	h.accepted = slices.DeleteFunc(h.accepted, selection.CollectNames(slices.Values(selected)).Contains)
 	s.config.Logger.Info("validators released for a handover", "count", len(selected), "end_slot", released.EndSlot)
 	return release, false, nil
+}
+
+// findPendingRelease returns the earlier release that request repeats, or nil if request needs a new one. A release
+// answers only its own ticket and selection, for one epoch's duration, and while that selection has no validator in use.
+func (s *Scheduler) findPendingRelease(request *duty.ReleaseRequest, spec *duty.ChainSpec) (*finishedRelease, error) {
+	h, now := &s.handovers, s.actor.ReadClock()
+	// The new node's clock can be 2 × MaxDrift behind, so it can still accept a receipt of that slot.
+	oldestValidSlot := spec.SlotAt(now.Earliest.Add(-2 * s.config.MaxDrift))
+	h.releases = slices.DeleteFunc(h.releases, func(r *finishedRelease) bool {
+		return r.lastFirstSlot < oldestValidSlot && r.isExpired(spec, now.Latest)
+	})
+	index := slices.IndexFunc(h.releases, func(r *finishedRelease) bool { return r.receipt.Ticket == request.Ticket })
+	if index < 0 {
+		return nil, nil
+	}
+	release := h.releases[index]
+	inUse, _ := selection.SelectValidators(s.actor.GetSnapshot().Registry.ListValidators(0, nil), request.Selection)
+	isSameSelection := slices.Equal(request.Clusters, release.selection.Clusters) &&
+		slices.Equal(request.Validators, release.selection.Validators)
+	switch {
+	case isSameSelection && len(inUse) == 0 && !release.isExpired(spec, now.Latest):
+		// A failed read does not matter, because neither a poll nor a start adds the validators again.
+		if _, err := s.loadListWithout(release.receipt.Validators); errors.Is(err, errStillListed) {
+			return nil, err
+		}
+		return release, nil
+	case release.lastFirstSlot >= oldestValidSlot:
+		return nil, fmt.Errorf("an earlier release for this ticket has expired or has another selection, "+
+			"and its receipt is valid until slot %d has ended", release.lastFirstSlot)
+	case len(inUse) > 0:
+		h.releases = slices.Delete(h.releases, index, index+1)
+	}
+	return nil, nil
+}
+
+func (r *finishedRelease) isExpired(spec *duty.ChainSpec, now time.Time) bool {
+	return spec.SlotAt(now) >= r.receipt.EndSlot+duty.Slot(spec.SlotsPerEpoch)
 }
 
 func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorStatus, error) {
@@ -170,8 +212,8 @@ func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorSt
 	return selected, nil
 }
 
-// loadListWithout returns the names of the list that a start would load, unless that has one of validators. No state of
-// this node could keep a start from firing them instead, because a restored backup would not have it.
+// loadListWithout returns the names of the list that a start would load, unless that has one of validators. The stored
+// names of released validators do not replace this check, because a restored backup would not have them.
 func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (selection.Names, error) {
 	list, _, err := s.config.LoadValidators([32]byte{})
 	source := selection.NewNames(list)
@@ -187,7 +229,14 @@ func (s *Scheduler) removeValidators(
 ) (released actor.Released, err error) {
 	registry := s.actor.GetSnapshot().Registry
 	var indices []duty.ValidatorIndex
+	var names []duty.Validator
 	for _, validator := range validators {
+		if validator.Index != nil {
+			names = append(names, duty.Validator{Index: *validator.Index})
+		}
+		if !validator.PublicKey.IsZero() {
+			names = append(names, duty.Validator{PublicKey: validator.PublicKey})
+		}
 		if index, isConfirmed := registry.FindIndex(selection.GetName(validator)); isConfirmed {
 			indices = append(indices, index)
 		}
@@ -200,6 +249,7 @@ func (s *Scheduler) removeValidators(
 	release := actor.Release{
 		Context:   ctx,
 		Moved:     registry.SelectValidators(indices),
+		Names:     names,
 		Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false),
 		Done:      func(released actor.Released, err error) { results <- result{released, err} },
 	}

@@ -53,6 +53,10 @@ type issuedTicket struct {
 type finishedRelease struct {
 	receipt duty.HandoverReceipt
 	stored  <-chan struct{}
+	// selection is that of the request. A request with another one is not answered with receipt.
+	selection duty.Selection
+	// lastFirstSlot is the FirstSlot of the last answer, which Scheduler.mutex guards.
+	lastFirstSlot duty.Slot
 }
 
 // IssueHandoverTicket implements [duty.HandoverNode].
@@ -93,6 +97,9 @@ func (s *Scheduler) getHandoverSpec() (*duty.ChainSpec, error) {
 	spec := s.actor.GetSnapshot().Spec
 	if spec == nil {
 		return nil, errors.New("the node does not know its chain yet")
+	}
+	if s.actor.IsListUnconfirmed() {
+		return nil, errors.New("the node has not read its validator list since its start")
 	}
 	return spec, nil
 }
@@ -151,14 +158,14 @@ func (s *Scheduler) waitForAcceptedLookup() {
 func (s *Scheduler) replaceKeepingAccepted(
 	validators []duty.Validator, digest [32]byte,
 ) (duty.ValidatorChanges, error) {
-	reload := actor.Reload{Validators: validators, SourceDigest: digest}
+	reload := actor.Reload{Validators: validators, Origin: actor.OriginPoll, SourceDigest: digest}
 	if len(s.handovers.accepted) == 0 {
 		return s.replaceValidators(reload)
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(s.handovers.accepted), selection.NewNames(validators).Contains)
 	retained := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true)
 	if len(retained) > 0 { // Without a digest, a start reads the list instead of the stored one.
-		reload = actor.Reload{Validators: slices.Concat(validators, retained)}
+		reload = actor.Reload{Validators: slices.Concat(validators, retained), Origin: actor.OriginPoll}
 	}
 	changes, err := s.replaceValidators(reload)
 	if err == nil {

@@ -4,7 +4,7 @@ import "bifrost.internal/dutyd/duty"
 
 // PollValidators is ReloadValidators for a list that nobody has asked to apply, so that the host can check it more
 // strictly. load never runs beside Config.LoadValidators, and digest is as in [ValidatorLoader]. It keeps the
-// validators that a handover has added, until the list has named them.
+// validators that a handover has added, until the list has named them, and adds none that a handover has released.
 func (s *Scheduler) PollValidators(
 	load func() (validators []duty.Validator, digest [32]byte, err error),
 ) (duty.ValidatorChanges, error) {
@@ -20,8 +20,9 @@ func (s *Scheduler) PollValidators(
 }
 
 // GetStoredValidatorCount returns the size of the stored list, and is valid once Run calls Config.LoadValidators.
-// isCurrent is false without one, or if the store can be older than an earlier process, as after a reboot or a restore.
-// A loader whose source fails must then not select the stored list, which can name validators that have moved since.
+// isCurrent is false without one, or if it can name validators that have moved since: after a downtime of a second or
+// more, a history loss, or a removal that was not stored. A loader whose source fails must then not select the stored
+// list by its digest. It can return [ErrListUnavailable].
 func (s *Scheduler) GetStoredValidatorCount() (count int, isCurrent bool) {
 	return s.actor.GetStoredValidatorCount()
 }

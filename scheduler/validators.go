@@ -38,9 +38,15 @@ func (s *Scheduler) ReloadValidators() (duty.ValidatorChanges, error) {
 	if s.config.LoadValidators == nil {
 		return duty.ValidatorChanges{}, errors.New("LoadValidators is not set")
 	}
+	return s.ReloadValidatorsFrom(s.config.LoadValidators)
+}
+
+// ReloadValidatorsFrom is ReloadValidators with the result of load, which never runs beside Config.LoadValidators. It
+// lets the host try another source before Config.LoadValidators reads that.
+func (s *Scheduler) ReloadValidatorsFrom(load ValidatorLoader) (duty.ValidatorChanges, error) {
 	s.loadMutex.Lock()
 	defer s.loadMutex.Unlock()
-	validators, digest, err := s.config.LoadValidators([32]byte{})
+	validators, digest, err := load([32]byte{})
 	if err != nil {
 		return duty.ValidatorChanges{}, err
 	}
@@ -53,7 +59,7 @@ func (s *Scheduler) replaceValidators(reload actor.Reload) (duty.ValidatorChange
 	if !s.hasStarted {
 		return s.actor.SetInitialValidators(reload.Validators)
 	}
-	if reload.Handover == nil {
+	if reload.Origin != actor.OriginAcceptance {
 		s.waitForAcceptedLookup()
 	}
 	type result struct {

@@ -93,13 +93,19 @@ func TestUsageErrorsPrintNoCredential(t *testing.T) {
 			"run --retention --beacon-nodes=": "--retention needs a value",
 			"init --data-dir --beacon-nodes=": "--data-dir needs a value",
 			"run --retention ":                "--retention", "status --json=": "--json", "run --time-sources ": "time-sources",
-			"run --validators ": "--validators", "run --listen ": "--listen", "run --config ": "no such file",
+			"run --listen ": "--listen", "run --config ": "no such file",
 			"": "unknown command", "query ": "TYPE",
 		} {
 			output := n.runFailingCommand(prefix + url)
 			harness.AssertContains(t, output, expected)
 			assertNoCredential(t, output)
 		}
+		// A list whose server is down is no usage error.
+		process, nodeURL := n.startDaemon("--validators " + url)
+		process.WaitForOutput("poll failed")
+		_, readiness := harness.FetchURL(nodeURL + "/readyz")
+		process.Stop(syscall.SIGTERM)
+		assertNoCredential(t, readiness+process.ReadOutput())
 	}
 }
 

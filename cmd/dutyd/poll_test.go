@@ -43,19 +43,25 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 	harness.AssertContains(t, n.runCommand("status"), "poll_failed: the previous validator list stays in use")
 
 	process.Stop(syscall.SIGTERM)
+	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "0x12"})
 	process, url = n.startDaemon(flags)
 	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
+	harness.SwapVolume(t, directory, nil)
 	n.runCommand("reload")
 	waitForState("dutyd_validator_poll_failed 0")
 
-	// The validators move while the node is down, for which the manual has the marker deleted.
+	// The validators move while the node is down, and the host reboots.
 	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "1,beta\n"})
 	waitForState("dutyd_validator_poll_failed 0", "beta")
 	process.Stop(syscall.SIGTERM)
 	require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "runtime")))
 	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "0x12"})
-	harness.AssertContains(t, n.runFailingCommand("run "+flags), "beta.csv:1")
+	process, url = n.startDaemon(flags)
+	process.WaitForOutput("beta.csv:1")
+	harness.WaitUntil(t, "list_unavailable in /readyz", func() bool {
+		_, body := harness.FetchURL(url + "/readyz")
+		return strings.Contains(body, "list_unavailable")
+	})
 	harness.SwapVolume(t, directory, nil)
-	_, url = n.startDaemon(flags)
 	waitForState("dutyd_validator_poll_failed 0")
 }

@@ -41,12 +41,14 @@ func (m *model) visitReleases(s *state, index, ticket int8, visit visitor) {
 			next := *s
 			released := &next.nodes[index]
 			released.memory.isAdopted, released.memory.isListed = false, false
-			released.isInSource, released.memory.isReleased = n.isInSource && m.ignoresSource, m.storesRelease
+			released.isInSource, released.memory.isReleased = n.isInSource && m.ignoresSource, !m.forgetsRelease
 			released.hasRemovalFile = true
 			if m.drainSlotCount > 0 {
 				released.drainEndSlot = s.slot + m.drainSlotCount
 			}
-			if m.storesRelease {
+			released.durable.isReleased = released.memory.isReleased // The names are stored before the removal.
+			released.hasReleased = m.hasStaleSource
+			if m.ignoresSource && !m.forgetsRelease {
 				released.durable = released.memory
 			}
 			released.released = receipt{ticket, firstSlot, root}
@@ -121,7 +123,12 @@ func (m *model) visitAnswers(s *state, index, ticket int8, visit visitor) {
 		}
 	}
 	sendAnswer("node %d answers ticket %d")
-	if m.isOwned(s, index) || s.hasOtherValidAnswer(ticket) {
+	// The release expires an epoch's duration after its first slot, which here is the length of the second epoch.
+	isExpired := s.slot >= n.released.firstSlot+slotCount-secondEpochSlot
+	if isExpired && !m.keepsReleaseForever {
+		return
+	}
+	if m.isOwned(s, index) && !(isExpired && m.repeatsOldCommand) || s.hasOtherValidAnswer(ticket) {
 		return
 	}
 	answer.firstSlot = max(answer.firstSlot, s.slot+1)
@@ -151,7 +158,7 @@ func (m *model) visitAcceptance(s *state, index int8, answer receipt, visit visi
 	}
 	content := &n.memory
 	content.isAdopted = m.storesAdoption && !n.isInSource
-	content.isListed, content.isReleased = true, false
+	content.isListed, content.isReleased, n.hasReleased = true, false, false
 	content.firstSlot = max(content.firstSlot, answer.firstSlot)
 	switch {
 	case answer.root == slotCount, getEpoch(answer.firstSlot) < getEpoch(s.slot):

@@ -27,6 +27,14 @@ func listCases() []testCase {
 	drains.maxEdits = 0 // Only the list of the node that has accepted the validator gains it.
 	manualStep := proposals
 	manualStep.addsDuringHandover = true
+	failingSource := bounds{usedNodeCount: 2, maxTickets: 1, maxFaults: 2, maxEdits: 1, endSlot: 3, checksProposals: true}
+	failingSource.hasFailingSource = true
+	failingAttestations := oneMove
+	failingAttestations.maxEdits, failingAttestations.hasFailingSource = 1, true
+	staleSource := proposals
+	staleSource.hasStaleSource = true
+	oldCommand := bounds{usedNodeCount: 3, maxTickets: 1, maxEdits: 1, endSlot: slotCount, checksProposals: true}
+	oldCommand.repeatsOldCommand = true
 	return []testCase{
 		{"in use: one move, two faults", true, model{bounds: oneMove}},
 		{"in use: a move and its return, one fault", true, model{bounds: returns}},
@@ -34,7 +42,16 @@ func listCases() []testCase {
 		{"in use: two moves among three nodes, one fault", true, model{bounds: faultyChains}},
 		{"in use: moves across an epoch's start", true, model{bounds: boundary}},
 		{"in use: proposals with a commit lead", true, model{bounds: proposals}},
+		{"in use: starts without a source, proposals", true, model{bounds: failingSource}},
+		{"in use: starts without a source, attestations", true, model{bounds: failingAttestations}},
+		{"in use: the source returns its earlier list", true, model{bounds: staleSource}},
+		{"in use: an old command is repeated", true, model{bounds: oldCommand}},
 
+		{"mutant: the stored list fires after a downtime", false, model{rules{firesStoredList: true}, failingSource}},
+		{"mutant: the stored list outlasts its removal", false, model{rules{ignoresRemovalFile: true}, failingSource}},
+		{"mutant: a second start confirms the list", false, model{rules{confirmsByRestart: true}, failingSource}},
+		{"mutant: a release is not stored", false, model{rules{forgetsRelease: true}, staleSource}},
+		{"mutant: a release does not expire", false, model{rules{keepsReleaseForever: true}, oldCommand}},
 		{"mutant: a receipt needs no ticket", false, model{rules{acceptsAnyTicket: true}, chains}},
 		{"mutant: a ticket is valid twice", false, model{rules{keepsTicket: true}, chains}},
 		{"mutant: the old node answers a second ticket", false, model{rules{answersAnyTicket: true}, chains}},
@@ -66,12 +83,12 @@ func listCases() []testCase {
 			false,
 			model{rules{deliversAheadRecord: true}, proposals},
 		},
-		{"rejected: the old list can still name the validator", false, model{rules{ignoresSource: true}, oneMove}},
 		{
-			"rejected: the old node stores the release instead",
+			"rejected: the old list can still name the validator",
 			false,
-			model{rules{ignoresSource: true, storesRelease: true}, oneMove},
+			model{rules{ignoresSource: true, forgetsRelease: true}, oneMove},
 		},
+		{"rejected: the old node stores the release instead", false, model{rules{ignoresSource: true}, oneMove}},
 		{"rejected: the new node stores the adoption", false, model{rules{storesAdoption: true}, returns}},
 		{"rejected: the old node answers, and fires the next slot", false, model{rules{drainSlotCount: 2}, drains}},
 		{"not built: the old node answers, and finishes its slot", true, model{rules{drainSlotCount: 1}, drains}},

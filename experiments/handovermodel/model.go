@@ -29,8 +29,10 @@ type store struct {
 	// permittedSlot is the root of a handover's fence, and nextPermittedSlot that of a fence of the next epoch.
 	permittedSlot, nextPermittedSlot int8
 	lockedSlot                       int8
-	// isReleased and isAdopted exist only in rejected designs.
-	isReleased, isAdopted bool
+	// isReleased keeps a poll and a start from adding the validator.
+	isReleased bool
+	// isAdopted exists only in a rejected design.
+	isAdopted bool
 }
 
 var emptyStore = store{permittedSlot: none, nextPermittedSlot: none, lockedSlot: none}
@@ -50,6 +52,13 @@ type node struct {
 	hasBackup       bool
 	// hasRemovalFile is true while the runtime directory names a removal that no commit has stored.
 	hasRemovalFile bool
+	// hasReleased is true from a release until the validator is added again. Only the environment reads it.
+	hasReleased bool
+	// isDown is true from a stop until the next start.
+	isDown bool
+	// isUnconfirmed is true while the stored list is in use without its source, so that nothing fires. It outlasts a
+	// restart, because the marker's time does not advance meanwhile.
+	isUnconfirmed bool
 
 	// A restart clears the remaining fields.
 	// aheadSlot is that of an undelivered proposal that --commit-lead has saved, or zero.
@@ -78,8 +87,13 @@ type rules struct {
 	omitsRecords, omitsFences, omitsLock, permitsAnyRoot                 bool
 	keepsRootInNextEpoch, repeatsInCursorSlot, keepsReleaseAfterAddition bool
 	answersBeforeCommit, storesListWithoutFence, deliversAheadRecord     bool
-	// ignoresSource releases a validator that the source names, and storesRelease then keeps that in the store.
-	ignoresSource, storesRelease bool
+	// ignoresSource releases a validator that the source names, so that only the store keeps it out of a start.
+	ignoresSource bool
+	// forgetsRelease does not store a release, and keepsReleaseForever repeats its answer at any later time.
+	forgetsRelease, keepsReleaseForever bool
+	// firesStoredList and ignoresRemovalFile fire the stored list of a start whose source fails: after a downtime, and
+	// after a removal that was not stored. confirmsByRestart does so at a second start without a downtime.
+	firesStoredList, ignoresRemovalFile, confirmsByRestart bool
 	// storesAdoption keeps an accepted validator that the source lacks across restarts.
 	storesAdoption bool
 	// drainSlotCount makes the old node answer at once, and still propose in that many slots from the true one on.
@@ -94,6 +108,14 @@ type bounds struct {
 	checksProposals bool
 	// addsDuringHandover lets the operator add the validator to a node while another can still accept a receipt.
 	addsDuringHandover bool
+	// hasFailingSource lets a start fail to read the source, a removal be confirmed before its commit, and the operator
+	// move the validator from a node that is down.
+	hasFailingSource bool
+	// hasStaleSource lets a poll or a start of a node whose last change was a release read the earlier list. Its disk is
+	// neither lost nor restored.
+	hasStaleSource bool
+	// repeatsOldCommand lets the operator repeat a command in a later epoch, although another node has the validator.
+	repeatsOldCommand bool
 }
 
 type model struct {
@@ -119,18 +141,27 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 		visit(s.advanceSlot(), "slot %[1]d", s.slot+1, 0)
 	}
 	for index := range m.usedNodeCount {
-		if n := &s.nodes[index]; n.memory != n.durable {
+		m.visitSourceFaults(s, index, visit)
+		n := &s.nodes[index]
+		if n.isDown {
+			continue
+		}
+		if n.memory != n.durable {
 			next := *s
 			next.nodes[index].durable = n.memory
 			visit(&next, "node %[1]d commits", index, 0)
 		}
-		if m.checksProposals {
+		switch {
+		case n.isUnconfirmed:
+		case m.checksProposals:
 			m.visitProposals(s, index, visit)
-		} else {
+		default:
 			m.visitAttestations(s, index, visit)
 		}
 		m.visitListChanges(s, index, visit)
-		m.visitHandoverSteps(s, index, visit)
+		if !n.isUnconfirmed {
+			m.visitHandoverSteps(s, index, visit)
+		}
 		if s.faultCount < m.maxFaults {
 			m.visitFaults(s, index, visit)
 		}
@@ -233,7 +264,12 @@ func (m *model) visitAttestations(s *state, index int8, visit visitor) {
 func (m *model) applySource(n *node, slot int8) {
 	n.memory.isAdopted = n.memory.isAdopted && !n.isInSource
 	isListed := n.isInSource && !n.memory.isReleased || n.memory.isAdopted
+	if n.isUnconfirmed { // The downtime ends, with the fence of a start.
+		n.isUnconfirmed, n.memory.firstSlot = false, max(n.memory.firstSlot, slot+1)
+		n.memory.blocksEpoch = n.memory.blocksEpoch || n.memory.lockedSlot == none
+	}
 	if isListed && !n.memory.isListed {
+		n.hasReleased = false
 		n.memory.firstSlot, n.memory.blocksEpoch = max(n.memory.firstSlot, slot+1), true
 		if !m.keepsReleaseAfterAddition {
 			n.released = receipt{}
@@ -247,7 +283,8 @@ func (m *model) applySource(n *node, slot int8) {
 func (m *model) canAddToSource(s *state, index int8) bool {
 	for other := range m.usedNodeCount {
 		n := &s.nodes[other]
-		if other != index && (n.isInSource && !n.memory.isReleased || n.memory.isListed) {
+		isFiring := n.memory.isListed && !n.isDown && !n.isUnconfirmed
+		if other != index && (n.isInSource && !(m.ignoresSource && n.memory.isReleased) || isFiring) {
 			return false
 		}
 		if s.isValid(n.released) && !m.addsDuringHandover {
@@ -273,6 +310,9 @@ func (m *model) listEdits(s *state, index int8) []state {
 	if !n.isInSource && !n.memory.isListed {
 		edited.editCount++
 	}
+	if !n.isInSource && n.isUnconfirmed { // The node has not seen the removal, so it cannot fence a return.
+		return []state{*s}
+	}
 	if !n.isInSource && (edited.editCount > m.maxEdits || !m.canAddToSource(s, index)) {
 		return []state{*s}
 	}
@@ -282,9 +322,10 @@ func (m *model) listEdits(s *state, index int8) []state {
 func (m *model) visitListChanges(s *state, index int8, visit visitor) {
 	for _, next := range m.listEdits(s, index) {
 		n := &next.nodes[index]
-		if next == *s && n.isInSource == n.memory.isListed {
+		if next == *s && n.isInSource == n.memory.isListed && !n.isUnconfirmed {
 			continue
 		}
+		n.memory.isReleased = n.memory.isReleased && (m.ignoresSource || !n.isInSource)
 		m.applySource(n, s.slot)
 		if n.isInSource {
 			visit(&next, "node %[1]d reloads a list with the validator", index, 0)
@@ -302,11 +343,12 @@ func (m *model) visitFaults(s *state, index int8, visit visitor) {
 			next.faultCount++
 			started := &next.nodes[index]
 			*started = node{
-				isInSource: started.isInSource,
-				memory:     content,
-				durable:    content,
-				backup:     n.backup,
-				hasBackup:  n.hasBackup,
+				isInSource:  started.isInSource,
+				memory:      content,
+				durable:     content,
+				backup:      n.backup,
+				hasBackup:   n.hasBackup,
+				hasReleased: n.hasReleased && content == n.durable,
 			}
 			if isHistoryLost {
 				started.memory.firstSlot = max(content.firstSlot, s.slot+1)
@@ -316,6 +358,10 @@ func (m *model) visitFaults(s *state, index int8, visit visitor) {
 			if started.hasRemovalFile = n.hasRemovalFile && !isHistoryLost; started.hasRemovalFile {
 				started.memory.isListed = false
 			}
+			if content.isListed && started.isInSource && !m.ignoresSource { // Its release has not taken place.
+				started.memory.isReleased = false
+			}
+			started.isUnconfirmed = n.isUnconfirmed
 			m.applySource(started, s.slot)
 			if started.isInSource {
 				visit(&next, label+" with the validator", index, 0)
@@ -327,6 +373,9 @@ func (m *model) visitFaults(s *state, index int8, visit visitor) {
 	}
 	restart(n.durable, false, "node %[1]d crashes and restarts")
 	restart(n.durable, true, "node %[1]d reboots")
+	if m.hasStaleSource {
+		return
+	}
 	restart(emptyStore, true, "node %[1]d loses its disk")
 	if n.hasBackup {
 		restart(n.backup, true, "node %[1]d restores its backup")

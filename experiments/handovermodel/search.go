@@ -26,7 +26,7 @@ func (m *model) normalizeState(s *state) {
 		for _, content := range [...]*store{&n.memory, &n.durable, &n.backup} {
 			m.normalizeStore(content, s.slot)
 		}
-		n.hasRemovalFile = n.hasRemovalFile && n.memory != n.durable
+		n.hasRemovalFile = n.hasRemovalFile && (n.memory != n.durable || n.isDown)
 		if !s.hasTicket(n.released.ticket) && !m.answersAnyTicket {
 			n.released = receipt{}
 		}

@@ -32,7 +32,7 @@ type Config struct {
 	Store      store.Options
 	Validators []duty.Validator
 	// LoadValidators replaces Validators, unless it is nil. If the digest that it returns is storedDigest and not zero,
-	// the stored list is used, and validators can be nil.
+	// the stored list is used, and validators can be nil. Its error can wrap ErrListUnavailable.
 	LoadValidators func(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error)
 	Clock          Clock
 	// ObserveEarlierEvents can be nil. A task passes it the duties that were missed or interrupted before the start.
@@ -65,11 +65,15 @@ type Actor struct {
 	// stepDeadline is the clock.Instant after which the next step follows a pause. It is stored after the snapshot.
 	stepDeadline atomic.Int64
 
-	// storedValidatorCount is set before Open calls Config.LoadValidators, unless the stored list can be outdated.
-	storedValidatorCount atomic.Pointer[int]
-	// isListLoaded is false until Open has called Config.LoadValidators.
-	isListLoaded    atomic.Bool
-	initialRemovals initialRemovals
+	// storedListSummary is set before Open calls Config.LoadValidators.
+	storedListSummary atomic.Pointer[storedListSummary]
+	// isListLoaded is false until Config.LoadValidators or a Reload has given a list, or Open has found a stored one.
+	isListLoaded atomic.Bool
+	// isListUnconfirmed is firing.ListChange.IsUnconfirmed of the list in use.
+	isListUnconfirmed atomic.Bool
+	// isReleasedListed is true if the last poll or the start has omitted a released validator of its list.
+	isReleasedListed atomic.Bool
+	initialRemovals  initialRemovals
 
 	// Open sets these.
 	ctx         context.Context
@@ -94,13 +98,14 @@ type Actor struct {
 	uncommittedReload *uncommittedReload
 	deferredInstall   continuation
 	releases          releaseState
+	released          releasedNames
 	// committedGeneration is the generation of the validator list that the last commit references.
 	committedGeneration uint64
 	stateWriter         stateWriter
 	writtenClockRecord  clock.Record
 	optionalTaskCounts  [QueueCount]atomic.Int32
 
-	maintenanceErrorLog, markerErrorLog, clockErrorLog errorLog
+	maintenanceErrorLog, markerErrorLog, clockErrorLog, releasedErrorLog errorLog
 }
 
 // InitStore creates an empty store and declares a first start at the present time.

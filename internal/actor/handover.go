@@ -16,7 +16,9 @@ type Release struct {
 	// Context ends the wait for that instant.
 	Context context.Context
 	// Moved holds the confirmed validators that Remaining lacks.
-	Moved     *dutyset.Registry
+	Moved *dutyset.Registry
+	// Names has an element for each index and each public key of the validators that Remaining lacks.
+	Names     []duty.Validator
 	Remaining []duty.Validator
 	// Done is called by a later Step, and must not block. After an error the old list stays in use, unless that is
 	// ErrUnknownHistory.
@@ -40,10 +42,13 @@ type releaseState struct {
 	// current is nil unless a Release is in progress.
 	current  *pendingRelease
 	unstored []unstoredRemoval
+	// isPreparing is true while the task of prepareRelease is queued, which can outlast its Release.
+	isPreparing bool
 }
 
 type pendingRelease struct {
 	Release
+	isPrepared bool
 	// minSlot is the lowest FirstSlot. A request that arrives in an idle period waits for the next one, which leaves
 	// the new node the whole of that period. It is zero until the first step.
 	minSlot duty.Slot
@@ -84,6 +89,13 @@ func (a *Actor) removeIfIdle(r *pendingRelease) {
 		r.Done(Released{}, context.Cause(r.Context))
 		return
 	}
+	if !r.isPrepared {
+		if !a.releases.isPreparing {
+			a.releases.isPreparing = true
+			a.prepareRelease(r)
+		}
+		return
+	}
 	handover, _ := a.machine.DescribeHandover(r.Moved, false)
 	if r.minSlot == 0 {
 		r.minSlot = 1
@@ -91,12 +103,13 @@ func (a *Actor) removeIfIdle(r *pendingRelease) {
 			r.minSlot = handover.FirstSlot + 1
 		}
 	}
-	if handover.IsIdle && handover.FirstSlot >= r.minSlot {
+	if handover.IsIdle && handover.FirstSlot >= r.minSlot && a.stateWriter.lastError == nil {
 		r.generation = a.stateWriter.generation + 1
-		a.enqueueReload(Reload{Validators: r.Remaining, Done: func(_ duty.ValidatorChanges, err error) {
+		finishReload := func(_ duty.ValidatorChanges, err error) {
 			r.hasReloaded, r.reloadError = true, err
 			a.finishRelease(r)
-		}})
+		}
+		a.enqueueReload(Reload{Validators: r.Remaining, Origin: originRelease, Done: finishReload})
 	}
 }
 

@@ -25,9 +25,24 @@ type uncommittedReload struct {
 	deadline clock.Instant
 }
 
+// ReloadOrigin says what has caused a Reload.
+type ReloadOrigin uint8
+
+// The origins of a Reload.
+const (
+	// OriginRequest is a list that the operator or the host has asked to apply.
+	OriginRequest ReloadOrigin = iota
+	// OriginPoll adds no validator that a handover has released.
+	OriginPoll
+	// OriginAcceptance and originRelease change the list in use for a handover, so they do not confirm it.
+	OriginAcceptance
+	originRelease
+)
+
 // Reload is the input that replaces the validator list. Reloads are applied one at a time, in order.
 type Reload struct {
 	Validators []duty.Validator
+	Origin     ReloadOrigin
 	// SourceDigest is what Config.LoadValidators returns for this list, or zero.
 	SourceDigest [32]byte
 	// Handover is firing.ListChange.Handover. It must cover every added validator.
@@ -95,10 +110,20 @@ func (a *Actor) enqueueReload(reload Reload) {
 // list is recorded as a removal of all, since a start then counts no validator as added.
 func (a *Actor) buildListChange() {
 	reload, base, sets, generation := a.reloads[0], a.GetSnapshot().Registry, a.stateWriter.state.Sets, a.stateWriter.generation+1
+	released := a.released
 	a.runTask(ListQueue, func() continuation {
-		change, err := newListChange(base, reload.Validators)
+		validators := reload.Validators
+		if reload.Origin == OriginPoll {
+			validators = released.filterList(validators, base)
+		}
+		isFiltered := len(validators) < len(reload.Validators)
+		if isFiltered { // Without a digest, a start reads the list instead of the stored one.
+			reload.SourceDigest = [32]byte{}
+		}
+		change, err := newListChange(base, validators)
 		var removed *record.Fence
 		if err == nil {
+			released = released.removeInUse(change.registry)
 			for _, set := range sets {
 				set.Duties.Prepare(change.registry)
 			}
@@ -121,6 +146,11 @@ func (a *Actor) buildListChange() {
 				wait.deadline = now.Add(removalTimeout)
 			}
 			a.uncommittedReload = wait
+			a.replaceReleased(released)
+			if reload.Origin == OriginRequest || reload.Origin == OriginPoll {
+				a.isListUnconfirmed.Store(false)
+				a.isReleasedListed.Store(isFiltered)
+			}
 			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest},
 				firing.ListChange{Added: change.added, Handover: reload.Handover})
 		})
@@ -168,12 +198,15 @@ func (a *Actor) finishUncommittedReload(now clock.Instant) {
 // installList steps the machine with the list of the next generation.
 func (a *Actor) installList(list stored.List, change firing.ListChange) error {
 	a.stateWriter.setList(list, a.stateWriter.generation+1)
-	change.Generation = a.stateWriter.generation
+	change.Generation, change.IsUnconfirmed = a.stateWriter.generation, a.isListUnconfirmed.Load()
 	return a.stepMachine(core.ReplaceValidators{Registry: list.Registry, Change: change})
 }
 
 // finishReload reports the result of the first reload, and starts the next one.
 func (a *Actor) finishReload(changes duty.ValidatorChanges, err error) {
+	if err == nil {
+		a.isListLoaded.Store(true)
+	}
 	a.reloads[0].Done(changes, err)
 	a.reloads[0] = Reload{}
 	a.reloads = a.reloads[1:]

@@ -29,13 +29,17 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 	}
 }
 
-// GetStoredValidatorCount returns the size of the list that Open has found. It is safe for concurrent use.
+// GetStoredValidatorCount returns the size of the list that Open has found. isCurrent is false if one of its validators
+// can have moved to another node. It is safe for concurrent use.
 func (a *Actor) GetStoredValidatorCount() (count int, isCurrent bool) {
-	if stored := a.storedValidatorCount.Load(); stored != nil {
-		return *stored, true
+	if summary := a.storedListSummary.Load(); summary != nil {
+		return summary.validatorCount, summary.isCurrent
 	}
 	return 0, false
 }
+
+// IsListUnconfirmed reports whether nothing fires until a Reload. It is safe for concurrent use.
+func (a *Actor) IsListUnconfirmed() bool { return a.isListUnconfirmed.Load() }
 
 // IsListLoaded reports whether the snapshot has the validator list. It is safe for concurrent use.
 func (a *Actor) IsListLoaded() bool { return a.isListLoaded.Load() }

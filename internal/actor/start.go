@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -14,6 +15,16 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store"
 )
+
+// ErrListUnavailable is wrapped by an error of Config.LoadValidators that does not end the start. The stored list is
+// then used, and fires only if it is current, or once a Reload has confirmed it.
+var ErrListUnavailable = errors.New("the validator list is unavailable")
+
+type storedListSummary struct {
+	validatorCount int
+	// isCurrent is false if a validator of the list can have moved to another node.
+	isCurrent bool
+}
 
 // Open locks the store, and builds the machine from what it holds and from the validator list. It takes long for a
 // large list, so it can run on another goroutine before Start. Cancelling ctx interrupts it and all later tasks.
@@ -47,6 +58,7 @@ func (a *Actor) Start(ctx context.Context, driver Driver) error {
 	}
 	a.driver = driver
 	change := a.firstChange
+	change.IsUnconfirmed = a.isListUnconfirmed.Load()
 	a.firstChange = firing.ListChange{}
 	if err := a.stepMachine(core.ReplaceValidators{Registry: a.GetSnapshot().Registry, Change: change}); err != nil {
 		a.Stop()
@@ -61,8 +73,10 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 		return fmt.Errorf("load store: %w", err)
 	}
 	start.OpenedUptime = openedUptime
-	if start.HistoryLoss == "" && start.ListOrigin == stored.ListLoaded {
-		a.storedValidatorCount.Store(new(start.List.Registry.GetValidatorCount()))
+	if start.ListOrigin == stored.ListLoaded {
+		now := a.config.Clock.Now()
+		isCurrent := firing.IsShortDowntime(&start, time.Duration(now.Counter), now.Wall) && start.UnstoredRemovals == nil
+		a.storedListSummary.Store(&storedListSummary{start.List.Registry.GetValidatorCount(), isCurrent})
 	}
 	list, err := a.loadList(&start)
 	if err != nil {
@@ -83,21 +97,42 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	config.Registry, config.Start, config.ClockRecord = list.Registry, start, a.writtenClockRecord
 	a.machine = a.newMachine(config)
 	a.publishSnapshot(core.NewSnapshot(list.Registry))
-	a.isListLoaded.Store(true)
+	a.isListLoaded.Store(!a.isListUnconfirmed.Load() || list.Registry.GetValidatorCount() > 0)
 	return nil
+}
+
+// readSource calls Config.LoadValidators, and omits the validators that a handover has released.
+func (a *Actor) readSource(
+	start *stored.Start,
+) (validators []duty.Validator, digest [32]byte, usesStoredList bool, err error) {
+	a.released.fence, err = a.store.LoadReleased()
+	if err != nil {
+		return nil, digest, false, err
+	}
+	listed, digest, err := a.config.LoadValidators(start.List.SourceDigest)
+	if errors.Is(err, ErrListUnavailable) {
+		_, isCurrent := a.GetStoredValidatorCount()
+		a.isListUnconfirmed.Store(!isCurrent)
+		return nil, [32]byte{}, start.ListOrigin == stored.ListLoaded, nil
+	}
+	usesStoredList = digest == start.List.SourceDigest && digest != [32]byte{}
+	validators = a.released.filterList(listed, start.List.Registry)
+	if len(validators) < len(listed) {
+		digest = [32]byte{}
+		a.isReleasedListed.Store(true)
+	}
+	return validators, digest, usesStoredList, err
 }
 
 // loadList returns the configured list with the stored lookup results, and sets a.firstChange.
 func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 	validators := a.config.Validators
 	a.config.Validators = nil
-	if load := a.config.LoadValidators; load != nil {
-		validators, list.SourceDigest, err = load(start.List.SourceDigest)
-		if err != nil {
-			return list, err
-		}
-		if list.SourceDigest == start.List.SourceDigest && list.SourceDigest != ([32]byte{}) {
-			return start.List, nil
+	if a.config.LoadValidators != nil {
+		var usesStoredList bool
+		validators, list.SourceDigest, usesStoredList, err = a.readSource(start)
+		if err != nil || usesStoredList {
+			return start.List, err
 		}
 	}
 	var removed *record.Fence

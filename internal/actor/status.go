@@ -3,6 +3,7 @@ package actor
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -28,6 +29,16 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 		if fence.End.After(status.Store.FencedUntil) {
 			status.Store.FencedUntil = fence.End
 		}
+	}
+	if a.isListUnconfirmed.Load() {
+		core.AddNotReadyReason(&status, "list_unavailable: nothing fires until the validator list has been read",
+			core.ListTypes()...)
+	}
+	if a.isReleasedListed.Load() {
+		status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{
+			Kind:    duty.WarningReleasedValidators,
+			Message: "the validator list names validators that a handover has moved away; only a reload adds them",
+		})
 	}
 	if spec := status.Chain; spec != nil {
 		epochEnd := spec.EpochStart(firingStatus.Epoch + 1)

@@ -125,7 +125,8 @@ func (d *daemon) createScheduler() (err error) {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
 	logKernelSourceHint(d.logger, &config, "/proc/self/status", host.ReadKernelState)
-	d.loader = newValidatorLoader(d.reloader.getValidatorSource, d.options.Version, &d.reloader.listPoller)
+	d.loader = newValidatorLoader(&d.options.ValidatorSource, d.options.Version, &d.reloader.listPoller)
+	d.reloader.loader = d.loader
 	config.LoadValidators = d.loader.loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)

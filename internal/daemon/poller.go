@@ -16,15 +16,21 @@ type poller struct {
 	// hasFailed is true from a failed poll until a successful one.
 	hasFailed   atomic.Bool
 	lastMessage string
+	// getDelay can be nil. It replaces the interval before each poll.
+	getDelay func(interval time.Duration) time.Duration
 }
 
 // pollUntilCancelled returns at once if interval is zero.
 func (p *poller) pollUntilCancelled(ctx context.Context, interval time.Duration, poll func() error) {
 	for interval > 0 {
+		delay := interval
+		if p.getDelay != nil {
+			delay = p.getDelay(interval)
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-time.After(delay):
 		}
 		if err := poll(); ctx.Err() == nil {
 			p.reportOutcome(err)

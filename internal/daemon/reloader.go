@@ -22,6 +22,8 @@ type reloader struct {
 	logger        *slog.Logger
 	credentials   credentials
 	tokenClusters tokenClusterCheck
+	// loader is set before the scheduler is.
+	loader *validatorLoader
 	// hasFailed is true from a failed reload until a successful one.
 	hasFailed                atomic.Bool
 	accessPoller, listPoller poller
@@ -45,10 +47,6 @@ func (r *reloader) openListener() (net.Listener, error) {
 	return r.credentials.openListener(&r.options.AccessOptions, "--listen", r.options.ListenAddress)
 }
 
-func (r *reloader) getValidatorSource() *ValidatorSource {
-	return &cmp.Or(r.reloaded.Load(), r.options).ValidatorSource
-}
-
 // reloadFiles also logs its error, because a SIGHUP has no caller to return it to and several requests can share it.
 func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	current, err := r.scheduler.waitForStart()
@@ -57,7 +55,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	}
 	if err = r.reloadSettings(current); err == nil {
 		defer startReload()()
-		changes, err = current.ReloadValidators()
+		changes, err = r.loader.reloadList(current, &r.reloaded.Load().ValidatorSource)
 	}
 	r.hasFailed.Store(err != nil)
 	if err != nil {

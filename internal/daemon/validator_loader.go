@@ -11,6 +11,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/validatorfile"
+	"bifrost.internal/dutyd/scheduler"
 )
 
 // startFetchTimeout is how long a start that has a stored list waits for a URL. Duties must fire 6 s after a start.
@@ -22,11 +23,17 @@ var (
 	errEmptyList   = errors.New("the list has no validator")
 )
 
+// reloadedScheduler is the part of scheduler.Scheduler that a reload needs.
+type reloadedScheduler interface {
+	ReloadValidatorsFrom(scheduler.ValidatorLoader) (duty.ValidatorChanges, error)
+}
+
 // validatorLoader reads --validators for the scheduler.
 type validatorLoader struct {
-	getSource func() *ValidatorSource
-	release   string
-	logger    *slog.Logger
+	// source is that of the list in use.
+	source  atomic.Pointer[ValidatorSource]
+	release string
+	logger  *slog.Logger
 	// poller has the outcome of the polls, and of a start that has used the stored list.
 	poller *poller
 	// getStoredCount must be set before the first load of a node that polls.
@@ -35,17 +42,21 @@ type validatorLoader struct {
 	firstDigest chan validatorfile.Digest
 	// digestInUse is that of the scheduler's list. It is nil after a load whose outcome the loader does not learn.
 	digestInUse atomic.Pointer[validatorfile.Digest]
+	// isUnconfirmed is true from a start that fires nothing for lack of a list, until one has been applied.
+	isUnconfirmed atomic.Bool
 }
 
 // newValidatorLoader starts to hash the list, so that this overlaps with loading the store. At 1,000,000 public keys
 // it takes 110 ms.
-func newValidatorLoader(getSource func() *ValidatorSource, release string, polls *poller) *validatorLoader {
-	l := &validatorLoader{getSource: getSource, release: release, logger: polls.logger, poller: polls}
+func newValidatorLoader(source *ValidatorSource, release string, polls *poller) *validatorLoader {
+	l := &validatorLoader{release: release, logger: polls.logger, poller: polls}
+	l.source.Store(source)
+	polls.getDelay = l.getPollDelay
 	l.firstDigest = make(chan validatorfile.Digest, 1)
 	go func() {
 		defer close(l.firstDigest)
 		var digest validatorfile.Digest
-		if source := getSource(); !source.isURL() {
+		if !source.isURL() {
 			digest = validatorfile.ComputeDigest(source.ValidatorsPath, release)
 		}
 		l.firstDigest <- digest
@@ -53,63 +64,92 @@ func newValidatorLoader(getSource func() *ValidatorSource, release string, polls
 	return l
 }
 
-// loadValidators implements scheduler.ValidatorLoader.
+// loadValidators implements scheduler.ValidatorLoader, for the start and for the checks of a handover.
 func (l *validatorLoader) loadValidators(
 	storedDigest [32]byte,
 ) (validators []duty.Validator, digest [32]byte, err error) {
-	source := l.getSource()
+	source := l.source.Load()
 	digest, isStart := <-l.firstDigest
-	if isStart {
-		validators, digest, err = l.loadAtStart(source, digest, storedDigest)
-		l.digestInUse.Store(&digest) // Any error ends the process.
-	} else {
+	if !isStart {
 		l.digestInUse.Store(nil)
-		validators, digest, err = l.readList(context.Background(), source, source.isURL())
+		validators, digest, err = l.readList(context.Background(), source)
+		return validators, digest, wrapListError(err)
 	}
-	if _, isTransient := errors.AsType[transientError](err); isTransient || isFileSystemFault(err) {
-		return nil, [32]byte{}, fmt.Errorf("--validators: %w", err)
-	} else if err != nil {
-		return nil, [32]byte{}, fmt.Errorf("%w: %w", errInvalidList, err)
+	validators, digest, err = l.loadAtStart(source, digest, storedDigest)
+	if err == nil {
+		l.digestInUse.Store(&digest)
 	}
-	return validators, digest, nil
+	return validators, digest, wrapListError(err)
 }
 
-// loadAtStart treats the start of a node that polls as a poll: a list that cannot be used leaves the stored one, unless
-// that can be outdated.
+func wrapListError(err error) error {
+	if _, isTransient := errors.AsType[transientError](err); isTransient || isFileSystemFault(err) {
+		return fmt.Errorf("--validators: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errInvalidList, err)
+	}
+	return nil
+}
+
+// loadAtStart returns scheduler.ErrListUnavailable if a later poll can overcome the failure. Only a node without stored
+// validators exits for an invalid list or setting.
 func (l *validatorLoader) loadAtStart(
 	source *ValidatorSource, digest, storedDigest [32]byte,
 ) ([]duty.Validator, [32]byte, error) {
-	hasStoredList := storedDigest != [32]byte{}
-	if hasStoredList && digest == storedDigest {
+	if digest == storedDigest && digest != [32]byte{} {
 		l.logger.Info("validators loaded", "path", source.getName(), "unchanged", true)
 		return nil, digest, nil
 	}
-	if !hasStoredList || source.getPollInterval() == 0 {
-		return l.readList(context.Background(), source, false)
+	if source.getPollInterval() == 0 {
+		return l.readList(context.Background(), source)
 	}
 	storedCount, isCurrent := l.getStoredCount()
-	if !isCurrent {
-		return l.readList(context.Background(), source, false)
+	timeout := startFetchTimeout
+	if storedCount == 0 { // Validators that come after the start would be fenced.
+		timeout = fetchTimeout
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), startFetchTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	validators, digest, err := l.readList(ctx, source, true)
-	if err = cmp.Or(err, checkCompleteness(source, len(validators), storedCount)); err != nil {
+	validators, digest, err := l.readList(ctx, source)
+	if _, isTransient := errors.AsType[transientError](err); err != nil && !isTransient && storedCount == 0 {
+		return nil, digest, err
+	}
+	if err = cmp.Or(err, checkCompleteness(source, len(validators), storedCount, isCurrent)); err != nil {
+		l.isUnconfirmed.Store(!isCurrent)
 		l.poller.reportOutcome(err)
-		return nil, storedDigest, nil
+		return nil, digest, scheduler.ErrListUnavailable
 	}
 	return validators, digest, nil
 }
 
+// reloadList applies the list of source. The polls read source only if that succeeds.
+func (l *validatorLoader) reloadList(target reloadedScheduler, source *ValidatorSource) (duty.ValidatorChanges, error) {
+	previous := l.source.Load()
+	changes, err := target.ReloadValidatorsFrom(func([32]byte) ([]duty.Validator, [32]byte, error) {
+		validators, digest, err := l.readList(context.Background(), source)
+		if err == nil && source.isURL() && len(validators) == 0 {
+			err = errEmptyList
+		}
+		if err == nil { // No poll may read the previous source after this list.
+			l.source.Store(source)
+			l.digestInUse.Store(nil)
+		}
+		return validators, digest, wrapListError(err)
+	})
+	if err != nil {
+		l.source.Store(previous)
+		return changes, err
+	}
+	l.isUnconfirmed.Store(false)
+	return changes, nil
+}
+
 func (l *validatorLoader) readList(
-	ctx context.Context, source *ValidatorSource, refusesEmpty bool,
+	ctx context.Context, source *ValidatorSource,
 ) ([]duty.Validator, [32]byte, error) {
 	validators, digest, err := source.readList(ctx, l.release, l.logger)
 	if err != nil {
 		return nil, [32]byte{}, err
-	}
-	if refusesEmpty && len(validators) == 0 {
-		return nil, [32]byte{}, errEmptyList
 	}
 	l.logger.Info("validators loaded", "path", source.getName(), "total", len(validators))
 	return validators, digest, nil

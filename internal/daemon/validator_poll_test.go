@@ -20,6 +20,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -36,12 +37,26 @@ type pollFixture struct {
 }
 
 func startPollFixture(t *testing.T, source ValidatorSource, storedDigest [32]byte) (*pollFixture, error) {
+	return startWithStoredList(t, source, storedDigest, storedDigest != [32]byte{}, true)
+}
+
+// startWithStoredList starts with five stored validators if hasStoredList is true.
+func startWithStoredList(
+	t *testing.T, source ValidatorSource, storedDigest [32]byte, hasStoredList, isCurrent bool,
+) (*pollFixture, error) {
 	f := &pollFixture{t: t}
 	polls := &poller{logger: slog.New(slog.NewTextHandler(&f.log, nil))}
-	f.loader = newValidatorLoader(func() *ValidatorSource { return &source }, "release", polls)
-	f.loader.getStoredCount = func() (int, bool) { return 5, true }
+	f.loader = newValidatorLoader(&source, "release", polls)
+	var stored []duty.Validator
+	if hasStoredList {
+		stored = make([]duty.Validator, 5)
+	}
+	f.loader.getStoredCount = func() (int, bool) { return len(stored), hasStoredList && isCurrent }
 	var err error
 	f.validators, f.digest, err = f.loader.loadValidators(storedDigest)
+	if errors.Is(err, scheduler.ErrListUnavailable) {
+		f.validators = stored
+	}
 	return f, err
 }
 
@@ -56,6 +71,10 @@ func (f *pollFixture) PollValidators(load func() ([]duty.Validator, [32]byte, er
 		f.applyCount++
 	}
 	return duty.ValidatorChanges{}, err
+}
+
+func (f *pollFixture) ReloadValidatorsFrom(load scheduler.ValidatorLoader) (duty.ValidatorChanges, error) {
+	return f.PollValidators(func() ([]duty.Validator, [32]byte, error) { return load([32]byte{}) })
 }
 
 // expectPoll expects no error if messagePart is empty.
@@ -170,21 +189,24 @@ func TestPollAppliesOnlyACompleteResponseOfASigner(t *testing.T) {
 	respondWith(complete)
 	f.expectPoll(5, "")
 	respondWith("[]")
-	if _, _, err := f.loader.loadValidators([32]byte{}); !errors.Is(err, errEmptyList) {
+	if _, err := f.loader.reloadList(f, &source); !errors.Is(err, errEmptyList) {
 		t.Errorf("a reload of an empty response returns %v", err)
 	}
+	if _, _, err := f.loader.loadValidators([32]byte{}); err != nil {
+		t.Errorf("a handover's read of an empty response returns %v, expected an empty list", err)
+	}
 	respondWith(formatKeys("[%s]", `"%s"`, 1, 2))
-	if restarted, err := startPollFixture(t, source, f.digest); err != nil || restarted.digest != f.digest {
+	if _, err := startPollFixture(t, source, f.digest); !errors.Is(err, scheduler.ErrListUnavailable) {
 		t.Errorf("a restart with 2 of 5 keys returns %v, expected the stored list", err)
 	}
 	require.NoError(t, os.WriteFile(source.ValidatorsTokenFile, []byte("outdated"), 0o600))
 	f.expectPoll(5, "check the token")
 
-	if _, err := startPollFixture(t, source, [32]byte{}); err == nil || errors.Is(err, errInvalidList) {
-		t.Errorf("a first start returns %v, expected an error that a restart can fix", err)
+	if _, err := startPollFixture(t, source, [32]byte{}); !errors.Is(err, scheduler.ErrListUnavailable) {
+		t.Errorf("a first start returns %v, expected the node to run without a list", err)
 	}
 	restarted, err := startPollFixture(t, source, f.digest)
-	if err != nil || restarted.digest != f.digest || !restarted.loader.poller.hasFailed.Load() {
+	if !errors.Is(err, scheduler.ErrListUnavailable) || !restarted.loader.poller.hasFailed.Load() {
 		t.Errorf("a restart returns %v, expected the stored list and a failed poll", err)
 	}
 	if log := f.log.String() + restarted.log.String(); strings.Contains(log, "secret") {
@@ -218,4 +240,56 @@ func TestListIsFetchedWithAClientCertificate(t *testing.T) {
 	if f, err := startPollFixture(t, source, [32]byte{}); err != nil || len(f.validators) != 1 {
 		t.Errorf("the list is %v, %v; expected one validator", f.validators, err)
 	}
+}
+
+func TestStartAfterADowntimeTakesWhatTheURLLists(t *testing.T) {
+	var body atomic.Pointer[string]
+	source := ValidatorSource{ValidatorsPath: harness.ServeHandler(t,
+		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, *body.Load()) }))}
+	body.Store(new("1\n"))
+	if f, err := startWithStoredList(t, source, [32]byte{}, true, false); err != nil || len(f.validators) != 1 {
+		t.Errorf("the start has %d validators and error %v, expected the one of 5 that is listed", len(f.validators), err)
+	}
+
+	body.Store(new("[]"))
+	f, err := startWithStoredList(t, source, [32]byte{}, true, false)
+	if delay := f.loader.getPollDelay(time.Minute); !errors.Is(err, scheduler.ErrListUnavailable) || delay != time.Second {
+		t.Fatalf("the start returns %v and polls after %s, expected an unavailable list and 1s", err, delay)
+	}
+	f.expectPoll(5, "no validator")
+	body.Store(new("1\n"))
+	f.expectPoll(1, "")
+	if delay := f.loader.getPollDelay(time.Minute); delay != time.Minute {
+		t.Errorf("the next poll is after %s, expected 1m", delay)
+	}
+}
+
+func TestOnlyASuccessfulReloadChangesThePolledPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		newSource := func(name string) *ValidatorSource {
+			return &ValidatorSource{ValidatorsPath: filepath.Join(directory, name), ValidatorsPollInterval: time.Minute}
+		}
+		harness.WriteFile(t, directory, "first", "1\n2\n3\n")
+		f, err := startPollFixture(t, *newSource("first"), [32]byte{})
+		require.NoError(t, err)
+		if _, err := f.loader.reloadList(f, newSource("second")); err == nil {
+			t.Fatal("the reload of a missing file has succeeded")
+		}
+		harness.WriteFile(t, directory, "first", "1\n2\n")
+		f.expectPoll(2, "")
+
+		harness.WriteFile(t, directory, "second", "1\n2\n3\n4\n")
+		f.applyErr = errors.New("conflicting clusters")
+		if _, err := f.loader.reloadList(f, newSource("second")); err == nil {
+			t.Fatal("the reload of a refused list has succeeded")
+		}
+		f.applyErr = nil
+		f.expectPoll(2, "")
+
+		_, err = f.loader.reloadList(f, newSource("second"))
+		require.NoError(t, err)
+		harness.WriteFile(t, directory, "second", "1\n2\n3\n")
+		f.expectPoll(3, "")
+	})
 }

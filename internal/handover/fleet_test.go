@@ -53,6 +53,8 @@ type node struct {
 
 	stateMutex sync.Mutex
 	source     []duty.Validator
+	// sourceError is the result of each read of source, unless it is nil.
+	sourceError error
 	// current is nil while the node is down.
 	current *scheduler.Scheduler
 	stop    func()
@@ -122,7 +124,30 @@ func getClusterID(cluster int) string { return fmt.Sprintf("cluster-%d", cluster
 func (n *node) loadSource([32]byte) ([]duty.Validator, [32]byte, error) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return slices.Clone(n.source), [32]byte{}, nil
+	return slices.Clone(n.source), [32]byte{}, n.sourceError
+}
+
+func (n *node) setSourceError(err error) {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	n.sourceError = err
+}
+
+func (n *node) pollList() {
+	_, err := n.getScheduler().
+		PollValidators(func() ([]duty.Validator, [32]byte, error) { return n.loadSource([32]byte{}) })
+	require.NoError(n.t, err)
+}
+
+func (n *node) assertValidatorCount(expected int) {
+	n.t.Helper()
+	if count := n.getScheduler().GetStatus().Validators.Total; count != expected {
+		n.t.Fatalf("node %s has %d validators, expected %d", n.name, count, expected)
+	}
+}
+
+func newReleaseRequest(ticket duty.HandoverTicket, clusterID string) duty.ReleaseRequest {
+	return duty.ReleaseRequest{Ticket: ticket, Selection: duty.Selection{Clusters: []string{clusterID}}}
 }
 
 func (n *node) addToSource(clusterID string) {

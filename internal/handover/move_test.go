@@ -389,12 +389,12 @@ func TestOnlyALiveReceiptLiftsTheFence(t *testing.T) {
 		f.sleepUntil(second.FirstSlot+1, 0)
 		assertRefused(b, second, "has expired")
 		a.addToSource("cluster-2")
-		request := duty.ReleaseRequest{Ticket: second.Ticket}
+		request := newReleaseRequest(second.Ticket, "cluster-2")
 		_, err = a.ReleaseValidators(ctx, request)
 		assertErrorContains(t, err, "still names")
 		a.reloadList()
 		a.removeFromSource("cluster-2")
-		_, err = a.ReleaseValidators(ctx, request)
+		_, err = a.ReleaseValidators(ctx, duty.ReleaseRequest{Ticket: second.Ticket})
 		assertErrorContains(t, err, "the selection has") // The release is forgotten.
 
 		third := getReceipt(t, a, b, "cluster-3")
@@ -500,7 +500,9 @@ func TestOldNodeWithoutAnIdleInstantKeepsItsValidators(t *testing.T) {
 				a.setFaults(fmt.Sprintf(`{"disk_full": %t}`, options.commitLead == 0))
 				a.removeFromSource("cluster-1")
 				_, err := runCommand(a, f.nodes[1], "cluster-1")
-				assertErrorContains(t, err, "no instant without outstanding duties")
+				assertErrorContains(t, err, map[string]string{
+					"full disk": "its disk cannot store the removal", "long commit lead": "no instant without outstanding duties",
+				}[name])
 				if count := a.getScheduler().GetStatus().Validators.Total; count != validatorCount {
 					t.Fatalf("the old node has %d validators, expected %d", count, validatorCount)
 				}

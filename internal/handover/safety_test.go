@@ -45,12 +45,12 @@ func TestReplayedReceiptAddsNothing(t *testing.T) {
 // Between the release and its repetition, the operator gives the validators to a third node, and takes them away again.
 func TestRepeatedAnswerCoversWhatAThirdNodeHasFired(t *testing.T) {
 	for name, endSlot := range map[string]duty.Slot{
-		"in the same epoch": startSlot + 12, "in the next epoch": nextEpochSlot + 12,
+		"in the same epoch": startSlot + 12, "in the next epoch": nextEpochSlot + 6,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
 				a, b, c := f.nodes[0], f.nodes[1], f.nodes[2]
-				request := duty.ReleaseRequest{Ticket: getReceipt(t, a, b, "cluster-1").Ticket}
+				request := newReleaseRequest(getReceipt(t, a, b, "cluster-1").Ticket, "cluster-1")
 				f.sleepUntil(startSlot+6, 0)
 				c.addToSource("cluster-1")
 				c.reloadList()

@@ -26,7 +26,7 @@ const notReadyLogDelay = 2 * time.Second
 
 var warningKinds = []duty.WarningKind{
 	duty.WarningSplit, duty.WarningOldHead, duty.WarningStreamClosed, duty.WarningClockSuspect,
-	duty.WarningUnlistedValidators, duty.WarningNoSpareReplica,
+	duty.WarningUnlistedValidators, duty.WarningReleasedValidators, duty.WarningNoSpareReplica,
 }
 
 // statusLogger logs the differences between successive statuses.

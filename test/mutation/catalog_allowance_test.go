@@ -15,7 +15,7 @@ func listAllowanceMutants() []mutant {
 			"internal/core/firing/standby.go", "replaced.ListValidators(standby.FirstSlot, endSlot)",
 			"replaced.ListValidators(0, endSlot)"),
 		newMutant("marker is trusted for three slots", "TestPlans/standby_lasts_just_over_two_slots",
-			"internal/core/firing/standby.go", "Sub(refreshedAt) < takeoverDelay", "Sub(refreshedAt) < 36*time.Second"),
+			"internal/core/firing/unconfirmed_list.go", "OpenedUptime) < takeoverDelay", "OpenedUptime) < 36*time.Second"),
 		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
 			"internal/core/identity/selection.go", "e.leader, e.genesisCount = findPlurality(",
 			"slices.Reverse(votes)\ne.leader, e.genesisCount = findPlurality("),

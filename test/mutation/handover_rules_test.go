@@ -93,6 +93,32 @@ func listHandoverMutants() []handoverMutant {
 			replacement{"internal/core/firing/batch.go", "f.fencer.markHandedOver(slot, &exclusions)", ""},
 		},
 		{
+			"unconfirmed list fires", "TestStoredListDoesNotFireAfterItsValidatorsCanHaveMoved", repeat,
+			replacement{"internal/core/firing/fences.go", "f.markUnconfirmed(exclusions)", ""},
+		},
+		{
+			"second start confirms the list", "TestStoredListDoesNotFireAfterItsValidatorsCanHaveMoved", "list_unavailable",
+			replacement{
+				"internal/core/firing/unconfirmed_list.go", "return time.Nanosecond", "return time.Duration(f.now.Counter)",
+			},
+		},
+		{
+			"stored list outlasts its removal", "TestStoredListDoesNotFireAfterItsValidatorsCanHaveMoved", "list_unavailable",
+			replacement{"internal/actor/start.go", " && start.UnstoredRemovals == nil", ""},
+		},
+		{
+			"release is not stored", "TestReleasedValidatorsReturnOnlyByAReloadOrAHandover", "expected 192",
+			replacement{"internal/actor/released.go", "err := a.store.SaveReleased(names.fence)", "var err error"},
+		},
+		{
+			"release answers a later move", "TestReleaseDoesNotAnswerALaterMoveOfItsCluster", "another selection",
+			replacement{release, " && len(inUse) == 0", ""},
+		},
+		{
+			"release does not expire", "TestReleaseExpiresAfterAnEpoch", "no release is pending",
+			replacement{release, "+duty.Slot(spec.SlotsPerEpoch)", "+1000"},
+		},
+		{
 			"store drops the fence's kind",
 			"TestNewNodeReportsNoMissOfTheOldNodesSlotsAfterADowntime",
 			"missed",

@@ -27,6 +27,8 @@ type fencer struct {
 	savedSets []stored.Set
 	// restrictionVersion changes whenever a fence or a lock blocks other duties.
 	restrictionVersion int
+	// isListUnconfirmed is the last ListChange.IsUnconfirmed.
+	isListUnconfirmed bool
 }
 
 func newFencer(context *stepContext) fencer {
@@ -74,7 +76,7 @@ func (f *fencer) loadFences() {
 	case start.HistoryLoss != "":
 		f.requestFence(record.Fence{Exemption: f.findExemption()}, f.startedAt, start.HistoryLoss)
 	case !f.marker.isContinuous || f.getUncountedDowntime() > 0 || f.now.Ambiguous:
-		f.requestStandbyFence()
+		f.requestStandbyFence(f.startedAt)
 	}
 }
 
@@ -187,6 +189,7 @@ func (f *fencer) findFirstUnfencedSlot(slot duty.Slot) (firstSlot duty.Slot) {
 // markFencedAndLocked excludes the rows that a fence or a lock blocks. set is their source, or nil.
 func (f *fencer) markFencedAndLocked(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	rows := exclusions.rows
+	f.markUnconfirmed(exclusions)
 	for index := range f.fences {
 		fence := &f.fences[index]
 		if !f.spec.SlotStart(slot).Before(f.getFenceEnd(fence, dutyType)) {

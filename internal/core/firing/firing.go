@@ -101,6 +101,9 @@ type ListChange struct {
 	Handover []record.Fence
 	// Generation numbers the lists of this process. That of the store is 0.
 	Generation uint64
+	// IsUnconfirmed is true for a stored list that its source has not confirmed since a downtime. Its validators can be
+	// on another node, so nothing fires, and the downtime lasts until a ListChange without it.
+	IsUnconfirmed bool
 }
 
 // BackgroundResult completes Effects.Background.
@@ -187,6 +190,7 @@ func (f *Firer) SetReading(now clock.Reading) { f.now = now }
 // ApplyListChange fences the added validators. Schedule.GetRegistry returns the old list until it has returned.
 func (f *Firer) ApplyListChange(change ListChange) {
 	f.list.generation = change.Generation
+	f.fencer.setListUnconfirmed(change.IsUnconfirmed)
 	if !f.applyHandover(change.Handover) && change.Added != nil {
 		f.fencer.requestFence(*change.Added, f.now.Counter, "validators were added")
 		if f.cursor.state != cursorUnset {

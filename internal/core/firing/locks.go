@@ -42,9 +42,9 @@ func (f *fencer) loadLocks() {
 	}
 }
 
-// findExemption returns the newest confirmed lock of the store, or zero.
+// findExemption returns the newest confirmed lock of the store, or zero. It must precede this process's first lock.
 func (f *fencer) findExemption() (newest record.LockID) {
-	for _, loaded := range f.config.Start.Locks {
+	for _, loaded := range f.locks {
 		if loaded.IsConfirmed && loaded.Epoch >= newest.Epoch {
 			newest = loaded.LockID
 		}
@@ -94,6 +94,9 @@ func (f *fencer) applySavedSets(sets []stored.Set) {
 // be current, because a validator that moved to another node before the epoch may attest there.
 func (f *fencer) canWriteLock(epoch duty.Epoch) bool {
 	hasEpochStarted := f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch))
+	if f.isListUnconfirmed {
+		return false
+	}
 	return hasEpochStarted && f.list.isCurrent() && f.getTakeoverDelay() <= 0
 }
 

@@ -55,7 +55,8 @@ func (f *fencer) isRecentInit(downtime time.Duration) bool {
 // assignPermittedRoot must be called after each change of the fence's LastEpoch. The stored sets precede only the last
 // downtime, so the fence of an earlier process keeps its root.
 func (f *fencer) assignPermittedRoot(fence *fence) {
-	if fence.IsDueOnly && fence.Clock.Counter == time.Duration(f.startedAt) {
+	isOfThisProcess := fence.Clock.BootID == f.config.Start.BootID && fence.Clock.Counter >= time.Duration(f.startedAt)
+	if fence.IsDueOnly && isOfThisProcess {
 		fence.PermittedRoot = f.marker.storedRoots[fence.LastEpoch]
 	}
 	fence.permission = permissionPending

@@ -41,8 +41,7 @@ type markerState struct {
 func (f *fencer) measureDowntime() {
 	start, m := &f.config.Start, &f.marker
 	refreshedAt := f.now.Counter.Add(-start.Marker.GetAge(time.Duration(f.now.Counter), f.now.Wall))
-	m.stoppedAt, m.isContinuous = refreshedAt, start.HistoryLoss == "" &&
-		clock.Counter(start.OpenedUptime).Sub(refreshedAt) < takeoverDelay
+	m.stoppedAt, m.isContinuous = refreshedAt, IsShortDowntime(start, time.Duration(f.now.Counter), f.now.Wall)
 	// If the previous process took over and stopped within takeoverDelay, its predecessor can have resumed without a
 	// fence. That run then counts as downtime.
 	for index := range start.Fences {
@@ -72,7 +71,9 @@ func (f *fencer) getTakeoverDelay() time.Duration {
 }
 
 // canRefreshMarker is false while a later time in the marker would hide a downtime whose fence is not durable.
-func (f *fencer) canRefreshMarker() bool { return f.commits.hasCommitted || f.marker.isContinuous }
+func (f *fencer) canRefreshMarker() bool {
+	return !f.isListUnconfirmed && (f.commits.hasCommitted || f.marker.isContinuous)
+}
 
 func (f *fencer) getMarkerDeadline() clock.Instant {
 	if !f.canRefreshMarker() {
@@ -107,13 +108,13 @@ func (f *fencer) getUncountedDowntime() time.Duration {
 	return max(f.now.Accepted.Latest.Sub(time.Unix(0, int64(former.LatestOffset)+int64(f.now.Counter))), 0)
 }
 
-// requestStandbyFence blocks what a standby can have fired since the previous process stopped.
-func (f *fencer) requestStandbyFence() {
+// requestStandbyFence blocks what a standby can have fired from the previous process's stop until requestedAt.
+func (f *fencer) requestStandbyFence(requestedAt clock.Counter) {
 	f.marker.isContinuous = false
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
 	standby.PermitsAnyRoot = f.isRecentInit(f.now.Accepted.Earliest.Sub(stoppedAt))
-	f.requestFence(standby, f.startedAt, standbyCause)
+	f.requestFence(standby, requestedAt, standbyCause)
 }
 
 // fenceMovedAttestations blocks the validators that only a set which is not in use assigns to a slot of a downtime

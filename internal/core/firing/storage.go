@@ -157,7 +157,7 @@ func (f *Firer) newCommit() *record.Operation {
 		MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit(), CompleteSince: s.outcomes.droppedUntil,
 	}
 	if f.cursor.state != cursorUnset {
-		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.needsRebind, time.Duration(f.now.Counter)
+		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.needsRebind, f.fencer.getMarkerUptime()
 		if f.now.Confirmed {
 			commit.Earliest = f.now.Accepted.Earliest
 		}

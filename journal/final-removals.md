@@ -1,0 +1,55 @@
+# Final removals and releases
+
+## Problem
+
+Three finds made two nodes fire the same validators for ever: a start that fell back on its stored list, a poll that
+read an earlier list after a handover, and a release that answered a later move. Two more made a node exit at each
+start, because it had no stored list to fall back on. All came from one assumption: that a stored list, or a remembered
+release, stays true while the node does not look.
+
+## A start whose list cannot be read
+
+| Option | Result |
+|-|-|
+| Fire the stored list (0.4.0) | Repeats: the model needs 7 steps. |
+| Exit, as after a reboot | Safe, but serves neither slots nor the Beacon API. A validator client whose Keymanager API is the list then never gets its genesis. |
+| Start with an empty list | Safe, and no new state. But the validators return as additions, so a URL that is 3 s late costs the epoch's attestations, also after a reboot with a lock. No miss is reported either. Not built. |
+| **Keep the stored list, and fire nothing until the source answers** | Safe in the model. In virtual time, the node fires everything from the second slot after the answer, after a crash and after a reboot. |
+
+The wait counts as downtime. The marker's time stays at the boot, no lock is written, and the answer requests the fence
+of a start. Without the first rule, a second start within a second fires the stored list: the model has that mutant.
+
+My first version found no lock for the fence of the answer, because the loaded locks had been released by then. A reboot
+lost 168 attestations of 256 in the test.
+
+The stored list still fires after a downtime below the takeover delay, in which no other node can have started.
+
+## Released validators
+
+The names are a file in the data directory, written before the removal. I first deleted each name that the *stored* list
+had, reasoning that its release had not happened. The model repeats with that: the node crashes before the removal's
+commit, its start completes the removal, and a poll then reads the earlier list. A name is now deleted only when a
+*resulting* list has it.
+
+The file does not replace the edit of the old list. A lost disk has no such file, and the model still rejects that design.
+
+## The model's results
+
+| Case | States |
+|-|-|
+| Starts without a source, proposals, two faults | 433,095 |
+| The same for attestations | 6,429,197 |
+| The source returns its earlier list | 256,262 |
+| An old command is repeated | 8,537 |
+
+Five new mutants each have a trace.
+
+## What no rule can prevent
+
+In each of these, the node that fires has the same input as in a case where it must fire.
+
+| Case | Why |
+|-|-|
+| A standby of the old node still lists the moved validators | It has its own data directory and takes no part in the move. Its start equals a failover without a move. |
+| The new node's list is edited and applied before the command | That equals a plain addition. The command detects it afterwards, and refuses. |
+| A third node gets the validators by hand while a release is pending | That equals a plain addition there, and an ordinary second run at the two others. The release's expiry bounds it to one epoch. An expiry of 30 s would bound it further, but make a second run after a killed command useless. |
