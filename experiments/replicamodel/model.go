@@ -60,6 +60,8 @@ type rules struct {
 	rebuildsForEachEvent bool
 	// trustsAgreedType omits the event without validators if the type has a duty with two votes.
 	trustsAgreedType bool
+	// trustsRestartedReplica takes the order of a replica whose restart can have invalidated a vote.
+	trustsRestartedReplica bool
 }
 
 // wipeMode says what replica 0 can do after it has lost its data directory.
@@ -72,6 +74,8 @@ const (
 	// repeatingWipe casts its vote again, and conflictingWipe any vote. Both need a wrong clock.
 	repeatingWipe
 	conflictingWipe
+	// invalidatingRestart keeps the directory. The new process sends any of the stored votes as expired without a cause.
+	invalidatingRestart
 )
 
 type model struct {
@@ -86,6 +90,8 @@ type replica struct {
 	// wipedCount is the number of votes that a wipe has deleted. They can still be in a gateway's socket.
 	wipedCount uint8
 	isWiped    bool
+	// invalidated holds the votes that a restart has invalidated.
+	invalidated bitSet
 }
 
 // slotEvents holds a slot's firings in order, and the misses that follow them.
@@ -100,6 +106,7 @@ type slotEvents struct {
 type history struct {
 	votes                  dutyList
 	hasRecords, isComplete bool
+	hasRestarted           bool
 }
 
 type slotPhase uint8
@@ -117,6 +124,8 @@ type gateway struct {
 	phase      slotPhase
 	// hasStartedInSlot means that its streams have no upcoming notices, which name a duty before any vote.
 	hasStartedInSlot bool
+	// invalidated holds the votes of replica 0 that it has read as expired without a cause.
+	invalidated bitSet
 }
 
 type signer struct {
@@ -189,7 +198,7 @@ func (m *model) listReported(histories *[3]history, firings dutyList) (reported 
 func (m *model) isOrderKnown(histories *[3]history, firings dutyList) bool {
 	for _, h := range histories {
 		isAbstention := h.votes.getLength() == 0 && (h.isComplete || m.trustsPartialHistory)
-		if !h.hasRecords && !m.trustsTwoHistories {
+		if (!h.hasRecords && !m.trustsTwoHistories) || (h.hasRestarted && !m.trustsRestartedReplica) {
 			return false
 		}
 		if h.hasRecords && h.votes != firings && !isAbstention {
@@ -204,12 +213,14 @@ func (m *model) isOrderKnown(histories *[3]history, firings dutyList) bool {
 func (m *model) listRebuilds(s *state) (rebuilds []slotEvents) {
 	var histories [3]history
 	for index, r := range s.replicas {
-		histories[index] = history{r.votes.getRange(r.wipedCount, r.votes.getLength()), !r.isWiped, r.hasEnded && !r.isWiped}
+		histories[index] = history{
+			r.votes.getRange(r.wipedCount, r.votes.getLength()), !r.isWiped, r.hasEnded && !r.isWiped, r.invalidated != 0,
+		}
 	}
 	whole := histories[0]
 	answers := []history{whole, {}}
 	for length := range whole.votes.getLength() + 1 {
-		answers = append(answers, history{votes: whole.votes.getRange(0, length), hasRecords: whole.hasRecords})
+		answers = append(answers, history{whole.votes.getRange(0, length), whole.hasRecords, false, whole.hasRestarted})
 	}
 	for _, histories[0] = range answers {
 		firings := listAgreed(&histories)
@@ -223,7 +234,9 @@ func (m *model) listRebuilds(s *state) (rebuilds []slotEvents) {
 func (s *state) getStreams() (streams [3]history) {
 	for index, r := range s.replicas {
 		readCount, voteCount := s.gateway.readCounts[index], r.votes.getLength()
-		streams[index] = history{r.votes.getRange(0, min(readCount, voteCount)), true, readCount > voteCount && !r.isWiped}
+		streams[index] = history{
+			r.votes.getRange(0, min(readCount, voteCount)), true, readCount > voteCount && !r.isWiped, r.invalidated != 0,
+		}
 	}
 	return streams
 }

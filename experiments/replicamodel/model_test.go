@@ -19,6 +19,7 @@ func TestDesigns(t *testing.T) {
 		{"product, two validators", model{rules{}, independent, noWipe}, noViolation},
 		{"product, conflicting duties and a wipe", model{rules{}, conflicting, fencedWipe}, noViolation},
 		{"product, a wiped replica repeats its vote", model{rules{}, conflicting, repeatingWipe}, noViolation},
+		{"product, a restart invalidates votes", model{rules{}, independent, invalidatingRestart}, noViolation},
 		{"limit, a wiped replica changes its vote", model{rules{}, conflicting, conflictingWipe}, performedTwice},
 
 		{"one vote is enough", model{rules{firesAtFirstVote: true}, conflicting, noWipe}, performedTwice},
@@ -33,6 +34,10 @@ func TestDesigns(t *testing.T) {
 		{"a partial history proves the order", model{rules{trustsPartialHistory: true}, independent, noWipe}, silentLoss},
 		{"three streams prove the order", model{rules{ignoresRebuildOrder: true}, independent, noWipe}, silentLoss},
 		{"a cursor changes its rebuild", model{rules{rebuildsForEachEvent: true}, independent, noWipe}, silentLoss},
+		{
+			"a restarted replica proves the order",
+			model{rules{trustsRestartedReplica: true}, independent, invalidatingRestart}, silentLoss,
+		},
 		{"one agreed duty completes its type", model{rules{trustsAgreedType: true}, independent, noWipe}, silentLoss},
 	}
 	if *searchesAllDuties {

@@ -37,7 +37,9 @@ func (m *model) visitSuccessors(s state, visit visitor) {
 
 func (m *model) visitReplicaSteps(s state, index int, visit visitor) {
 	r := s.replicas[index]
-	if index == 0 && m.wipe != noWipe && !r.isWiped {
+	if index == 0 && m.wipe == invalidatingRestart {
+		m.visitRestarts(s, visit)
+	} else if index == 0 && m.wipe != noWipe && !r.isWiped {
 		next := s
 		next.replicas[0].isWiped = true
 		next.replicas[0].wipedCount = r.votes.getLength()
@@ -55,6 +57,17 @@ func (m *model) visitReplicaSteps(s state, index int, visit visitor) {
 	}
 	s.replicas[index].hasEnded = true
 	visit(s, step{"replica %[1]d ends the slot", [2]int{index}})
+}
+
+// visitRestarts invalidates votes only while the slot is open, because only then a gateway delivers another order.
+func (m *model) visitRestarts(s state, visit visitor) {
+	r := s.replicas[0]
+	for _, id := range r.votes[:r.votes.getLength()] {
+		if !r.hasEnded && !s.hasSlotEnded() {
+			s.replicas[0].invalidated = r.invalidated | 1<<id
+			visit(s, step{"replica %[1]d restarts, and invalidates duty %[2]d", [2]int{0, int(id)}})
+		}
+	}
 }
 
 func (m *model) canVote(r replica, id dutyID) bool {
@@ -102,6 +115,10 @@ func (m *model) visitGatewaySteps(s state, visit visitor) {
 func (m *model) readStream(s state, index int) state {
 	id, earlier := s.replicas[index].votes[s.gateway.readCounts[index]], s.getStreams()
 	s.gateway.readCounts[index]++
+	if index == 0 && s.replicas[0].invalidated.hasDuty(id) {
+		s.gateway.invalidated |= 1 << id
+		return s
+	}
 	equalDuties := []dutyID{id}
 	if m.ignoresCluster && id != dutyB {
 		equalDuties = []dutyID{dutyA, conflictOfA}
@@ -112,6 +129,9 @@ func (m *model) readStream(s state, index int) state {
 		if id == 0 || s.gateway.events.firings.getSet().hasDuty(equal) {
 			return s
 		}
+	}
+	if s.gateway.invalidated.hasDuty(id) {
+		voters &^= 1
 	}
 	if !m.ignoresURL {
 		voters &^= 1 << index
@@ -138,6 +158,12 @@ func (m *model) isCountComplete(s *state) bool {
 
 func (m *model) endSlot(s state, isCutOff bool) state {
 	streams, arrived, events := s.getStreams(), s.getCastVotes(), s.gateway.events
+	agreed := listAgreed(&streams)
+	for _, id := range agreed[:agreed.getLength()] {
+		if s.gateway.invalidated.hasDuty(id) && !events.firings.getSet().hasDuty(id) {
+			events.firings = events.firings.appendDuty(id)
+		}
+	}
 	if isCutOff {
 		arrived[0] = streams[0]
 	}
@@ -149,7 +175,9 @@ func (m *model) endSlot(s state, isCutOff bool) state {
 		events.reported = m.listReported(&streams, events.firings)
 	}
 	isRebuildOrder := events.firings == listAgreed(&streams) || m.ignoresRebuildOrder
-	hasOtherOrder := slices.ContainsFunc(streams[:], func(h history) bool { return h.votes != events.firings })
+	hasOtherOrder := slices.ContainsFunc(streams[:], func(h history) bool {
+		return h.votes != events.firings || (h.hasRestarted && !m.trustsRestartedReplica)
+	})
 	events.isOrderKnown = isRebuildOrder && !hasOtherOrder
 	if m.resumesInMemory {
 		events.isOrderKnown = !s.gateway.hasStartedInSlot
