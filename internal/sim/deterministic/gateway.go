@@ -210,6 +210,7 @@ func (p *gatewayProcess) readHistory(spec *duty.ChainSpec, slot duty.Slot) ([]re
 	status := p.machine.GetStatus(p.readWallClock())
 	read, deadline := p.currentRead, p.now+replicas.GetHistoryTimeout(&status, p.plan.Scenario.Daemon.MaxDrift)
 	defer func() { p.currentRead = read }()
+	sentAt := p.now
 	var histories []replicas.SlotHistory
 	var failed []replicas.Voter
 	isCancelled := false // The deadline then cancels the requests, whose partial histories count.
@@ -223,7 +224,7 @@ func (p *gatewayProcess) readHistory(spec *duty.ChainSpec, slot duty.Slot) ([]re
 			isCancelled = true
 		}
 		pending = slices.DeleteFunc(pending, func(voter replicas.Voter) bool {
-			answer, isPending := p.links[voter.Index].readSlot(slot)
+			answer, isPending := p.links[voter.Index].readSlot(slot, sentAt)
 			isDue := !isPending || (p.now >= deadline && isCancelled)
 			if answer != nil && isDue {
 				histories = append(histories, *answer)

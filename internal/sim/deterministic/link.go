@@ -19,6 +19,14 @@ const (
 	silenceTimeout = 10 * time.Second
 )
 
+// linkRoundTrips holds the round trips to the three replicas, by the seed's remainder. maxLinkDelay adds jitter.
+var linkRoundTrips = [...][plan.ReplicaCount]time.Duration{
+	{},
+	{time.Millisecond, 9 * time.Millisecond, 25 * time.Millisecond},
+	{25 * time.Millisecond, time.Millisecond, 3 * time.Millisecond},
+	{18 * time.Millisecond, 25 * time.Millisecond, time.Millisecond},
+}
+
 // link is the status requests and the event stream from one gateway process to one replica.
 type link struct {
 	*gatewayProcess
@@ -65,6 +73,10 @@ func (l *link) findServer() *process {
 // isSilent reports whether a request waits, and is not refused.
 func (l *link) isSilent() bool {
 	return l.replica.linkFaults.HasKind(plan.FaultLinkStalled) || l.replica.isPaused() && l.replica.process != nil
+}
+
+func (l *link) getRoundTrip() time.Duration {
+	return linkRoundTrips[l.plan.Scenario.Seed%uint64(len(linkRoundTrips))][l.replica.index]
 }
 
 func (l *link) pollStatus() {
@@ -145,7 +157,7 @@ func (l *link) sendInput(input replicas.Input) {
 
 // scheduleDelivery passes the oldest input in flight to the machine, once the link is not stalled.
 func (l *link) scheduleDelivery() {
-	l.scheduleAction(l.now+l.drawDuration(0, maxLinkDelay), func() {
+	l.scheduleAction(l.now+l.getRoundTrip()/2+l.drawDuration(0, maxLinkDelay), func() {
 		if l.replica.linkFaults.HasKind(plan.FaultLinkStalled) {
 			l.replica.stalledDeliveries = append(l.replica.stalledDeliveries, l.scheduleDelivery)
 		} else if len(l.inFlight) > 0 {
@@ -164,8 +176,12 @@ func (l *link) receiveInput(input replicas.Input) {
 	}
 }
 
-// readSlot returns the replica's history of slot, or nil. isPending says that the request has not failed.
-func (l *link) readSlot(slot duty.Slot) (answer *replicas.SlotHistory, isPending bool) {
+// readSlot returns the replica's history of slot, or nil. isPending says that the request has not failed. A request
+// takes two round trips from sentAt, because each stream has its own connection.
+func (l *link) readSlot(slot duty.Slot, sentAt time.Duration) (answer *replicas.SlotHistory, isPending bool) {
+	if l.now < sentAt+2*l.getRoundTrip() {
+		return nil, true
+	}
 	server := l.findServer()
 	if server == nil {
 		return nil, l.isSilent()
