@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -145,7 +146,8 @@ func (c *peakChecker) checkAfterReorg(event *duty.Event, assigned []duty.Validat
 			return fmt.Errorf("event %s has validator %d, which has no such duty in the cluster", event.ID, index)
 		}
 	}
-	if err := checkRoot(c.chain, event.Type, event.Slot, event.DependentRoot, event.FiredAt, receivedAt); err != nil {
+	firedAt := cmp.Or(event.FiredAt, event.DueAt) // A gateway sends no fired_at.
+	if err := checkRoot(c.chain, event.Type, event.Slot, event.DependentRoot, firedAt, receivedAt); err != nil {
 		return err
 	}
 	return checkDefinitions(c.chain, event.Type, event.Slot, event.DependentRoot, event.Validators, event.Definitions)

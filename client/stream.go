@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/timeout"
 )
 
 // idleTimeout is how long a stream can be silent. The daemon sends a heartbeat at least every 3 s.
@@ -23,7 +24,7 @@ const idleTimeout = 10 * time.Second
 type stream struct {
 	body      io.ReadCloser
 	header    http.Header
-	idleTimer *time.Timer
+	idleTimer *timeout.Timer
 	cancel    context.CancelCauseFunc
 }
 
@@ -63,7 +64,7 @@ func (c *Client) openStream(ctx context.Context, options *duty.SubscribeOptions)
 	var connection atomic.Pointer[net.Conn]
 	ctx = httptrace.WithClientTrace(ctx,
 		&httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) }})
-	idleTimer := time.AfterFunc(idleTimeout, func() {
+	idleTimer := timeout.AfterFunc(idleTimeout, func() {
 		// What silenced this connection, such as lost NAT state, can have silenced the pooled ones. With HTTP/2, cancel
 		// only resets the stream, and the next attempt would use the same connection.
 		c.options.HTTPClient.CloseIdleConnections()
@@ -116,7 +117,7 @@ func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptio
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {
-	s.idleTimer.Reset(idleTimeout)
+	s.idleTimer.Restart()
 	defer s.idleTimer.Stop()
 	return s.body.Read(buffer)
 }

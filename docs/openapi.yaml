@@ -79,7 +79,10 @@ paths:
           schema: {type: boolean, default: true}
         - name: cluster_keys
           in: query
-          description: Whether duty events and a node's `upcoming` notices carry `cluster_keys`, by which a gateway filters.
+          description: >-
+            Whether duty events and a node's `upcoming` notices carry `cluster_keys` and `unresolved_cluster_keys`, by which
+            a gateway filters. An `expired` event of a node's latest slot then has reason `deadline` and its definitions,
+            unless a restart has invalidated it.
           example: true
           schema: {type: boolean, default: false}
         - name: subscriber
@@ -500,7 +503,7 @@ components:
         deadline: {$ref: "#/components/schemas/Time"}
     DutyEvent:
       type: object
-      required: [id, slot, epoch, type, status, slot_start, slot_end, deadline, late, verified, validators]
+      required: [id, slot, epoch, type, status, slot_start, slot_end, deadline, validators]
       properties:
         id: {type: string}
         slot: {$ref: "#/components/schemas/Decimal"}
@@ -511,8 +514,12 @@ components:
         slot_start: {$ref: "#/components/schemas/Time"}
         slot_end: {$ref: "#/components/schemas/Time"}
         deadline: {$ref: "#/components/schemas/Time"}
-        late: {type: boolean}
-        verified: {type: boolean}
+        late: {type: boolean, description: A gateway's firings lack it.}
+        verified: {type: boolean, description: A gateway's firings lack it.}
+        unresolved_cluster_keys:
+          type: array
+          description: The digests of the clusters that an event without validators concerns. If absent, it can be any.
+          items: {$ref: "#/components/schemas/Decimal"}
         voided: {type: boolean}
         due_at: {$ref: "#/components/schemas/Time"}
         fired_at: {$ref: "#/components/schemas/Time"}

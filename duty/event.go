@@ -37,6 +37,8 @@ type Event struct {
 	// The remaining fields are set in duty events, and in notices as their kinds say.
 
 	Type Type `json:"type"`
+	// Late, Verified and FiredAt describe one node's firing. A gateway's events lack them, so they are zero there.
+
 	// Late is true if the duty resolved after its due time, or if FiredAt is more than 100 ms after it.
 	Late bool `json:"late"`
 	// Verified is false if the upstreams did not confirm DependentRoot when the duty fired.
@@ -58,11 +60,15 @@ type Event struct {
 	DependentRoot Root `json:"dependent_root"`
 	// Validators is sorted. It is empty if the duties never resolved.
 	Validators []ValidatorIndex `json:"validators"`
-	// Definitions is parallel to Validators and is set in Fired events only.
+	// Definitions is parallel to Validators and is set in Fired events only. With SubscribeOptions.ClusterKeys, it is
+	// also set in an Expired event with ReasonDeadline.
 	Definitions []Definition `json:"definitions"`
 	// ClusterKeys is parallel to Validators, and holds a digest of each validator's cluster ID. It is set only with
 	// SubscribeOptions.ClusterKeys.
 	ClusterKeys []ClusterKey `json:"cluster_keys"`
+	// UnresolvedClusterKeys is sorted, and holds the clusters that an event without Validators concerns. If it is empty,
+	// that can be any. It is set only with SubscribeOptions.ClusterKeys.
+	UnresolvedClusterKeys []ClusterKey `json:"unresolved_cluster_keys"`
 	// BlockRoot is set in a HeadNotice and a PayloadNotice only.
 	BlockRoot Root `json:"block_root"`
 }

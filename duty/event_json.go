@@ -25,6 +25,9 @@ func (e *Event) AppendJSON(buffer []byte) []byte {
 // AppendJSONPrefix appends the part of AppendJSON's output that precedes Validators.
 func (e *Event) AppendJSONPrefix(buffer []byte) []byte {
 	buffer = e.appendHeader(buffer)
+	if len(e.UnresolvedClusterKeys) > 0 {
+		buffer = appendDecimals(append(buffer, `,"unresolved_cluster_keys":[`...), e.UnresolvedClusterKeys)
+	}
 	if len(e.ClusterKeys) > 0 {
 		buffer = appendDecimals(append(buffer, `,"cluster_keys":[`...), e.ClusterKeys)
 	}
@@ -54,9 +57,15 @@ func (e *Event) appendHeader(buffer []byte) []byte {
 	return e.appendDutyFields(buffer)
 }
 
+func (e *Event) isGatewayFiring() bool {
+	return (e.Status == Fired || e.Status == Expired) && e.FiredAt.IsZero()
+}
+
 func (e *Event) appendDutyFields(buffer []byte) []byte {
-	buffer = strconv.AppendBool(append(buffer, `,"late":`...), e.Late)
-	buffer = strconv.AppendBool(append(buffer, `,"verified":`...), e.Verified)
+	if e.Late || e.Verified || !e.isGatewayFiring() {
+		buffer = strconv.AppendBool(append(buffer, `,"late":`...), e.Late)
+		buffer = strconv.AppendBool(append(buffer, `,"verified":`...), e.Verified)
+	}
 	if e.Voided {
 		buffer = append(buffer, `,"voided":true`...)
 	}
@@ -156,6 +165,8 @@ func (e *Event) decodeField(decoder *jx.Decoder, key []byte) (err error) {
 		e.Validators, err = decodeDecimals[ValidatorIndex](decoder, "validator index")
 	case "cluster_keys":
 		e.ClusterKeys, err = decodeDecimals[ClusterKey](decoder, "cluster key")
+	case "unresolved_cluster_keys":
+		e.UnresolvedClusterKeys, err = decodeDecimals[ClusterKey](decoder, "cluster key")
 	case "definitions":
 		e.Definitions, err = decodeDefinitions(decoder, len(e.Validators))
 	default:

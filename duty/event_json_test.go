@@ -35,6 +35,8 @@ func newCompleteEvent(rowCount int) duty.Event {
 		Validators:  slices.Repeat([]duty.ValidatorIndex{definition.ValidatorIndex}, rowCount),
 		Definitions: slices.Repeat([]duty.Definition{definition}, rowCount),
 		ClusterKeys: slices.Repeat([]duty.ClusterKey{1 << 63}, rowCount),
+
+		UnresolvedClusterKeys: []duty.ClusterKey{3, 5},
 	}
 }
 

@@ -40,6 +40,8 @@ type fakeReplicas struct {
 	sharedID     string
 	// downHost refuses every request.
 	downHost string
+	// historyDelays holds the time that each host takes for a response of histories.
+	historyDelays map[string]time.Duration
 	// histories holds each host's response to a stream with to_slot. The stream of another host stays silent.
 	histories     map[string][]duty.Event
 	streams       map[string]*io.PipeWriter
@@ -70,7 +72,12 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 			f.streams[host] = writer
 			f.streamQueries = append(f.streamQueries, host+" "+request.URL.Query().Get("from_slot"))
 		} else if events, found := f.histories[host]; found {
+			delay := f.historyDelays[host]
 			go func() {
+				select {
+				case <-time.After(delay):
+				case <-request.Context().Done():
+				}
 				writeEvents(writer, events...)
 				_, _ = io.WriteString(writer, ": end\n\n") // The gateway can have closed the stream.
 				writer.Close()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -12,69 +11,61 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-// rebuildSlot is the event log's archive. It waits for the third replica too, whose votes can have changed the order.
+// rebuildSlot is the event log's archive.
 func (g *Gateway) rebuildSlot(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
-	status := g.status.Load()
-	histories := g.collectHistories(status, slot)
+	ctx, cancel := context.WithCancel(g.lifetime)
+	defer cancel()
+	rebuild := replicas.NewRebuild(spec, slot, g.config.MaxDrift, g.log)
+	answers := make(chan historyAnswer)
+	pendingCount := g.startRequests(replicas.ListHistorySources(g.status.Load()), func(voter replicas.Voter) {
+		g.requestHistory(ctx, voter.Index, slot, answers)
+	})
+	for pendingCount > 0 {
+		var timeout <-chan time.Time
+		live := g.liveSlot.Load()
+		if wait := rebuild.GetWait(live.LiveSlot, g.clock.Now().Wall); wait > 0 && ctx.Err() == nil {
+			timeout = time.After(wait)
+		} else {
+			cancel()
+		}
+		select {
+		case answer := <-answers:
+			rebuild.AddHistory(answer.SlotHistory)
+			if answer.isLast {
+				pendingCount--
+			}
+		case <-live.replaced:
+		case <-timeout:
+		}
+	}
 	if err := g.checkAvailable(g.lifetime); err != nil {
 		return nil, err
 	}
-	return replicas.RebuildSlot(spec, slot, histories)
+	return rebuild.GetRecords()
 }
 
-// collectHistories returns once each replica of ListVoters has answered or failed, or at the timeout, which
-// a duty of the live slot can shorten.
-func (g *Gateway) collectHistories(status *duty.NodeStatus, slot duty.Slot) (histories []replicas.SlotHistory) {
-	ctx, cancel := context.WithTimeout(g.lifetime, replicas.GetHistoryTimeout(status, g.config.MaxDrift))
-	defer cancel()
-	fetchContext, cancelFetches := context.WithCancel(ctx)
-	defer cancelFetches()
-	answers := make(chan replicas.SlotHistory)
-	g.startRequests(replicas.ListHistorySources(status), func(voter replicas.Voter) {
-		for {
-			regained := *g.replicaRegained.Load()
-			history := g.fetchHistory(fetchContext, voter.Index, replicas.GetHistoryOptions(slot))
-			select {
-			case answers <- history:
-			case <-ctx.Done():
-			}
-			if history.ID != "" {
-				return
-			}
-			select {
-			case <-regained:
-			case <-fetchContext.Done():
-				return
-			}
-		}
-	})
-	limitFetches := func(timeout time.Duration) { time.AfterFunc(timeout, cancelFetches) }
-	var failed []replicas.Voter
-	for pendingVoters := replicas.ListVoters(status); len(pendingVoters) > 0; {
-		live := g.liveSlot.Load()
-		if timeout, isLimited := live.GetRebuildTimeout(slot, g.clock.Now().Wall, failed); isLimited {
-			limitFetches(timeout)
+type historyAnswer struct {
+	replicas.SlotHistory
+	isLast bool
+}
+
+// requestHistory repeats a failed request whenever a replica returns, until ctx ends. The caller reads every answer.
+func (g *Gateway) requestHistory(ctx context.Context, index int, slot duty.Slot, answers chan<- historyAnswer) {
+	for {
+		regained := *g.replicaRegained.Load()
+		history := g.fetchHistory(ctx, index, replicas.GetHistoryOptions(slot))
+		isLast := history.ID != "" || ctx.Err() != nil
+		answers <- historyAnswer{history, isLast}
+		if isLast {
+			return
 		}
 		select {
-		case history := <-answers:
-			isSender := func(voter replicas.Voter) bool { return voter.Index == history.Index }
-			pendingVoters = slices.DeleteFunc(pendingVoters, isSender)
-			failed = slices.DeleteFunc(failed, isSender)
-			if history.ID == "" || history.IsPartial {
-				failed = append(failed, history.Voter)
-			}
-			if history.ID != "" {
-				histories = append(histories, history)
-			}
-			if len(histories) == replicas.QuorumSize {
-				limitFetches(replicas.LastHistoryTimeout)
-			}
-		case <-live.replaced:
+		case <-regained:
 		case <-ctx.Done():
-			return histories
+			answers <- historyAnswer{history, true}
+			return
 		}
 	}
-	return histories
 }
 
 // liveSlot is a replicas.LiveSlot with a channel that is closed when a different one is published.

@@ -67,7 +67,7 @@ func (r *request[T]) sendPipelined(
 		switch {
 		case err != nil:
 		case response.Header.Get("Location") != "":
-			r.sendSeparately(g, voter, deadline, answers)
+			r.sendSeparately(g.lifetime, g, voter, deadline, answers)
 			return
 		case response.StatusCode == http.StatusOK && directjson.Unmarshal(body, &answer.Value) == nil:
 			answer.ID = response.Header.Get(duty.ReplicaIDHeader)

@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/pipeline"
 	"bifrost.internal/dutyd/internal/replicas"
+	"bifrost.internal/dutyd/internal/timeout"
 )
 
 var errNoReplicaID = errors.New("it sends no " + duty.ReplicaIDHeader + ", expected a node of release 0.4.0 or later")
@@ -29,7 +30,7 @@ type replica struct {
 func (g *Gateway) setToken(target *replica, token string) error {
 	voteClient, voteErr := client.New(target.baseURL, client.Options{AuthToken: token, HTTPClient: g.voteHTTPClient})
 	queryClient, queryErr := client.New(target.baseURL,
-		client.Options{AuthToken: token, HTTPClient: newIdentifyingClient(g.queryHTTPClient)})
+		client.Options{AuthToken: token, HTTPClient: g.newIdentifyingClient(g.queryHTTPClient)})
 	if err := cmp.Or(voteErr, queryErr); err != nil {
 		return err
 	}
@@ -39,13 +40,21 @@ func (g *Gateway) setToken(target *replica, token string) error {
 	return nil
 }
 
+func startResponseTimer(cancel context.CancelCauseFunc) *timeout.Timer {
+	return timeout.AfterFunc(replicas.ResponseTimeout, func() {
+		cancel(fmt.Errorf("no response within %s", replicas.ResponseTimeout))
+	})
+}
+
 // pollStatus reports the replica's status until Run stops. It polls faster while the replica cannot vote.
 func (g *Gateway) pollStatus(target *replica) {
 	for g.lifetime.Err() == nil {
-		ctx, cancel := context.WithTimeout(g.lifetime, replicas.ResponseTimeout)
+		ctx, cancel := context.WithCancelCause(g.lifetime)
+		timer := startResponseTimer(cancel)
 		sentAt := time.Now()
 		status, err := target.voteClient.Load().GetStatus(ctx)
-		cancel()
+		timer.Stop()
+		cancel(nil)
 		if err == nil && status.ReplicaID == "" {
 			err = errNoReplicaID
 		}
@@ -80,12 +89,10 @@ func (g *Gateway) followStream(target *replica) {
 func (g *Gateway) forwardEvents(target *replica) error {
 	ctx, cancel := context.WithCancelCause(g.lifetime)
 	defer cancel(nil)
-	timeout := time.AfterFunc(replicas.ResponseTimeout, func() {
-		cancel(fmt.Errorf("no response within %s", replicas.ResponseTimeout))
-	})
+	timer := startResponseTimer(cancel)
 	options := g.streamOptions.Load()
 	connection, err := target.voteClient.Load().Connect(ctx, *options)
-	timeout.Stop()
+	timer.Stop()
 	if err != nil {
 		return err
 	}

@@ -17,17 +17,24 @@ func withReplicaID(ctx context.Context, id *string) context.Context {
 
 // newIdentifyingClient returns a client with the connections of base. The ID in a replica's status would not do: it is
 // unknown until the first poll, and stale for a poll's interval once another node answers at the URL.
-func newIdentifyingClient(base *http.Client) *http.Client {
+func (g *Gateway) newIdentifyingClient(base *http.Client) *http.Client {
 	identifying := *base
-	identifying.Transport = identifyingTransport{cmp.Or(base.Transport, http.DefaultTransport)}
+	identifying.Transport = identifyingTransport{cmp.Or(base.Transport, http.DefaultTransport), g}
 	return &identifying
 }
 
-type identifyingTransport struct{ base http.RoundTripper }
+type identifyingTransport struct {
+	base    http.RoundTripper
+	gateway *Gateway
+}
 
 func (t identifyingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.base.RoundTrip(request)
-	if id, isRequested := request.Context().Value(replicaIDKey{}).(*string); isRequested && err == nil {
+	id, isQuery := request.Context().Value(replicaIDKey{}).(*string)
+	if !isQuery {
+		return t.base.RoundTrip(request)
+	}
+	response, err := sendDrainingRequest(t.gateway.lifetime, t.base, request)
+	if err == nil {
 		*id = response.Header.Get(duty.ReplicaIDHeader)
 	}
 	return response, err

@@ -32,9 +32,10 @@ type request[T any] struct {
 }
 
 // queryReplicas returns once the answers are sufficient, all replicas have answered or failed, or the request times
-// out. The other requests continue until that timeout, because cancelling one closes its connection.
+// out. It cancels the other requests.
 func queryReplicas[T any](ctx context.Context, g *Gateway, query request[T]) error {
-	answers, pendingCount := query.sendToAll(g)
+	answers, pendingCount, cancel := query.sendToAll(g)
+	defer cancel()
 	var received []replicas.Answer[T]
 	for timeout := time.After(query.timeout); pendingCount > 0; pendingCount-- {
 		select {
@@ -57,25 +58,29 @@ func queryReplicas[T any](ctx context.Context, g *Gateway, query request[T]) err
 
 // sendToAll returns a channel that receives count answers. That of a failed request has no replica ID, and the
 // replica's state in the status has the cause.
-func (r *request[T]) sendToAll(g *Gateway) (answers chan replicas.Answer[T], count int) {
+func (r *request[T]) sendToAll(g *Gateway) (answers chan replicas.Answer[T], count int, cancel func()) {
 	answers = make(chan replicas.Answer[T], replicas.Count)
-	voters, deadline, send := replicas.ListVoters(g.status.Load()), time.Now().Add(r.timeout), r.sendSeparately
+	voters, deadline := replicas.ListVoters(g.status.Load()), time.Now().Add(r.timeout)
 	if r.pipelinedPath != "" && g.canUsePipelines(r.pipelinedPath) {
-		send = r.sendPipelined
+		for _, voter := range voters {
+			r.sendPipelined(g, voter, deadline, answers)
+		}
+		return answers, len(voters), func() {}
 	}
+	ctx, cancel := context.WithCancel(g.lifetime)
 	for _, voter := range voters {
-		send(g, voter, deadline, answers)
+		r.sendSeparately(ctx, g, voter, deadline, answers)
 	}
-	return answers, len(voters)
+	return answers, len(voters), cancel
 }
 
-// sendSeparately never blocks. It sends one answer to answers, at the latest at deadline.
+// sendSeparately never blocks. It sends one answer to answers, which is a failure after deadline or the end of ctx.
 func (r *request[T]) sendSeparately(
-	g *Gateway, voter replicas.Voter, deadline time.Time, answers chan<- replicas.Answer[T],
+	ctx context.Context, g *Gateway, voter replicas.Voter, deadline time.Time, answers chan<- replicas.Answer[T],
 ) {
 	answer := replicas.Answer[T]{Voter: replicas.Voter{Index: voter.Index}}
 	startedCount := g.startRequests([]replicas.Voter{voter}, func(replicas.Voter) {
-		ctx, cancel := context.WithDeadline(g.lifetime, deadline)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		answer.ID = voter.ID
 		if r.send(withReplicaID(ctx, &answer.ID), g.replicas[voter.Index].queryClient.Load(), &answer) != nil {

@@ -53,6 +53,7 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	wall := g.clock.Now().Wall
 	_, wasChainKnown := g.machine.GetStreamOptions()
 	effects := g.machine.Step(wall, input)
+	g.publishLiveSlot(g.machine.GetLiveSlot()) // A subscriber that Apply wakes can start a rebuild.
 	effects.Apply(g.log, g.rebuildSlot)
 	status := g.machine.GetStatus(wall)
 	g.status.Store(&status)
@@ -61,7 +62,6 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 	if effects.HasRegainedReplica {
 		close(*g.replicaRegained.Swap(new(make(chan struct{}))))
 	}
-	g.publishLiveSlot(g.machine.GetLiveSlot())
 	if effects.Chain != nil && !wasChainKnown {
 		close(g.chainKnown)
 	}

@@ -30,6 +30,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Replicas](replicas.md) | A duty fires at the second of three replicas, without a shared log. | Beside one upstream on a wrong branch, "first writer wins" loses 19,428 of 40,000 attestations; this loses none. |
 | [Final removals](final-removals.md) | After a downtime, a stored list fires only once its source has confirmed it. | Firing it repeats every duty of moved validators; an empty list instead would lose the epoch. |
 | [Failed reloads](failed-reloads.md) | A failed reload grants nothing, and applies the revocations that the files show. | Keeping the previous tokens ignored ten of ten revocations. |
+| [Past slots at a gateway](past-slots.md) | A rebuild waits until the histories decide the slot, and counts each machine once. | A timer and copied stores gave wrong outcomes in the model's 5,832 cases; these rules give none. |
 | [A gateway's events](gateway-events.md) | A gateway sends one event per validator, not per batch. | Batches are 3 to 8 ms faster, but lost 72 of 112,649 duties. |
 | [Handover](handover.md) | The old node tells the new one what it has fired. | Moving 400 validators behind a fence lost 354 attestations. |
 | [Deterministic simulation](deterministic-simulation.md) | Test the production state machine under seeded, overlapping faults. | Code that passed every scripted test failed 62 of the first 300 seeds. |

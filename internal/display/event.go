@@ -38,7 +38,7 @@ func listDutyDetails(event *duty.Event) []string {
 		"clock=["+formatOffset(event.ClockEarliest)+","+formatOffset(event.ClockLatest)+"]")
 	appendIf(!event.DependentRoot.IsZero(), "root="+abbreviateRoot(event.DependentRoot))
 	appendIf(event.Late, "late")
-	appendIf(event.Status == duty.Fired && !event.Verified, "unverified")
+	appendIf(event.Status == duty.Fired && !event.FiredAt.IsZero() && !event.Verified, "unverified")
 	appendIf(event.Voided, "voided")
 	return details
 }

@@ -3,6 +3,7 @@ package eventlog
 import (
 	"container/list"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -81,6 +82,25 @@ func (l *Log) DropCachedSlots() {
 	c.sizeBytes = 0
 }
 
+// dropInconclusiveSlots makes a new cursor of a gateway ask the replicas again. The cursors that are already open share
+// such a result, because each would otherwise wait for the same timeout in turn.
+func (c *slotCache) dropInconclusiveSlots(opened *Cursor) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for slot, element := range c.elements {
+		records := element.Value.(slotEvents).records
+		if slices.ContainsFunc(records, record.IsInconclusive) || (records[0].IsOrderUnknown && opened.resumesInSlot(slot)) {
+			c.removeElement(element)
+		}
+	}
+}
+
+func (c *slotCache) removeElement(element *list.Element) {
+	removed := c.useOrder.Remove(element).(slotEvents)
+	delete(c.elements, removed.slot)
+	c.sizeBytes -= estimateBytes(removed.records)
+}
+
 func (c *slotCache) findSlot(slot duty.Slot) (slotEvents, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -102,8 +122,6 @@ func (c *slotCache) addSlot(events slotEvents, generation uint64) {
 	c.elements[events.slot] = c.useOrder.PushFront(events)
 	c.sizeBytes += estimateBytes(events.records)
 	for c.sizeBytes > maxCacheBytes && c.useOrder.Len() > minCacheSlotCount {
-		evicted := c.useOrder.Remove(c.useOrder.Back()).(slotEvents)
-		delete(c.elements, evicted.slot)
-		c.sizeBytes -= estimateBytes(evicted.records)
+		c.removeElement(c.useOrder.Back())
 	}
 }

@@ -17,6 +17,9 @@ const (
 	maxReadCount = 16
 	// readSemaphoreCount is the number of consecutive logs that have separate bounds.
 	readSemaphoreCount = 16
+	// ReadAheadSlotCount is the number of further slots that a gateway's cursor requests while it waits for one. Each
+	// takes two round trips to the replicas.
+	ReadAheadSlotCount = 3
 )
 
 var errReadPending = errors.New("the read of the next slot has not returned")
@@ -70,8 +73,11 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 		if cached, found := cache.findSlot(slot); found {
 			return cached, nil
 		}
-		b.pendingRead = cache.ensureRead(slot, queue.readSemaphores[cache.archive.GetLogNumber(slot)%readSemaphoreCount],
-			b.log.closed)
+		semaphore := queue.readSemaphores[cache.archive.GetLogNumber(slot)%readSemaphoreCount]
+		b.pendingRead = cache.ensureRead(slot, semaphore, b.log.closed)
+		if b.log.isPerValidator {
+			b.readAhead(slot, semaphore)
+		}
 	}
 	read := b.pendingRead
 	if b.waitForRead(ctx, time.After(time.Until(read.deadline))); !isClosed(read.done) {
@@ -79,6 +85,15 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 	}
 	b.pendingRead = nil
 	return read.events, nil
+}
+
+func (b *batch) readAhead(slot duty.Slot, semaphore chan struct{}) {
+	cache, lastSlot := &b.current.cache, min(slot+ReadAheadSlotCount, b.lastSlot, b.current.getOldestSlot()-1)
+	for next := slot + 1; next <= lastSlot; next++ {
+		if _, found := cache.findSlot(next); !found {
+			cache.ensureRead(next, semaphore, b.log.closed)
+		}
+	}
 }
 
 // waitForRead returns when c.pendingRead is done, at timeout, which can be nil, or when the cursor or ctx ends.

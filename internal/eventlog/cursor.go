@@ -84,6 +84,9 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 	cursor.requested = getRequestedPosition(&options)
 	cursor.position = cursor.requested
 	if current := l.snapshot.Load(); current != nil {
+		if l.isPerValidator {
+			current.cache.dropInconclusiveSlots(cursor)
+		}
 		cursor.isHistorical = cursor.lastSlot <= current.headSlot
 		if cursor.requested.waitsForFirstSlot {
 			cursor.position = position{slot: l.getSlotInProgress(current)}

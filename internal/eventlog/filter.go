@@ -54,7 +54,8 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 		return
 	}
 	definitions := rows.Definitions
-	if f.omitDefinitions || event.Status != duty.Fired {
+	isReplicaVote := event.Status == duty.Expired && event.Reason == duty.ReasonDeadline
+	if f.omitDefinitions || (event.Status != duty.Fired && !isReplicaVote) {
 		definitions = nil
 	}
 	if f.clusters == nil {

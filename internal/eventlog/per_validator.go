@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -108,11 +109,43 @@ func (b *batch) findNextRow(stored *record.Record, rowIndex int) int {
 	return -1
 }
 
-// repeatsSlot reports whether a requested cursor does not tell which of its slot's events the subscriber has. A range's
-// last slot that has ended does not repeat, or a client that reconnects at the end of the range would never stop.
+// repeatsSlot reports whether a requested cursor does not tell which of its slot's events the subscriber has. That
+// holds for a miss too: another process can have reported a duty after it that has two votes here.
 func (b *batch) repeatsSlot() bool {
 	isOrderUnknown := len(b.events.records) > 0 && b.events.records[0].IsOrderUnknown
-	return b.position.slot == b.current.headSlot || (isOrderUnknown && b.position.slot < b.lastSlot)
+	isMiss := b.position.lastID.Sequence > uint32(duty.TypeCount)
+	return b.position.slot == b.current.headSlot || isOrderUnknown || isMiss
+}
+
+// resumesInSlot reports whether the requested cursor is a duty event of slot. It is safe for concurrent use.
+func (c *Cursor) resumesInSlot(slot duty.Slot) bool {
+	return c.requested.slot == slot && c.requested.lastID.Sequence > 0
+}
+
+// HasCursorInSlot reports whether a subscriber has resumed inside slot. Only such a one needs the slot's order.
+func (l *Log) HasCursorInSlot(slot duty.Slot) bool {
+	return slices.ContainsFunc(l.notifier.listCursors(), func(c *Cursor) bool { return c.resumesInSlot(slot) })
+}
+
+// HasCursorBehind reports whether a subscriber whose range includes liveSlot can be waiting for the archive's slot.
+func (l *Log) HasCursorBehind(slot, liveSlot duty.Slot) bool {
+	return slices.ContainsFunc(l.notifier.listCursors(), func(c *Cursor) bool {
+		reportedSlot := duty.Slot(c.reportedSlot.Load())
+		return c.lastSlot >= liveSlot && reportedSlot <= slot && slot <= reportedSlot+1+ReadAheadSlotCount
+	})
+}
+
+func newEndID(slot duty.Slot) duty.EventID {
+	return duty.EventID{Slot: slot, Incarnation: 1, Sequence: math.MaxUint32}
+}
+
+// GetEndID returns the cursor that follows every event of the range, or zero in a node's log. A client that reconnects
+// with the ID of its last event could get that slot again without end.
+func (c *Cursor) GetEndID() duty.EventID {
+	if !c.log.isPerValidator {
+		return duty.EventID{}
+	}
+	return newEndID(c.lastSlot)
 }
 
 // generateValidatorEvent is generateDutyEvent in a per-validator log. If the slot has left memory since the last event,
@@ -169,6 +202,7 @@ func (b *batch) locateVisibleEvent(id duty.EventID) rowPosition {
 func (b *batch) generateRowEvent(stored *record.Record, rowIndex int, followsSameRecord bool) {
 	if !followsSameRecord {
 		b.delivery = Delivery{Event: stored.Header}
+		b.removeVoteFields()
 		b.updateStatus()
 	}
 	b.delivery.HasSameHeader = followsSameRecord && !b.filter.hasClusterKeys
@@ -181,4 +215,14 @@ func (b *batch) generateRowEvent(stored *record.Record, rowIndex int, followsSam
 	if b.filter.hasClusterKeys {
 		event.ClusterKeys = rows.Clusters[rowIndex:end:end]
 	}
+}
+
+// removeVoteFields gives a firing's event one content, whichever two replicas have voted first. The record keeps their
+// values for the metrics and the explanations.
+func (b *batch) removeVoteFields() {
+	event := &b.delivery.Event
+	event.DueAt = event.SlotStart.Add(b.current.spec.Offset(event.Type, event.Epoch))
+	event.FiredAt = time.Time{}
+	event.Late = false
+	event.Verified = false
 }

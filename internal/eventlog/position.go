@@ -42,6 +42,8 @@ type position struct {
 
 func getRequestedPosition(options *duty.SubscribeOptions) position {
 	switch {
+	case options.Cursor == newEndID(options.Cursor.Slot):
+		return position{slot: options.Cursor.Slot + 1}
 	case !options.Cursor.IsZero():
 		return position{
 			slot: options.Cursor.Slot, lastID: options.Cursor, isRequested: true, isBatchOpen: options.Cursor.Sequence > 0,

@@ -222,6 +222,9 @@ func (b *batch) generateRecordEvent(next *record.Record) error {
 	if event.Status == duty.Fired && !b.reading.Confirmed {
 		return errClockUnconfirmed
 	}
+	if b.filter.hasClusterKeys {
+		b.addReplicaFields(next)
+	}
 	b.filter.selectRows(event, next.Rows, &b.rows)
 	if b.filter.clusters == nil && len(event.Definitions) > 0 {
 		b.delivery.sharedRows = next.Rows

@@ -29,7 +29,7 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 	if request.URL.RawQuery == "" {
 		return nil, nil
 	}
-	query, err := url.ParseQuery(request.URL.RawQuery)
+	query, err := parseParameters(request.URL.RawQuery)
 	if err != nil {
 		return nil, fmt.Errorf("parse query string: %w", err)
 	}
@@ -40,6 +40,32 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 		if len(values) > 1 && name != "types" && name != "cluster" {
 			return nil, fmt.Errorf("parameter %s occurs %d times, expected once", name, len(values))
 		}
+	}
+	return query, nil
+}
+
+// maxClusterCount bounds the cluster parameters of one request.
+const maxClusterCount = 10_000
+
+// parseParameters is url.ParseQuery, whose own limit of 10,000 would count the other parameters with the clusters.
+func parseParameters(text string) (url.Values, error) {
+	const maxOtherCount = 100
+	if count := strings.Count(text, "&") + 1; count > maxClusterCount+maxOtherCount {
+		return nil, fmt.Errorf("it has %d parameters, expected at most %d clusters and %d others",
+			count, maxClusterCount, maxOtherCount)
+	}
+	query := url.Values{}
+	for pair := range strings.SplitSeq(text, "&") {
+		parsed, err := url.ParseQuery(pair)
+		if err != nil {
+			return nil, err
+		}
+		for name, values := range parsed {
+			query[name] = append(query[name], values...)
+		}
+	}
+	if count := len(query["cluster"]); count > maxClusterCount {
+		return nil, fmt.Errorf("it has %d clusters, expected at most %d", count, maxClusterCount)
 	}
 	return query, nil
 }

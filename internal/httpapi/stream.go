@@ -190,7 +190,11 @@ func (s *stream) writeEventChunk(events *chunk) error {
 // discards its unsent events.
 func (s *stream) writeEnd() error {
 	s.cursor.Close()
-	last := newTextChunk(endComment)
+	text := endComment
+	if id := s.cursor.GetEndID(); !id.IsZero() { // An EventSource keeps an ID without data, and dispatches no event.
+		text = "id: " + id.String() + "\n\n" + endComment
+	}
+	last := newTextChunk(text)
 	last.isLast = true
 	if err := s.writeChunk(last); err != nil {
 		return err

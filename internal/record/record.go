@@ -66,6 +66,11 @@ func (r *Record) IsUndecided() bool {
 // IsLate reports whether a firing was submitted or published late.
 func (r *Record) IsLate() bool { return r.Header.Late || r.Lag > duty.LateThreshold }
 
+// IsInconclusive reports whether a further replica's answer can change a record of a gateway.
+func IsInconclusive(r Record) bool {
+	return r.Header.Status == duty.Unconfirmed || r.Header.Reason == duty.ReasonNoQuorum
+}
+
 // SelectType returns a copy of records with only those of dutyType.
 func SelectType(records []Record, dutyType duty.Type) []Record {
 	return slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return r.Header.Type != dutyType })

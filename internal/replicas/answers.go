@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"cmp"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -12,24 +13,21 @@ type Answer[T any] struct {
 	Value T
 }
 
-// ListVoters returns the replicas of a gateway's status whose answers a query or a rebuild awaits. It omits one that
+// ListVoters returns the replicas of a gateway's status whose answers a query awaits. It omits one that
 // would make each request wait for its timeout. It does not omit two, because a pause of the gateway makes all of them
 // look like that. The ID is empty for a replica that has not sent its status yet.
 func ListVoters(status *duty.NodeStatus) []Voter {
-	if voters := listResponsiveVoters(status); len(voters) >= QuorumSize {
+	voters := listVotersExcept(status, duty.ReplicaOtherChain, duty.ReplicaUnreachable, duty.ReplicaWrongSlot)
+	if len(voters) >= QuorumSize {
 		return voters
 	}
 	return ListHistorySources(status)
 }
 
-// ListHistorySources returns the replicas to which a rebuild sends its request. One that is not in ListVoters can still
+// ListHistorySources returns the replicas to which a rebuild sends its request. One that it does not await can still
 // be the second to have ended the slot. A failed request is repeated after each Effects.HasRegainedReplica.
 func ListHistorySources(status *duty.NodeStatus) []Voter {
 	return listVotersExcept(status, duty.ReplicaOtherChain)
-}
-
-func listResponsiveVoters(status *duty.NodeStatus) []Voter {
-	return listVotersExcept(status, duty.ReplicaOtherChain, duty.ReplicaUnreachable, duty.ReplicaWrongSlot)
 }
 
 func listVotersExcept(status *duty.NodeStatus, states ...duty.ReplicaState) (voters []Voter) {
@@ -105,6 +103,41 @@ func getValidatorName(status *duty.ValidatorStatus) validatorName {
 	return name
 }
 
+// getPartialNames returns the names that a validator has before its lookup: by index, and by public key.
+func (n validatorName) getPartialNames() [2]validatorName {
+	byIndex, byKey := n, n
+	byIndex.PublicKey = duty.PublicKey{}
+	byKey.Index = 0
+	byKey.hasIndex = false
+	return [2]validatorName{byIndex, byKey}
+}
+
+func (n validatorName) isPartial() bool { return !n.hasIndex || n.PublicKey.IsZero() }
+
+// findLookups maps each partial name of answers to the same validator's entry in an answer that has looked it up, or
+// to nil.
+func findLookups(answers []Answer[[]duty.ValidatorStatus]) map[validatorName]*duty.ValidatorStatus {
+	lookups := map[validatorName]*duty.ValidatorStatus{}
+	for _, answer := range answers {
+		for rowIndex := range answer.Value {
+			if name := getValidatorName(&answer.Value[rowIndex]); name.isPartial() {
+				lookups[name] = nil
+			}
+		}
+	}
+	for _, answer := range answers {
+		for rowIndex := 0; rowIndex < len(answer.Value) && len(lookups) > 0; rowIndex++ {
+			name := getValidatorName(&answer.Value[rowIndex])
+			for _, partial := range name.getPartialNames() {
+				if _, isListed := lookups[partial]; isListed && !name.isPartial() {
+					lookups[partial] = &answer.Value[rowIndex]
+				}
+			}
+		}
+	}
+	return lookups
+}
+
 func haveSameNames(a, b []duty.ValidatorStatus) bool {
 	return slices.EqualFunc(a, b, func(first, second duty.ValidatorStatus) bool {
 		return getValidatorName(&first) == getValidatorName(&second)
@@ -127,10 +160,10 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 		isAgreed bool
 	}
 	var listings []listing
-	indices := map[validatorName]int{}
+	indices, lookups := map[validatorName]int{}, findLookups(answers)
 	for _, answer := range answers {
 		for rowIndex := range answer.Value {
-			status := &answer.Value[rowIndex]
+			status := cmp.Or(lookups[getValidatorName(&answer.Value[rowIndex])], &answer.Value[rowIndex])
 			name := getValidatorName(status)
 			if index, found := indices[name]; !found {
 				indices[name] = len(listings)

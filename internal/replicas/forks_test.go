@@ -160,3 +160,22 @@ func TestRunningGatewayFollowsTheSlotScheduleOfTwoReplicas(t *testing.T) {
 		}
 	})
 }
+
+func TestStartingGatewayTakesNoSlotFromOneReplicasSchedule(t *testing.T) {
+	for name, forkEpoch := range map[string]duty.Epoch{"a past fork": 1, "a future fork": 9} {
+		forked, machine, now := *spec, replicas.New(replicas.Config{}), spec.SlotStart(slot)
+		forked.SlotSchedule = duty.SlotSchedule{
+			{SlotDuration: spec.SlotDuration}, {Epoch: forkEpoch, SlotDuration: time.Second},
+		}
+		for index, chain := range []*duty.ChainSpec{&forked, spec} {
+			machine.Step(now, replicas.StatusReport{Index: index, ID: fmt.Sprint(index), Status: &duty.NodeStatus{Chain: chain}})
+		}
+		var expected *duty.ChainSpec
+		if forkEpoch > spec.EpochOf(slot) {
+			expected = spec
+		}
+		if actual := machine.GetStatus(now).Chain; actual != expected {
+			t.Errorf("beside %s the chain is %+v, expected %+v", name, actual, expected)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
@@ -24,20 +23,6 @@ func GetHistoryOptions(slot duty.Slot) duty.SubscribeOptions {
 	}
 }
 
-// GetHistoryTimeout bounds that subscription at a gateway with status. A replica with a slow clock ends a slot
-// 2 × maxDrift after the gateway. Without two responsive replicas, a replay must still be faster than the slots.
-func GetHistoryTimeout(status *duty.NodeStatus, maxDrift time.Duration) time.Duration {
-	if len(listResponsiveVoters(status)) < QuorumSize {
-		return ResponseTimeout / 4
-	}
-	return 2*maxDrift + ResponseTimeout
-}
-
-// LastHistoryTimeout is the time after the second history at which the third is used, even if it is partial. A signer
-// that resumes in the previous slot gets its live duties only after that. Their two voters have ended that slot.
-// It must leave such a duty its window, which can be as short as 100 ms, also if a reconnection repeats the rebuild.
-const LastHistoryTimeout = 40 * time.Millisecond
-
 // hasAllRecords reports whether the replica's store has kept the slot.
 func (h *SlotHistory) hasAllRecords() bool {
 	return len(h.Events) > 0 && h.Events[0].Reason != duty.ReasonNoRecord && h.Events[0].Reason != duty.ReasonStoreError
@@ -48,11 +33,10 @@ func (h *SlotHistory) hasAllRecords() bool {
 func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) ([]record.Record, error) {
 	var tallies slotTallies
 	var complete replicaSet
-	var completeVoters []Answer[bool]
+	histories = mergeCopies(histories)
 	for _, history := range histories {
 		if history.hasAllRecords() && !history.IsPartial {
 			complete.add(history.Index)
-			completeVoters = append(completeVoters, Answer[bool]{Voter: history.Voter})
 		}
 		for _, event := range history.Events {
 			if event.Status == duty.Fired { // The replica's window was still open when it sent the event.
@@ -66,12 +50,11 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 	records := tallies.listRemaining(spec, slot, func(duty.Type) coverage {
 		return coverage{complete: complete, unknown: allReplicas &^ complete}
 	})
-	slices.SortStableFunc(records, func(a, b record.Record) int { return compareRecords(spec, &a, &b) })
 	isOrderUnknown := !isOrderKnown(histories, records)
 	for index := range records {
 		records[index].IsOrderUnknown = isOrderUnknown
 	}
-	if _, isComplete := findAgreement(completeVoters, isIdentical); !isComplete {
+	if !complete.hasQuorum() {
 		return records, record.ErrNoRecord
 	}
 	return records, nil
@@ -95,6 +78,7 @@ func (s *slotTallies) listRemaining(
 			records = append(records, s[dutyType].listRemaining(header, known)...)
 		}
 	}
+	slices.SortStableFunc(records, func(a, b record.Record) int { return compareRecords(spec, &a, &b) })
 	return records
 }
 

@@ -6,45 +6,55 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// LiveSlot describes the head slot to a rebuild. A subscriber that resumes in the previous slot receives the head
-// slot's duties only after that rebuild. Every replica with a right clock has ended the slots before it.
+// LiveSlot describes the head slot and the replicas to a Rebuild. A subscriber that resumes in the previous slot
+// receives the head slot's duties only after that rebuild.
 type LiveSlot struct {
 	slot duty.Slot
 	// deadline is the wall clock time at which the slot's duties expire. It is zero until one has fired.
 	deadline time.Time
-	// entered holds the replicas whose streams have reached the slot.
-	entered replicaSet
+	// streamSlots holds the slot of each stream's last slot event, or 0.
+	streamSlots [Count]duty.Slot
+	// reachable is a subset of sameChain, without the replicas whose last status request has failed.
+	sameChain, reachable, lagging replicaSet
 }
 
-// GetLiveSlot returns a value that compares equal until a result of GetRebuildTimeout can change.
+// GetLiveSlot returns a value that compares equal until a result of Rebuild.GetWait can change.
 func (m *Machine) GetLiveSlot() LiveSlot {
 	live := LiveSlot{slot: m.getCurrentSlot()}
 	if state := m.slots[live.slot]; state != nil && len(state.published) > 0 {
 		live.deadline = m.spec.SlotStart(live.slot + 1).Add(-m.config.MaxDrift)
 	}
 	for index := range m.replicas {
-		if sender := &m.replicas[index]; sender.hasSentSlot && sender.slot >= live.slot {
-			live.entered.add(index)
+		sender := &m.replicas[index]
+		if sender.hasOtherChain(m.spec) {
+			continue
+		}
+		live.sameChain.add(index)
+		if sender.statusError == "" {
+			live.reachable.add(index)
+		}
+		if sender.isLagging() {
+			live.lagging.add(index)
+		}
+		if sender.hasSentSlot {
+			live.streamSlots[index] = sender.slot
 		}
 	}
 	return live
 }
 
-// GetRebuildTimeout returns how long after wall the rebuild of slot may still delay a fired duty. isLimited is false
-// if it delays none. failed holds the replicas whose last history request has failed. Two others that have ended the
-// slot get half of the remaining window, because one can have stalled. The rebuild does not wait for a slow clock.
-func (l LiveSlot) GetRebuildTimeout(
-	slot duty.Slot, wall time.Time, failed []Voter,
-) (timeout time.Duration, isLimited bool) {
-	if slot+1 != l.slot || !wall.Add(LastHistoryTimeout).Before(l.deadline) {
-		return 0, false
+// listEnded returns the replicas whose streams have left slot.
+func (l *LiveSlot) listEnded(slot duty.Slot) (ended replicaSet) {
+	for index, streamSlot := range l.streamSlots {
+		if streamSlot > slot {
+			ended.add(index)
+		}
 	}
-	sources := l.entered
-	for _, voter := range failed {
-		sources &^= 1 << voter.Index
-	}
-	if !sources.hasQuorum() {
-		return LastHistoryTimeout, true
-	}
-	return max(l.deadline.Sub(wall)/2, LastHistoryTimeout), true
+	return ended
+}
+
+// listResponsive returns the replicas that can be expected to send their history of slot. A request to another would
+// make each slot of a replay wait for its timeout.
+func (l *LiveSlot) listResponsive(slot duty.Slot) replicaSet {
+	return l.reachable &^ (l.lagging &^ l.listEnded(slot))
 }

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -109,6 +110,9 @@ func (m *Machine) getCurrentSlot() duty.Slot { return max(m.nextSlot, m.firstSlo
 func (r StatusReport) apply(m *Machine) {
 	m.effects.HasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
 	m.replicas[r.Index].setStatus(r, &m.now)
+	if m.spec != nil { // A replica with a right clock sends a slot's event at most 2 × MaxDrift after its start.
+		m.replicas[r.Index].countLaggingPoll(m.spec.SlotAt(m.now.Earliest.Add(-2 * m.config.MaxDrift)))
+	}
 	m.hasChangedNotices = true
 	var chains []Answer[*duty.ChainSpec]
 	for index := range m.replicas {
@@ -118,13 +122,29 @@ func (r StatusReport) apply(m *Machine) {
 	}
 	if m.spec != nil {
 		m.followForks(chains)
-	} else if spec, isAgreed := findAgreement(chains, isSameChain); isAgreed {
+	} else if spec, isAgreed := findFirstSpec(chains, m.now.Latest); isAgreed {
 		m.spec = spec
 		m.effects.Chain = spec
 		m.processGeneration = uint64(m.now.Wall.UnixNano())
 		m.firstSlot = spec.SlotAt(m.now.Latest)
 		m.nextSlot = m.firstSlot
 	}
+}
+
+// findFirstSpec returns a spec on which two replicas agree. If they differ only in a future fork, it is the one whose
+// slots advance more slowly, because a gateway can skip slots but cannot return to one.
+func findFirstSpec(chains []Answer[*duty.ChainSpec], now time.Time) (*duty.ChainSpec, bool) {
+	spec, isAgreed := findAgreement(chains, func(a, b *duty.ChainSpec) bool {
+		return isSameChain(a, b) && hasSameForks(a, b)
+	})
+	if isAgreed {
+		return spec, true
+	}
+	distantTime := now.AddDate(100, 0, 0)
+	slices.SortStableFunc(chains, func(a, b Answer[*duty.ChainSpec]) int {
+		return cmp.Compare(a.Value.SlotAt(distantTime), b.Value.SlotAt(distantTime))
+	})
+	return findAgreement(chains, func(a, b *duty.ChainSpec) bool { return isSameChain(a, b) && a.HasSameSlots(b, now) })
 }
 
 // followForks adopts the spec of two replicas of the chain in use, which changes when a fork is scheduled or begins.
@@ -162,6 +182,10 @@ func (d Disconnected) apply(m *Machine) {
 
 func (r Received) apply(m *Machine) {
 	sender, event := &m.replicas[r.Index], &r.Event
+	if event.Status == duty.Expired && event.Reason == duty.ReasonDeadline { // The gateway has its own deadline.
+		event.Status = duty.Fired
+		event.Reason = ""
+	}
 	if !event.SlotStart.Equal(m.spec.SlotStart(event.Slot)) || sender.hasOtherChain(m.spec) || !isWellFormed(event) {
 		return
 	}
@@ -170,6 +194,7 @@ func (r Received) apply(m *Machine) {
 	case duty.SlotEvent:
 		sender.slot = event.Slot
 		sender.hasSentSlot = true
+		sender.processGeneration = event.ID.Incarnation
 		m.effects.hasNewHistory = true
 		m.removeUnusedSlots()
 	case duty.HeadNotice:
@@ -233,7 +258,7 @@ func (m *Machine) startSlot(slot duty.Slot) {
 	slotEvent := record.Record{Header: header}
 	if m.hasPublishedSlot() {
 		m.endSlot(m.getCurrentSlot())
-		slotEvent.IsOrderUnknown = !m.getSlotState(m.getCurrentSlot()).isOrderKnown(m.spec)
+		slotEvent.IsOrderUnknown = !m.getSlotState(m.getCurrentSlot()).isOrderKnown(m.spec, &m.replicas)
 	}
 	m.effects.Publish = append(m.effects.Publish, slotEvent)
 	m.nextSlot = slot + 1
@@ -271,7 +296,8 @@ func (m *Machine) endSlot(slot duty.Slot) {
 			// Until it ends the slot, it can still send a vote of its previous process, or report that history as lost.
 			known.unknown.add(index)
 			// A stream that began in the slot lacks the upcoming notices, which name the duties that are not due yet.
-			hasNamedDuties := sender.requestedSlot < slot || m.hasPassedDueTime(index, slot, dutyType)
+			hasNotice := sender.requestedSlot < slot && !tallies[dutyType].hasOutdatedNotice(index)
+			hasNamedDuties := hasNotice || m.hasPassedDueTime(index, slot, dutyType)
 			epoch := m.spec.EpochOf(slot)
 			if hasNamedDuties && sender.hasReached(slot) && sender.hasKnownDuties(epochKey{epoch, dutyType}) {
 				known.complete.add(index)

@@ -51,10 +51,14 @@ type evidence struct {
 	reasons              []Answer[duty.Reason]
 }
 
+// isHistoryLoss reports whether the replica cannot tell if it has voted for the event's duties.
+func isHistoryLoss(event duty.Event) bool {
+	return event.Reason == duty.ReasonHistoryUnknown || event.Reason == duty.ReasonNoRecord
+}
+
 func (e *evidence) addReport(added *report) {
 	e.named.add(added.Index)
-	isUnknown := added.Reason == duty.ReasonHistoryUnknown || added.Reason == duty.ReasonNoRecord
-	if added.isVote() || added.Status == duty.Unconfirmed || isUnknown {
+	if added.isVote() || added.Status == duty.Unconfirmed || isHistoryLoss(added.Event) {
 		e.possibleVotes.add(added.Index)
 	}
 	if added.Status == duty.Missed {
@@ -87,6 +91,9 @@ type dutyKey struct {
 func (t *tally) collectEvidence() (duties map[dutyKey]*evidence, unnamed evidence) {
 	duties = map[dutyKey]*evidence{}
 	for _, added := range t.reports {
+		if added.isOutdated {
+			continue
+		}
 		if len(added.Validators) == 0 {
 			unnamed.addReport(added)
 		}
@@ -109,6 +116,7 @@ func (t *tally) collectEvidence() (duties map[dutyKey]*evidence, unnamed evidenc
 func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record {
 	records := t.listExpired()
 	duties, unnamed := t.collectEvidence()
+	complete := known.complete
 	known.complete &^= unnamed.named
 	if unnamed.named != 0 {
 		known.forked = 0
@@ -130,11 +138,38 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 	}
 	// One complete replica can be on a fork, so the type can have duties that no report names.
 	// Without upcoming notices, that also holds beside agreed duties: a slow replica can vote after the count.
-	canNameAll := known.complete.hasQuorum() || (known.isObserved && len(t.agreed) > 0)
-	if unnamed.named.hasQuorum() || !canNameAll {
-		records = append(records, newMiss(header, unnamed.getOutcome(known, duty.Root{}), nil))
+	isUnknown := func(unresolved replicaSet) bool {
+		canNameAll := (complete &^ unresolved).hasQuorum() || (known.isObserved && len(t.agreed) > 0)
+		return unresolved.hasQuorum() || !canNameAll
+	}
+	if clusters, isAny := t.listUnknownClusters(isUnknown); isAny || len(clusters) > 0 {
+		unknown := newMiss(header, unnamed.getOutcome(known, duty.Root{}), nil)
+		unknown.UnresolvedClusters = clusters
+		records = append(records, unknown)
 	}
 	return records
+}
+
+// listUnknownClusters returns the sorted clusters for whose unresolved replicas isUnknown is true, or isAny if it is
+// true for the replicas that name no cluster.
+func (t *tally) listUnknownClusters(isUnknown func(replicaSet) bool) (clusters []record.ClusterKey, isAny bool) {
+	var unresolvedInAll replicaSet
+	unresolved := map[record.ClusterKey]replicaSet{}
+	for _, added := range t.reports {
+		if len(added.Validators) == 0 && len(added.UnresolvedClusterKeys) == 0 {
+			unresolvedInAll.add(added.Index)
+		}
+		for _, cluster := range added.UnresolvedClusterKeys {
+			unresolved[cluster] |= 1 << added.Index
+		}
+	}
+	if isUnknown(unresolvedInAll) {
+		return nil, true
+	}
+	maps.DeleteFunc(unresolved, func(_ record.ClusterKey, set replicaSet) bool {
+		return !isUnknown(set | unresolvedInAll)
+	})
+	return slices.Sorted(maps.Keys(unresolved)), false
 }
 
 // isOutvoted reports whether two replicas besides named are complete, or have fired only under other roots than root,

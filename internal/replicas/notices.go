@@ -32,6 +32,7 @@ func (m *Machine) addEpochNotice(sender *replica, event *duty.Event) {
 	if sender.epochs[key] == notice {
 		m.listVersions[event.Type][event.Epoch%2]++
 	}
+	hasListChanged := sender.epochs[key] == notice || notice.reason == duty.ReasonFetching
 	sender.epochs[key] = notice
 	const maxEpochDistance = 2
 	maps.DeleteFunc(sender.epochs, func(known epochKey, _ outcome) bool {
@@ -39,6 +40,7 @@ func (m *Machine) addEpochNotice(sender *replica, event *duty.Event) {
 	})
 	for _, state := range m.slots {
 		state.tallies[event.Type].removeUpcoming(sender.Index, func(upcoming *report) bool {
+			upcoming.isOutdated = upcoming.isOutdated || (hasListChanged && upcoming.Epoch == event.Epoch)
 			hasOtherRoot := notice.status == duty.Resolved && notice.root != upcoming.DependentRoot
 			return upcoming.Epoch == event.Epoch && (hasOtherRoot || notice.reason == duty.ReasonReorg)
 		})

@@ -25,6 +25,7 @@ func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
 
 // isOrderKnown reports whether any gateway has delivered the slot's firings in the order of compareRecords. That holds
 // if all replicas have their records, and each has cast the same votes in that order, or certainly none.
+// A replica's restart can have invalidated a vote, whose duty a gateway has then delivered at the slot's end.
 func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
 	firings := slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool {
 		return r.Header.Status != duty.Expired
@@ -37,8 +38,12 @@ func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
 			isSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
 			return isSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
 		})
-		hasAbstained := len(votes) == 0 && !history.IsPartial
+		hasAbstained := len(votes) == 0 && !history.IsPartial && !slices.ContainsFunc(history.Events, isHistoryLoss)
 		if !history.hasAllRecords() || (!isEqual && !hasAbstained) {
+			return false
+		}
+		processGeneration := history.Events[0].ID.Incarnation
+		if slices.ContainsFunc(votes, func(vote duty.Event) bool { return vote.ID.Incarnation != processGeneration }) {
 			return false
 		}
 	}
@@ -46,10 +51,11 @@ func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
 }
 
 // isOrderKnown is the same test for a slot that this process has ended. Its streams prove the absence of no vote.
-func (s *slotState) isOrderKnown(spec *duty.ChainSpec) bool {
+func (s *slotState) isOrderKnown(spec *duty.ChainSpec, senders *[Count]replica) bool {
 	histories := make([]SlotHistory, Count)
 	for index := range histories {
-		histories[index] = SlotHistory{Events: []duty.Event{{Kind: duty.SlotEvent}}, IsPartial: true}
+		slotEvent := duty.Event{Kind: duty.SlotEvent, ID: duty.EventID{Incarnation: senders[index].processGeneration}}
+		histories[index] = SlotHistory{Events: []duty.Event{slotEvent}, IsPartial: true}
 	}
 	for dutyType := range s.tallies {
 		for _, vote := range s.tallies[dutyType].reports {

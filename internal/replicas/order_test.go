@@ -85,8 +85,39 @@ func TestRebuildWithoutTheSlowReplicaIsReportedAndRepeated(t *testing.T) {
 	options := duty.SubscribeOptions{
 		Cursor: eventlog.NewDutyID(slot, duty.Attester, 1), ToSlot: new(slot), Types: []duty.Type{duty.Attester},
 	}
-	expectEvents(t, f.subscribe(options), "attester unconfirmed no_quorum []")
+	expectEvents(t, f.subscribe(options), "attester expired [1]", "attester unconfirmed no_quorum []")
 	f.histories[1].IsPartial = false
-	f.receive(1, newEvent(duty.SlotEvent, slot+1))
-	expectEvents(t, f.subscribe(options))
+	expectEvents(t, f.subscribe(options), "attester expired [1]")
+}
+
+// Replica 1 has restarted, and another gateway can have read its attestation as invalidated, and sent it last.
+func TestRestartedReplicaProvesNoOrder(t *testing.T) {
+	f, votes := startFixture(t, slot+1), newVotes(duty.Attester, duty.Aggregator)
+	for index := range replicas.Count {
+		f.histories = append(f.histories, newHistory(index, duty.ReasonDeadline, votes...))
+	}
+	f.histories[1].Events[0].ID.Incarnation++
+	cursor := f.subscribe(duty.SubscribeOptions{Cursor: eventlog.NewDutyID(slot, duty.Aggregator, 1)})
+	expectEvents(t, cursor, "attester expired [1]", "aggregator expired [1]", "102 late")
+}
+
+// A gateway that was cut off would have sent the attestation as missed, after the proposal's miss.
+func TestCursorOfAMissRepeatsItsSlot(t *testing.T) {
+	f, proposal := startFixture(t, slot+1), withStatus(withType(newVote(2), duty.Proposer), duty.Missed, duty.ReasonReorg)
+	for index := range replicas.Count {
+		f.histories = append(f.histories, newHistory(index, duty.ReasonDeadline, proposal, newVote(1)))
+	}
+	expected := []string{"attester expired [1]", "proposer missed reorg [2]", "102 late"}
+	events := readEvents(t, f.subscribe(duty.SubscribeOptions{FromSlot: new(slot)}))
+	expectEvents(t, f.subscribe(duty.SubscribeOptions{Cursor: events[2].ID}), expected...)
+}
+
+func TestSlotEndsWithItsExpiredEventsInTheOrderOfARebuild(t *testing.T) {
+	f := newFixture(t)
+	for _, vote := range newVotes(duty.SyncMessage, duty.Aggregator) {
+		f.receive(0, withStatus(vote, duty.Expired, ""))
+		f.receive(1, withStatus(vote, duty.Expired, ""))
+	}
+	f.advanceTo(slot+1, slotEventOffset)
+	f.expectEvents("sync_message expired [1]", "aggregator expired [1]", "102 on_time")
 }

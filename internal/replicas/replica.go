@@ -33,6 +33,10 @@ type stream struct {
 	slot          duty.Slot
 	hasSentSlot   bool
 	head, payload duty.Block
+	// processGeneration is that of the last slot event.
+	processGeneration uint64
+	// laggingPollCount counts the consecutive status responses at which a slot event was overdue.
+	laggingPollCount int
 	// epochs holds the last notice of each type and epoch.
 	epochs map[epochKey]outcome
 	// proposals holds the last proposer_preferences notice of each future slot.
@@ -59,6 +63,18 @@ func (r *replica) setStatus(report StatusReport, now *clock.Reading) {
 		r.chain = report.Status.Chain
 	}
 }
+
+func (s *stream) countLaggingPoll(dueSlot duty.Slot) {
+	s.laggingPollCount++
+	hasDueSlot := s.slot > dueSlot || (s.hasSentSlot && s.slot == dueSlot)
+	if !s.isOpen || hasDueSlot {
+		s.laggingPollCount = 0
+	}
+}
+
+// isLagging is true for a replica that has no slot events yet, or a slow clock. One status request is no proof, because
+// its response can precede the events that have arrived during a pause of the gateway.
+func (s *stream) isLagging() bool { return s.laggingPollCount > 1 }
 
 func (r *replica) hasOtherChain(spec *duty.ChainSpec) bool {
 	return r.chain != nil && spec != nil && !isSameChain(r.chain, spec)

@@ -29,6 +29,7 @@ func TestCursorRepeatsTheSlotInProgressAndResumesInAnEndedOne(t *testing.T) {
 	f := newFixture(t)
 	f.receive(0, newVote(1, 2, 3))
 	f.receive(1, newVote(1, 2, 3))
+	f.receive(2, newVote(1, 2, 3))
 	all := []string{"attester fired [1]", "attester fired [2]", "attester fired [3]"}
 	options := duty.SubscribeOptions{Cursor: f.expectEvents(all...)[1].ID, ToSlot: new(slot)}
 	expectEvents(t, f.subscribe(options), all...)
@@ -58,6 +59,9 @@ func TestCursorRepeatsAnEndedSlotWhoseOrderIsUnknown(t *testing.T) {
 		options := duty.SubscribeOptions{Cursor: eventlog.NewDutyID(slot, duty.Aggregator, 1)}
 		expectEvents(t, f.subscribe(options), "attester expired [1]", "aggregator expired [1]", "102 late")
 		options.ToSlot = new(slot)
+		lastSlot := f.subscribe(options)
+		expectEvents(t, lastSlot, "attester expired [1]", "aggregator expired [1]")
+		options.Cursor = lastSlot.GetEndID()
 		expectEvents(t, f.subscribe(options))
 	}
 }
@@ -213,10 +217,7 @@ func TestPastSlotIsDecidedOnlyByTheRecords(t *testing.T) {
 			"one vote and a wiped replica", histories{complete(0, vote), newHistory(1, duty.ReasonNoRecord)},
 			listEventsOfOneHistory(),
 		},
-		{
-			"one replica twice", histories{complete(0, vote), duplicate},
-			[]string{unknown, "attester unconfirmed no_quorum [1]"},
-		},
+		{"one replica twice", histories{complete(0, vote), duplicate}, listEventsOfOneHistory()},
 		{"no answer", nil, []string{
 			unknown, "proposer unconfirmed no_quorum []", "attester unconfirmed no_quorum []",
 			"aggregator unconfirmed no_quorum []",
@@ -251,6 +252,7 @@ func TestCursorOutsideTheFilterDoesNotShowWhetherItsValidatorFired(t *testing.T)
 	f := newFixture(t)
 	f.receive(0, newVote(1, 2, 3))
 	f.receive(1, newVote(1, 2, 3))
+	f.receive(2, newVote(1, 2, 3))
 	f.advanceTo(slot+1, slotEventOffset)
 	options := duty.SubscribeOptions{Clusters: []string{"odd", "absent"}, ToSlot: new(slot)}
 	for _, validator := range []duty.ValidatorIndex{2, 4} {

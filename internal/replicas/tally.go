@@ -15,6 +15,9 @@ type report struct {
 	receivedAt time.Time
 	// isMatched is parallel to Validators. In a vote, it is true where a distinct replica has cast the same vote.
 	isMatched []bool
+	// isOutdated is true in an upcoming notice if the replica's validator list has changed since. No notice replaces one
+	// whose slot has begun, so it can name removed validators.
+	isOutdated bool
 }
 
 func (r *report) isVote() bool { return r.Status == duty.Fired || r.Status == duty.Expired }
@@ -32,7 +35,8 @@ func isWellFormed(event *duty.Event) bool {
 // findCommonRows returns the indices in second of the duties that first has too, if their replicas are distinct. It
 // marks them as matched in both. An expired event has no definitions, so it matches any.
 func findCommonRows(first, second *report) (rowIndices []int) {
-	if !first.isDistinctFrom(second.Voter) || first.DependentRoot != second.DependentRoot {
+	isDistinct := first.isDistinctFrom(second.Voter) && !isSameRecord(&first.Event, &second.Event)
+	if !isDistinct || first.DependentRoot != second.DependentRoot {
 		return nil
 	}
 	rowIndices = make([]int, 0, min(len(first.Validators), len(second.Validators)))
@@ -160,4 +164,8 @@ func (t *tally) removeUpcoming(index int, isOutdated func(*report) bool) {
 	t.reports = slices.DeleteFunc(t.reports, func(known *report) bool {
 		return known.Index == index && known.Kind == duty.UpcomingNotice && isOutdated(known)
 	})
+}
+
+func (t *tally) hasOutdatedNotice(index int) bool {
+	return slices.ContainsFunc(t.reports, func(known *report) bool { return known.Index == index && known.isOutdated })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
@@ -18,6 +19,9 @@ func TestVotes(t *testing.T) {
 	otherCluster.ClusterKeys[0]++
 	otherChain.SlotStart = otherChain.SlotStart.Add(time.Second)
 	malformed.Definitions = nil
+	pastDeadline := newVote(1)
+	pastDeadline.Status = duty.Expired
+	pastDeadline.Reason = duty.ReasonDeadline
 	moved := withStatus(vote, duty.Missed, duty.ReasonReorg)
 	down := func(index int) replicas.Input { return replicas.Disconnected{Index: index, Error: "EOF"} }
 	const fired, noQuorum = "attester fired [1]", "attester missed no_quorum [1]"
@@ -25,7 +29,7 @@ func TestVotes(t *testing.T) {
 
 	// One replica can be on a fork, so each type can have further duties.
 	soleVote := []string{
-		"proposer missed no_quorum []", noQuorum, "attester missed no_quorum []", "aggregator missed no_quorum []",
+		noQuorum, "proposer missed no_quorum []", "attester missed no_quorum []", "aggregator missed no_quorum []",
 	}
 	for _, c := range []struct {
 		name   string
@@ -66,6 +70,7 @@ func TestVotes(t *testing.T) {
 		{"a vote without definitions", inputs{from(0, malformed), from(1, vote)}, nil, nil},
 		{"an expired vote", inputs{from(0, expired), from(1, vote)}, nil, []string{"attester expired [1]"}},
 		{"an expired vote and two others", inputs{from(0, expired), from(1, vote), from(2, vote)}, []string{fired}, nil},
+		{"votes after the replicas' deadline", inputs{from(0, pastDeadline), from(1, pastDeadline)}, []string{fired}, nil},
 		{"one miss", inputs{from(0, storeError), from(1, vote), from(2, vote)}, []string{fired}, nil},
 		{
 			"two misses", inputs{from(0, storeError), from(1, storeError), from(2, vote)},
@@ -207,6 +212,36 @@ func TestFirstSlotIsUnknownIfOnlyOneReplicaHasPassedItsDueTimes(t *testing.T) {
 	f.advanceTo(slot+1, maxDrift)
 	f.receive(0, newEvent(duty.SlotEvent, slot+1))
 	f.advanceTo(slot+1, slotEventOffset)
-	f.expectEvents("101 missed deadline", "proposer unconfirmed no_quorum []", "attester unconfirmed no_quorum [1]",
+	f.expectEvents("101 missed deadline", "attester unconfirmed no_quorum [1]", "proposer unconfirmed no_quorum []",
 		"attester unconfirmed no_quorum []", "aggregator unconfirmed no_quorum []", "102 on_time")
+}
+
+func TestRemovedValidatorIsNotMissed(t *testing.T) {
+	f, resolved := newFixture(t), newEpochNotice(duty.Resolved, "", 1)
+	for index := range replicas.Count {
+		f.receive(index, resolved, newUpcoming(1, 2), newEvent(duty.SlotEvent, slot+1))
+	}
+	f.advanceTo(slot+1, slotEventOffset)
+	for index := range replicas.Count {
+		f.receive(index, resolved, withSlot(newVote(1), slot+1)) // A replica repeats the notice when its list changes.
+	}
+	f.expectEvents("102 on_time", "attester fired [1]")
+	f.advanceTo(slot+2, slotEventOffset)
+	f.expectEvents("103 on_time")
+}
+
+func TestUnknownDutiesReachOnlyTheClustersThatTwoReplicasLack(t *testing.T) {
+	f := newFixture(t)
+	for index, clusters := range [][]string{{"odd"}, {"odd", "even"}} {
+		unresolved := withRoot(withStatus(newVote(), duty.Missed, duty.ReasonUnresolved), 0)
+		for _, cluster := range clusters {
+			unresolved.UnresolvedClusterKeys = append(unresolved.UnresolvedClusterKeys, record.NewClusterKey(cluster))
+		}
+		f.receive(index, unresolved)
+	}
+	f.advanceTo(slot+1, slotEventOffset)
+	options := duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot), Cluster: "odd"}
+	expectEvents(t, f.subscribe(options), "101 missed deadline", "attester missed unresolved []")
+	options.Cluster = "even"
+	expectEvents(t, f.subscribe(options), "101 missed deadline")
 }

@@ -43,6 +43,9 @@ type gatewayProcess struct {
 	// reads holds each subscriber's job in progress, and currentRead the one that runs.
 	reads       []*call
 	currentRead *call
+	// The slots after readAheadSlot have been requested with it, at readAheadAt.
+	readAheadSlot duty.Slot
+	readAheadAt   time.Duration
 	// blockedActions became runnable during a pause.
 	blockedActions []func()
 }
@@ -205,47 +208,63 @@ func (p *gatewayProcess) pollReadiness() {
 	p.scheduleAction(p.now+p.drawDuration(0, p.plan.Scenario.Chain.SlotDuration), p.pollReadiness)
 }
 
-// readHistory rebuilds an ended slot. It waits until no awaited replica is pending, or until the timeout.
+// readHistory rebuilds an ended slot. It polls the requests for as long as replicas.Rebuild waits.
 func (p *gatewayProcess) readHistory(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
-	status := p.machine.GetStatus(p.readWallClock())
-	read, deadline := p.currentRead, p.now+replicas.GetHistoryTimeout(&status, p.plan.Scenario.Daemon.MaxDrift)
+	status, read := p.machine.GetStatus(p.readWallClock()), p.currentRead
 	defer func() { p.currentRead = read }()
-	sentAt := p.now
-	var histories []replicas.SlotHistory
+	rebuild := replicas.NewRebuild(spec, slot, p.plan.Scenario.Daemon.MaxDrift, p.log)
 	var failed []replicas.Voter
-	isCancelled := false // The deadline then cancels the requests, whose partial histories count.
-	pendingVoters, regainedCount := replicas.ListVoters(&status), p.regainedCount
-	for pending := p.shuffleVoters(replicas.ListHistorySources(&status)); ; {
-		if regainedCount != p.regainedCount {
-			pending, failed, regainedCount = append(pending, failed...), nil, p.regainedCount
+	var sentAt [plan.ReplicaCount]time.Duration
+	var pending []replicas.Voter
+	sendRequests := func(voters []replicas.Voter, at time.Duration) {
+		for _, voter := range voters {
+			sentAt[voter.Index] = at
 		}
-		if timeout, isLimited := p.machine.GetLiveSlot().GetRebuildTimeout(slot, p.readWallClock(), failed); isLimited {
-			deadline = min(deadline, p.now+timeout)
-			isCancelled = true
-		}
+		pending = append(pending, voters...)
+	}
+	// A cancelled request yields its partial history.
+	collectHistories := func(isCancelled bool) {
 		pending = slices.DeleteFunc(pending, func(voter replicas.Voter) bool {
-			answer, isPending := p.links[voter.Index].readSlot(slot, sentAt)
-			isDue := !isPending || (p.now >= deadline && isCancelled)
-			if answer != nil && isDue {
-				histories = append(histories, *answer)
-				if len(histories) == replicas.QuorumSize {
-					deadline = min(deadline, p.now+replicas.LastHistoryTimeout)
-					isCancelled = true
-				}
+			answer, isPending := p.links[voter.Index].readSlot(slot, sentAt[voter.Index])
+			if isPending && !isCancelled {
+				return false
 			}
-			if !isPending {
-				pendingVoters = slices.DeleteFunc(pendingVoters, func(other replicas.Voter) bool { return other == voter })
-				if answer == nil {
-					failed = append(failed, voter)
-				}
+			if answer == nil {
+				answer = &replicas.SlotHistory{Voter: replicas.Voter{Index: voter.Index}}
+				failed = append(failed, voter)
 			}
-			return !isPending
+			rebuild.AddHistory(*answer)
+			return true
 		})
-		isDone := len(pendingVoters) == 0 || p.now >= deadline
-		if isDone && !p.isPaused() || read.SleepUntil(context.Background(), p.now+historyPollInterval) != nil {
-			return replicas.RebuildSlot(spec, slot, histories)
+	}
+	sendRequests(p.shuffleVoters(replicas.ListHistorySources(&status)), p.getRequestTime(slot))
+	for regainedCount := p.regainedCount; ; {
+		if regainedCount != p.regainedCount {
+			sendRequests(failed, p.now)
+			failed = nil
+			regainedCount = p.regainedCount
+		}
+		wait := historyPollInterval
+		if !p.isPaused() {
+			collectHistories(false)
+			wait = min(wait, rebuild.GetWait(p.machine.GetLiveSlot(), p.readWallClock()))
+		}
+		if wait <= 0 || read.SleepUntil(context.Background(), p.now+wait) != nil {
+			collectHistories(true)
+			return rebuild.GetRecords()
 		}
 	}
+}
+
+// getRequestTime stands for the event log's read-ahead, which needs goroutines. It returns when the requests for slot
+// have been sent.
+func (p *gatewayProcess) getRequestTime(slot duty.Slot) time.Duration {
+	isReadAhead := p.readAheadSlot < slot && slot <= p.readAheadSlot+eventlog.ReadAheadSlotCount
+	if !isReadAhead || p.readAheadAt == 0 {
+		p.readAheadSlot = slot
+		p.readAheadAt = p.now
+	}
+	return p.readAheadAt
 }
 
 func (g *gateway) findQueryTarget() queryTarget {

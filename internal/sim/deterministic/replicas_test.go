@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/internal/sim/plan"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -74,11 +73,4 @@ func TestReplicaPlans(t *testing.T) {
 		require.NoError(t, err)
 		t.Run(scenario.Name, func(t *testing.T) { require.NoError(t, runChecked(scenario)) })
 	}
-}
-
-func TestReplayBesideAStartingReplicaLosesNoLiveDuty(t *testing.T) {
-	knownbug.ExpectFailure(t, "replay-waits-for-a-starting-replica", `has the failures \[P5/not_delivered\]`)
-	scenario, err := plan.Load("testdata/replicas/limits/replay-waits-for-a-starting-replica.yaml")
-	require.NoError(t, err)
-	require.NoError(t, runChecked(scenario))
 }

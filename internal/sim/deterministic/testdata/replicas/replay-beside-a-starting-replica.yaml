@@ -1,4 +1,4 @@
-description: Two replicas return after 16 slots, and one of them has just started. The signer's replay waits 40 ms for that one in each slot, until the window of the live duties has closed.
+description: Two replicas return after 16 slots, and one of them has just started. The signer's replay must not wait for that one in each slot.
 seed: 7778
 first_slot: 46
 slot_count: 17
