@@ -16,6 +16,8 @@ type LiveSlot struct {
 	streamSlots [Count]duty.Slot
 	// reachable is a subset of sameChain, without the replicas whose last status request has failed.
 	sameChain, reachable, lagging replicaSet
+	// silent holds the replicas without a status, once this process has known the chain for shortHistoryTimeout.
+	silent replicaSet
 }
 
 // GetLiveSlot returns a value that compares equal until a result of Rebuild.GetWait can change.
@@ -32,6 +34,9 @@ func (m *Machine) GetLiveSlot() LiveSlot {
 		live.sameChain.add(index)
 		if sender.statusError == "" {
 			live.reachable.add(index)
+		}
+		if sender.status == nil && m.now.Wall.Sub(time.Unix(0, int64(m.processGeneration))) > shortHistoryTimeout {
+			live.silent.add(index)
 		}
 		if sender.isLagging() {
 			live.lagging.add(index)

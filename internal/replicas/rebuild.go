@@ -125,9 +125,12 @@ func (r *Rebuild) getLiveDutyWait(live LiveSlot, wall time.Time, pending replica
 		r.blockedAt = wall
 	}
 	timeout := minHistoryTimeout
-	if pending&live.listEnded(r.slot) != 0 {
+	switch {
+	case pending&live.listEnded(r.slot) != 0:
 		timeout = max(timeout, live.deadline.Sub(r.blockedAt)/2)
-	} else if isPreviousSlot {
+	case pending&^live.silent == 0: // Each slot of the replay would add its timeout.
+		timeout = 0
+	case isPreviousSlot:
 		timeout = LastHistoryTimeout
 	}
 	return r.blockedAt.Add(timeout).Sub(wall)
