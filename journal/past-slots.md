@@ -53,3 +53,4 @@ is the slot's last event would not do: that is the very event that overtakes. A 
   vote and keep their expectations. The other expects the repeat, and then nothing after the range's last ID.
 - `TestRebuildWithoutTheSlowReplicaIsReportedAndRepeated` expects that repeat too, and no longer needs a slot event to empty the cache.
 - Two tests list a live slot's misses in a rebuild's order. "One replica twice" now also expects the events of unknown duties.
+- Two mutants that count one replica twice also remove the comparison of records, which is now a second defence against that.

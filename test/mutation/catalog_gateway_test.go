@@ -15,12 +15,13 @@ func listGatewayMutants() []mutant {
 		}
 	}
 	ignoreVoters := replacement{"internal/replicas/doc.go", "v.Index != other.Index && v.ID != other.ID", "true"}
-	oneVote := newMutant("one vote is enough", "P2/fired_without_quorum", ignoreVoters,
+	ignoreCopies := replacement{tally, " && !isSameRecord(&first.Event, &second.Event)", ""}
+	oneVote := newMutant("one vote is enough", "P2/fired_without_quorum", ignoreVoters, ignoreCopies,
 		replacement{tally, "_, earlier := range t.reports {", "_, earlier := range append(t.reports, added) {"})
 	oneVote.scenario, oneVote.rule = "replicas", "P2 fired_without_quorum"
 	return []mutant{
 		oneVote,
-		newMutant("events are counted instead of replicas", "P2/fired_without_quorum", ignoreVoters,
+		newMutant("events are counted instead of replicas", "P2/fired_without_quorum", ignoreVoters, ignoreCopies,
 			replacement{machine, "counted.hasReport(added)", "false"}),
 		newMutant("a vote has no root or definition", "P2/fired_without_quorum",
 			replacement{tally, " || first.DependentRoot != second.DependentRoot", ""},
