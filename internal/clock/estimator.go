@@ -63,6 +63,8 @@ type Estimator struct {
 	// wall clock when that was last tested.
 	isSlewingToHoldover bool
 	slewCheck           timedBounds
+	// maxHoldoverGap is the greatest distance between the two clocks since the last step of a holdover.
+	maxHoldoverGap time.Duration
 	// provenOffset is the latest offset that a head, the store or the time sources have shown, or zero.
 	provenOffset time.Duration
 	// lastCommit is Accepted.Earliest at the last commit of an earlier process, or zero.
@@ -167,18 +169,21 @@ func (e *Estimator) updateRecord(step time.Duration) {
 // updateSlewDirection sets isSlewingToHoldover once per maxReadInterval, and clears it at a step and outside a
 // holdover.
 func (e *Estimator) updateSlewDirection(step time.Duration) {
-	now, last := e.reading.Counter, &e.slewCheck
+	now, last, gap := e.reading.Counter, &e.slewCheck, e.getHoldoverGap()
+	e.maxHoldoverGap = max(e.maxHoldoverGap, gap)
 	switch {
 	case step != 0 || !e.isInHoldover:
 		e.isSlewingToHoldover = false
+		e.maxHoldoverGap = gap
 	case now.Sub(last.measuredAt) < maxReadInterval:
 		return
 	default:
-		gap := (e.wallOffset - e.record.Offset).Abs()
 		e.isSlewingToHoldover = gap < (last.lower-e.record.Offset).Abs() && !last.widenByAge(now).contains(e.wallOffset)
 	}
 	*last = timedBounds{newInterval(e.wallOffset, 0), now}
 }
+
+func (e *Estimator) getHoldoverGap() time.Duration { return (e.wallOffset - e.record.Offset).Abs() }
 
 // replaceRecord makes the wall clock the record. Duties can have fired on the replaced one, so fences still cover it.
 func (e *Estimator) replaceRecord() {

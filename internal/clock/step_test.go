@@ -431,3 +431,58 @@ func TestSlewThatCorrectsAnAcceptedClockNeedsNoCurrentHead(t *testing.T) {
 	f.probe(0, f.trueTime.Sub(haltedAt), 0)
 	f.assertState("accepted", true)
 }
+
+func TestSlewOfARemainderDoesNotDelayTheAcceptanceOfARightStep(t *testing.T) {
+	for name, correctClock := range map[string]func() *fixture{
+		"pause": func() *fixture {
+			f := newAcceptedFixture(t, mainnetSlot, 1, 200*millisecond)
+			f.pauseMachine(36 * time.Second)
+			f.slew = -500e-6
+			return f
+		},
+		"backward step": func() *fixture {
+			f := newFixture(t, mainnetSlot, 1, 8*time.Second)
+			f.probe(0, 0, 8*time.Second)
+			f.assertAcceptedAfterVote()
+			f.stepWall(-8200 * millisecond)
+			f.slew = 500e-6
+			return f
+		},
+	} {
+		f := correctClock()
+		f.run(2 * time.Second)
+		f.probe(0, 0, 0)
+		if status := f.GetStatus(); status.State != "accepted" {
+			t.Errorf("%s: status %+v, expected the state accepted", name, status)
+		}
+	}
+}
+
+// The upstream shares the wall clock, on which its head becomes current during the slew.
+func TestLongSlewTowardsTheHoldoverClockIsNotAccepted(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.stepWall(time.Minute)
+	f.slew = -0.08
+	for range 120 {
+		f.run(5 * time.Second)
+		f.probe(0, 0, f.sample.Wall.Sub(f.trueTime))
+		f.assertHoldover()
+	}
+}
+
+func TestHeadsThatAreTimelyOnBothClocksDoNotRefuteADate(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	for slot := startSlot + 1; slot <= startSlot+2; slot++ {
+		f.run(f.spec.SlotStart(slot).Add(600 * millisecond).Sub(f.trueTime))
+		for upstream := range 3 {
+			f.addHead(clock.HeadReport{Upstream: upstream, Slot: slot})
+		}
+	}
+	f.run(3 * time.Second)
+	f.stepWall(3500 * millisecond)
+	for upstream := range 3 {
+		f.probe(upstream, 0, 0)
+		f.assertHoldover()
+	}
+	f.run(5*time.Second, f.assertHoldover)
+}

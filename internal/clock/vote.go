@@ -51,7 +51,7 @@ type voteTally struct {
 
 func (e *Estimator) countVotes() (t voteTally) {
 	s, wall, now := &e.upstreams, e.getWallBounds(), e.reading.Counter
-	t.hasTimelyUpstream = s.countMembers(func(u *upstream) bool { return s.isTimely(u, wall, now) }) > 0
+	t.hasTimelyUpstream = s.countMembers(e.isTimelyForWall) > 0
 	earlyCount := 0
 	for index := range s.members {
 		u := &s.members[index]
@@ -90,6 +90,29 @@ func (e *Estimator) countVotes() (t voteTally) {
 	}
 	t.areMostHeadsEarly = isMajority(earlyCount, len(s.members)-t.counts[voteUnreachable])
 	return t
+}
+
+// isTimelyForWall reports whether the upstream is timely on the wall clock. After a forward step of under a third of a
+// slot, its heads are timely on the holdover clock too. Its Date must then exclude that clock, unless it sends none.
+func (e *Estimator) isTimelyForWall(u *upstream) bool {
+	s, now := &e.upstreams, e.reading.Counter
+	fitsHoldover := e.isInHoldover && s.hasTimelyHeads(u, e.getHoldoverBounds(), now) && !e.excludesHoldover(u)
+	omitsDate := u.hasAnswered && u.date.isEmpty()
+	return s.isTimely(u, e.getWallBounds(), now) && (!fitsHoldover || omitsDate)
+}
+
+// excludesHoldover reports whether the upstream's Date or its last head contradicts the holdover clock. It requires a
+// holdover.
+func (e *Estimator) excludesHoldover(u *upstream) bool {
+	holdover, date := e.getHoldoverBounds(), e.upstreams.getDateBounds(u, e.reading.Counter)
+	return !date.isEmpty() && !date.overlaps(holdover) || u.head.isEarly(holdover)
+}
+
+// mayEndSlewAtHoldover reports whether the slew of the wall clock can be its return to the holdover clock. After a
+// right step, a time daemon slews away a remainder of up to MaxDrift, in either direction.
+func (e *Estimator) mayEndSlewAtHoldover() bool {
+	isRemainder := e.maxHoldoverGap-e.getHoldoverGap() <= e.config.MaxDrift
+	return e.isSlewingToHoldover && (!isRemainder || e.upstreams.countMembers(e.excludesHoldover) == 0)
 }
 
 func (e *Estimator) getVote(u *upstream, t *voteTally) vote {
@@ -253,7 +276,7 @@ func (e *Estimator) acceptWallClock(t voteTally) {
 	if e.isWallAccepted() || t.votesFor == 0 || !hasWon {
 		return
 	}
-	if e.isSlewingToHoldover || e.areDatesBehind() || e.isBeyondProvenTime() {
+	if e.mayEndSlewAtHoldover() || e.areDatesBehind() || e.isBeyondProvenTime() {
 		return
 	}
 	if e.isInHoldover {
@@ -274,7 +297,7 @@ func (e *Estimator) hasOpenVotes(t voteTally) bool {
 // canDiscardHoldover reports whether a step has left a clock that was never accepted, and each upstream is unreachable
 // or agrees with the wall clock. That has the same evidence as after a reboot. A slew shows that it is still wrong.
 func (e *Estimator) canDiscardHoldover(t voteTally) bool {
-	hasStepped := e.isInHoldover && e.steppedAt == e.upstreams.requestedAt && !e.isSlewingToHoldover
+	hasStepped := e.isInHoldover && e.steppedAt == e.upstreams.requestedAt && !e.mayEndSlewAtHoldover()
 	isUncontradicted := e.record.DateOffset == 0 &&
 		t.counts[voteUnreachable]+t.counts[voteFits] == len(e.upstreams.members)
 	return hasStepped && e.record.State != Accepted && isUncontradicted
