@@ -18,6 +18,12 @@ func (c *Client) IssueHandoverTicket(ctx context.Context, key string) (duty.Hand
 	return postJSON[duty.HandoverTicket](ctx, c, "/v1/handover/ticket", map[string]string{"key": key})
 }
 
+// CheckAcceptance implements [duty.HandoverNode].
+func (c *Client) CheckAcceptance(ctx context.Context, draft duty.HandoverReceipt) error {
+	_, err := postJSON[struct{}](ctx, c, "/v1/handover/check", draft)
+	return err
+}
+
 // ReleaseValidators implements [duty.HandoverNode]. The Timeout of Options.HTTPClient must cover the wait and eight
 // slots.
 func (c *Client) ReleaseValidators(ctx context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
@@ -40,18 +46,10 @@ func postJSON[T any](ctx context.Context, client *Client, path string, argument 
 	}
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	request.Header.Set("Content-Type", "application/json")
-	response, err := client.options.HTTPClient.Do(request)
-	if err != nil {
+	if body, err = sendRequest(client.options.HTTPClient, request); err != nil {
 		return result, err
 	}
-	defer response.Body.Close()
-	if err := checkStatus(response); err != nil {
-		return result, err
-	}
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxMessageBytes)); err == nil {
-		err = directjson.Unmarshal(body, &result)
-	}
-	if err != nil {
+	if err := directjson.Unmarshal(body, &result); err != nil {
 		return result, fmt.Errorf("decode response to POST %s: %w", path, err)
 	}
 	return result, nil

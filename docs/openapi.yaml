@@ -205,12 +205,31 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/HandoverTicket"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/handover/check:
+    post:
+      operationId: checkAcceptance
+      summary: >-
+        On the new node, check before the release that it would fire the validators of a draft receipt, whose slots are
+        ignored. It changes nothing, and takes about as long as the acceptance. A refusal yields 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/HandoverReceipt"}
+            example: {ticket: {id: T}, validators: [{index: "7", state: active}], end_slot: "0", first_slot: "0"}
+      responses:
+        "200":
+          description: The node can accept the validators.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/handover/release:
     post:
       operationId: releaseValidators
       summary: >-
-        On the old node, stop firing validators that its list no longer names, after a slot's last duty. A repeated request
-        returns a receipt that starts later. A refusal yields 409. After 503, repeat the request.
+        On the old node, stop firing validators that its list no longer names, after a slot's last duty. For one epoch,
+        the same request returns a receipt that starts later. A refusal yields 409. After 503, repeat the request.
       requestBody:
         required: true
         content:

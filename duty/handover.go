@@ -6,14 +6,18 @@ import (
 )
 
 // HandoverNode is either side of a move of validators between running nodes. The caller gets a ticket from the new
-// node, has the old one release the validators for it, and passes the receipt to the new one. Nodes never call each
-// other. Each call can be repeated. A scheduler and the HTTP client implement it.
+// node, has it check the validators, has the old one release them for the ticket, and passes the receipt to the new
+// one. Nodes never call each other. Each call can be repeated. A scheduler and the HTTP client implement it.
 type HandoverNode interface {
 	// IssueHandoverTicket returns the unused ticket of key, which names the move, or a new one. A restart invalidates
 	// it.
 	IssueHandoverTicket(ctx context.Context, key string) (HandoverTicket, error)
+	// CheckAcceptance does the work of AcceptValidators for the Ticket and the Validators of draft, and changes nothing.
+	// It returns an error if the node would refuse them, or would fire fewer of their duties than the old node.
+	CheckAcceptance(ctx context.Context, draft HandoverReceipt) error
 	// ReleaseValidators stops firing the selected validators after a slot's last duty, and returns once that is stored.
-	// The node's list must no longer name them. A repeated call for the ticket returns a receipt that starts later.
+	// The node's list must no longer name them. For one epoch's duration, a repeated call with the same ticket and
+	// selection returns a receipt that starts later.
 	ReleaseValidators(ctx context.Context, request ReleaseRequest) (HandoverReceipt, error)
 	// AcceptValidators adds the receipt's validators without the fence of an addition, and uses up its ticket. They
 	// stay in use until a reload or a start reads a list that lacks them. A repeated call changes nothing.
@@ -60,7 +64,7 @@ type HandoverReceipt struct {
 
 // HandoverAcceptance is the result of HandoverNode.AcceptValidators.
 type HandoverAcceptance struct {
-	// FirstSlot is that of the receipt that has used the ticket.
+	// FirstSlot is that of the receipt that has used the ticket, or the end of a fence of the node that blocks it.
 	FirstSlot Slot `json:"first_slot"`
 	// FencedCount counts the active validators that do not attest in the rest of that slot's epoch.
 	FencedCount int `json:"fenced_count"`

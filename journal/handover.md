@@ -123,3 +123,25 @@ On real processes with 40,000 validators and polled lists, three moves of 400 go
 none was lost or repeated. The fourth ended after 0.12 s, and moved nothing.
 
 The restarts in `internal/handover` used to have no downtime fence, for the reason in [maintenance.md](maintenance.md#the-test-of-the-bound). They pass with it.
+
+## Preparing before the release
+
+Testers found that a full disk, a slow link and a large selection each failed only after the old node had stopped.
+
+| Option | Result |
+|-|-|
+| The new node looks up and fetches the validators first, and the receipt is small | Not built. It alone makes the gap independent of the size. But the stored list would name validators that no stored fence covers, so locks, backups and derived misses each need a rule for them. |
+| The command moves a large selection in parts | Not built. A release is bound to one exact selection, and a second run could not name the part that was pending. |
+| **The command sends a draft of the receipt, times it, and refuses** | No new state. The new node decodes the draft and builds its next list, as an acceptance does. |
+
+The limit is a quarter of a slot for the draft, and for the selection's share of the old node's list. After the release
+come two such transfers, the lookup and the fetch, and about 1.25 slots remain until the first deadline.
+
+| Move, on real processes | Before | Now |
+|-|-|-|
+| 40,000 validators at 5 Mbit/s | Neither node had them. | Refused after 17 s; "at most 3546 at a time" |
+| 1,100,000 with long cluster IDs | Neither node had them. | Refused after 14 s |
+| 500,000 of 1,000,000, 2 s slots | Lost slots | Refused, no duty lost |
+
+My first form of the draft was a flag on the acceptance. A route of its own keeps "accept" for the one request that
+changes the node, which proxies and logs can then tell apart.

@@ -9,11 +9,45 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/handover/selection"
 	"bifrost.internal/dutyd/internal/record"
 )
 
 var _ duty.HandoverNode = (*Scheduler)(nil)
+
+var errUnknownTicket = errors.New("this process has not issued the receipt's ticket")
+
+// CheckAcceptance implements [duty.HandoverNode].
+func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceipt) error {
+	spec, err := s.checkHandoverTicket(draft.Ticket)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.handovers.findTicket(draft.Ticket.ID) == nil {
+		return errUnknownTicket
+	}
+	if err := s.checkNewValidators(draft.Validators); err != nil {
+		return err
+	}
+	status := s.getMachineStatus()
+	if status.Store.Error != "" {
+		return fmt.Errorf("its store is failing: %s", status.Store.Error)
+	}
+	if fences := s.fences.Load(); fences != nil {
+		unfenced := slices.DeleteFunc(slices.Clone(draft.Validators),
+			func(validator duty.ValidatorStatus) bool { return validator.Fenced })
+		if fenced, _ := listFenced(unfenced, *fences, spec.SlotStart(status.Slot+1)); len(fenced) > 0 {
+			return fmt.Errorf("a fence of this node blocks %s: wait until %s", selection.DescribeValidators(fenced),
+				status.Store.FencedUntil.UTC().Format(time.RFC3339))
+		}
+	}
+	_, added := splitValidators(&draft)
+	_, err = s.actor.GetSnapshot().Registry.ReplaceValidators(append(s.listEntries(selection.Names{}, false), added...))
+	return err
+}
 
 // AcceptValidators implements [duty.HandoverNode]. It needs Config.LoadValidators, and applies no change of that list.
 func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverReceipt) (duty.HandoverAcceptance, error) {
@@ -26,7 +60,7 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	defer s.mutex.Unlock()
 	ticket := s.handovers.findTicket(receipt.Ticket.ID)
 	if ticket == nil {
-		return acceptance, errors.New("this process has not issued the receipt's ticket")
+		return acceptance, errUnknownTicket
 	} else if ticket.acceptance != nil {
 		return *ticket.acceptance, nil
 	}
@@ -38,29 +72,55 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	reload.Origin = actor.OriginAcceptance
 	reload.Handover = appendHandoverFence(nil, unfenced, receipt.DependentRoot, receipt.FirstSlot, spec)
 	reload.Handover = appendHandoverFence(reload.Handover, fenced, duty.Root{}, receipt.FirstSlot, spec)
+	var fences []firing.FenceStatus
+	reload.Done = func(duty.ValidatorChanges, error) { fences = s.actor.ListFences() }
 	accepted := s.handovers.accepted
 	if _, err := s.replaceValidators(reload); err != nil {
 		return acceptance, err
 	}
 	s.handovers.acceptedAt = time.Now()
-	source, fencedNames := s.tryLoadNames(), selection.NewNames(fenced)
+	source := s.tryLoadNames()
 	s.updateUnlistedCount(source, receipt.Validators)
-	s.handovers.accepted = slices.Concat(accepted, slices.DeleteFunc(slices.Clone(receipt.Validators), source.Contains))
-	acceptance = duty.HandoverAcceptance{FirstSlot: receipt.FirstSlot}
-	for _, validator := range receipt.Validators {
-		if validator.State == duty.ValidatorActive && fencedNames.Contains(validator) {
-			acceptance.FencedCount++
-		}
-		if !source.Contains(validator) {
-			acceptance.UnlistedCount++
-		}
+	unlisted := slices.DeleteFunc(slices.Clone(receipt.Validators), source.Contains)
+	s.handovers.accepted = slices.Concat(accepted, unlisted)
+	// These are the receipt's fences and the node's own. That of an addition applies if the receipt has just expired.
+	blocked, proposalEnd := listFenced(receipt.Validators, fences, spec.SlotStart(receipt.FirstSlot))
+	acceptance = duty.HandoverAcceptance{
+		FirstSlot: spec.SlotAt(proposalEnd), FencedCount: len(blocked), UnlistedCount: len(unlisted),
 	}
 	s.handovers.mutex.Lock()
 	defer s.handovers.mutex.Unlock()
 	ticket.acceptance = &acceptance
 	s.config.Logger.Info("validators accepted from a handover", "count", len(receipt.Validators), "first_slot",
-		receipt.FirstSlot, "fenced", acceptance.FencedCount, "unlisted", acceptance.UnlistedCount)
+		acceptance.FirstSlot, "fenced", acceptance.FencedCount, "unlisted", acceptance.UnlistedCount)
 	return acceptance, nil
+}
+
+// listFenced returns the active validators whose attestations one of fences blocks from start on. proposalEnd is when
+// their other duties can fire, and at least start.
+func listFenced(
+	validators []duty.ValidatorStatus, fences []firing.FenceStatus, start time.Time,
+) (fenced []duty.ValidatorStatus, proposalEnd time.Time) {
+	proposalEnd = start
+	for _, validator := range validators {
+		if validator.State != duty.ValidatorActive || validator.Index == nil {
+			continue
+		}
+		isFenced := false
+		for _, fence := range fences {
+			if !fence.End.After(start) || !fence.CoversValidator(*validator.Index, validator.PublicKey) {
+				continue
+			}
+			isFenced = true
+			if fence.ProposalEnd.After(proposalEnd) {
+				proposalEnd = fence.ProposalEnd
+			}
+		}
+		if isFenced {
+			fenced = append(fenced, validator)
+		}
+	}
+	return fenced, proposalEnd
 }
 
 // tryLoadNames returns no name if the list cannot be read now. A release can hold loadMutex for longer than a receipt
@@ -74,17 +134,24 @@ func (s *Scheduler) tryLoadNames() selection.Names {
 	return selection.NewNames(list)
 }
 
-func (s *Scheduler) checkReceipt(receipt *duty.HandoverReceipt, spec *duty.ChainSpec) error {
+func (s *Scheduler) checkNewValidators(validators []duty.ValidatorStatus) error {
 	isUnnamed := func(validator duty.ValidatorStatus) bool {
 		return validator.Index == nil && validator.PublicKey.IsZero()
 	}
-	if len(receipt.Validators) == 0 || slices.ContainsFunc(receipt.Validators, isUnnamed) {
+	if len(validators) == 0 || slices.ContainsFunc(validators, isUnnamed) {
 		return errors.New("the receipt has no validator, or one without an index and a public key")
 	}
 	inUse := selection.CollectNames(s.actor.GetSnapshot().Registry.ListValidators(0, nil))
-	if shared := inUse.ListContained(receipt.Validators); len(shared) > 0 {
+	if shared := inUse.ListContained(validators); len(shared) > 0 {
 		return fmt.Errorf("a reload or a start has already added %s, with the fence of an addition",
 			selection.DescribeValidators(shared))
+	}
+	return nil
+}
+
+func (s *Scheduler) checkReceipt(receipt *duty.HandoverReceipt, spec *duty.ChainSpec) error {
+	if err := s.checkNewValidators(receipt.Validators); err != nil {
+		return err
 	}
 	switch slot := spec.SlotAt(s.actor.ReadClock().Latest); {
 	case receipt.FirstSlot < slot:

@@ -21,6 +21,7 @@ const (
 
 var (
 	errStillListed   = errors.New("its validator list still names")
+	errUnreadable    = errors.New("its validator list cannot be read")
 	errLookupPending = errors.New("the lookup of added validators has not finished")
 )
 
@@ -67,8 +68,8 @@ func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseR
 	return receipt, nil
 }
 
-// waitForRelease repeats ensureRelease while the list names the selection, or a lookup is pending. It suspends loads,
-// so that no reload removes the validators in the middle of a slot.
+// waitForRelease repeats ensureRelease while the list names the selection or cannot be read, or a lookup is pending.
+// It suspends loads, so that no reload removes the validators in the middle of a slot.
 func (s *Scheduler) waitForRelease(
 	ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec,
 ) (*finishedRelease, bool, error) {
@@ -77,9 +78,12 @@ func (s *Scheduler) waitForRelease(
 		return nil, false, fmt.Errorf("the wait for the list is %s, expected at most %s", wait, maxListWait)
 	}
 	defer s.suspendLoads()()
+	if wait > 0 {
+		s.handovers.unfinished.Store(&unfinishedRelease{*request, time.Now().Add(wait + maxListWait)})
+	}
 	for start := time.Now(); ; {
 		release, isRepeated, err := s.ensureRelease(ctx, request, spec)
-		waitsForList := errors.Is(err, errStillListed) && time.Since(start) < wait
+		waitsForList := (errors.Is(err, errStillListed) || errors.Is(err, errUnreadable)) && time.Since(start) < wait
 		waitsForLookup := errors.Is(err, errLookupPending) && time.Since(start) < wait+idleTimeoutSlots*spec.SlotDuration
 		if !waitsForList && !waitsForLookup {
 			return release, isRepeated, err
@@ -91,6 +95,27 @@ func (s *Scheduler) waitForRelease(
 		case <-s.stopped:
 			return nil, false, ErrStopped
 		}
+	}
+}
+
+// finishRelease must be called before a poll applies validators, under loadMutex. If that list lacks the selection of a
+// request that has ended while it waited for the list, the removal becomes its release, so that it can be repeated.
+func (s *Scheduler) finishRelease(validators []duty.Validator) {
+	unfinished := s.handovers.unfinished.Load()
+	if unfinished == nil || time.Now().After(unfinished.expiresAt) {
+		return
+	}
+	selected, err := s.selectValidators(unfinished.request.Selection)
+	if err != nil || len(selection.NewNames(validators).ListContained(selected)) > 0 {
+		return
+	}
+	s.handovers.unfinished.Store(nil)
+	spec, err := s.checkHandoverTicket(unfinished.request.Ticket)
+	if err == nil {
+		_, _, err = s.ensureRelease(context.Background(), &unfinished.request, spec)
+	}
+	if err != nil {
+		s.config.Logger.Warn("a poll removes the validators of an interrupted handover without a release")
 	}
 }
 
@@ -147,6 +172,7 @@ func (s *Scheduler) ensureRelease(
 		Ticket: request.Ticket, Validators: selected, EndSlot: released.EndSlot, FirstSlot: released.FirstSlot,
 		Unfenced: released.Unfenced, DependentRoot: released.Root,
 	}}
+	h.unfinished.Store(nil)
 	release.selection, release.lastFirstSlot = request.Selection, released.FirstSlot
 	h.releases = appendBounded(h.releases, release)
 	s.updateUnlistedCount(source, nil)
@@ -216,6 +242,9 @@ func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorSt
 // names of released validators do not replace this check, because a restored backup would not have them.
 func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (selection.Names, error) {
 	list, _, err := s.config.LoadValidators([32]byte{})
+	if err != nil {
+		return selection.Names{}, fmt.Errorf("%w: %w", errUnreadable, err)
+	}
 	source := selection.NewNames(list)
 	if listed := source.ListContained(validators); len(listed) > 0 {
 		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed,

@@ -35,6 +35,8 @@ type handoverState struct {
 	accepted []duty.ValidatorStatus
 	// acceptedAt is the time of the last acceptance, or zero.
 	acceptedAt time.Time
+	// unfinished is nil, or the last request that has waited for the list and has no release.
+	unfinished atomic.Pointer[unfinishedRelease]
 	// releaseSemaphore admits one release at a time.
 	releaseSemaphore chan struct{}
 	// suspensionMutex guards suspensionCount, the number of requests for a release that share Scheduler.loadMutex.
@@ -48,6 +50,11 @@ type issuedTicket struct {
 	key, id string
 	// acceptance is nil while the ticket is unused.
 	acceptance *duty.HandoverAcceptance
+}
+
+type unfinishedRelease struct {
+	request   duty.ReleaseRequest
+	expiresAt time.Time
 }
 
 type finishedRelease struct {

@@ -14,6 +14,7 @@ func (s *Scheduler) PollValidators(
 	if err != nil {
 		return duty.ValidatorChanges{}, err
 	}
+	s.finishRelease(validators)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.replaceKeepingAccepted(validators, digest)

@@ -55,6 +55,7 @@ func (s *Scheduler) ReloadValidatorsFrom(load ValidatorLoader) (duty.ValidatorCh
 	return s.replaceValidators(actor.Reload{Validators: validators, SourceDigest: digest})
 }
 
+// replaceValidators calls reload.Done, which can be nil, on the goroutine that steps the actor.
 func (s *Scheduler) replaceValidators(reload actor.Reload) (duty.ValidatorChanges, error) {
 	if !s.hasStarted {
 		return s.actor.SetInitialValidators(reload.Validators)
@@ -67,7 +68,13 @@ func (s *Scheduler) replaceValidators(reload actor.Reload) (duty.ValidatorChange
 		err     error
 	}
 	results := make(chan result, 1)
-	reload.Done = func(changes duty.ValidatorChanges, err error) { results <- result{changes, err} }
+	observeResult := reload.Done
+	reload.Done = func(changes duty.ValidatorChanges, err error) {
+		if observeResult != nil {
+			observeResult(changes, err)
+		}
+		results <- result{changes, err}
+	}
 	select {
 	case s.inputs <- reload:
 	case <-s.stopped:

@@ -47,7 +47,11 @@ func TestHandoverMovesAClusterAndAFileBetweenProcesses(t *testing.T) {
 	swapped := command + " --cluster alpha --from " + urls[1] + " --to " + urls[0]
 	harness.AssertContains(t, from.runFailingCommand(swapped), "--from and --to are swapped")
 	harness.AssertContains(t, from.runCommand(command+" --cluster alpha"), "Moved 2 validators", "The list lacks 2")
-	harness.AssertContains(t, from.runFailingCommand(command+" --cluster alpha"), "the --to node fires all 2 validators")
+	harness.AssertContains(
+		t,
+		from.runFailingCommand(command+" --cluster alpha"),
+		"the --to node fires 2 selected validators",
+	)
 	harness.AssertContains(t, to.runCommand("status --auth-token-file read.token"),
 		"unlisted_validators: the validator list lacks validators")
 	harness.WaitForOK(t, urls[1]+"/readyz")

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,6 +87,38 @@ func checkSigners(from, to *duty.NodeStatus, moved []duty.ValidatorStatus) error
 		return fmt.Errorf(
 			"no signer receives the duties of cluster %.100q that one does at the old node; attach the signer first",
 			clusterID)
+	}
+	return nil
+}
+
+const (
+	// transferSlotDivisor limits each of a receipt's two transfers to that part of a slot. The old node's last duty is
+	// about 1.25 slots before the new node's first deadline, and the lookup and the fetch of the duties follow them.
+	transferSlotDivisor = 4
+	// minTimedCount is the size of a move from which its transfer is timed. A smaller one takes only round trips.
+	minTimedCount = 1000
+)
+
+// checkTransfer sends the new node a draft of the receipt. It refuses a move whose receipt would be refused or would
+// arrive too late, because the validators have no node during its transfer.
+func (t *transfer) checkTransfer(ctx context.Context, from *nodeState, selected []duty.ValidatorStatus) error {
+	draft := duty.HandoverReceipt{Ticket: t.ticket, Validators: selected}
+	for _, validator := range selected {
+		if validator.Index != nil {
+			draft.Unfenced = append(draft.Unfenced, *validator.Index)
+		}
+	}
+	start := time.Now()
+	if err := t.To.CheckAcceptance(ctx, draft); err != nil {
+		return fmt.Errorf("new node: it cannot accept the %d validators: %w", len(selected), err)
+	}
+	download := from.listDuration / time.Duration(len(from.validators)) * time.Duration(len(selected))
+	duration, limit := max(time.Since(start), download), from.status.Chain.SlotDuration/transferSlotDivisor
+	if len(selected) >= minTimedCount && duration > limit {
+		return fmt.Errorf("the transfer of %d validators takes %s, and would lose duties beyond %s: "+
+			"move at most %d at a time, or run this command nearer to the nodes",
+			len(selected), duration.Round(time.Millisecond), limit,
+			max(int(float64(len(selected))*limit.Seconds()/duration.Seconds()/2), minTimedCount-1))
 	}
 	return nil
 }

@@ -310,6 +310,12 @@ func (n *node) IssueHandoverTicket(ctx context.Context, key string) (duty.Handov
 		func(s *scheduler.Scheduler) (duty.HandoverTicket, error) { return s.IssueHandoverTicket(ctx, key) })
 }
 
+func (n *node) CheckAcceptance(ctx context.Context, draft duty.HandoverReceipt) error {
+	_, err := callNode(n, "check",
+		func(s *scheduler.Scheduler) (struct{}, error) { return struct{}{}, s.CheckAcceptance(ctx, draft) })
+	return err
+}
+
 func (n *node) ReleaseValidators(ctx context.Context, request duty.ReleaseRequest) (duty.HandoverReceipt, error) {
 	return callNode(n, "release",
 		func(s *scheduler.Scheduler) (duty.HandoverReceipt, error) { return s.ReleaseValidators(ctx, request) })

@@ -11,21 +11,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/handover/selection"
-)
-
-const (
-	// retryTimeout and retryDelay apply to the steps after the checks. The validators can have no node meanwhile.
-	retryTimeout = 30 * time.Second
-	retryDelay   = 250 * time.Millisecond
-	// ticketCheckInterval is how often the new node is asked for its ticket while the old one waits.
-	ticketCheckInterval = time.Second
 )
 
 // ErrNothingToMove is no success, because a finished move looks like one whose nodes are swapped. A script that went on
@@ -65,6 +56,8 @@ type Result struct {
 type nodeState struct {
 	status     duty.NodeStatus
 	validators []duty.ValidatorStatus
+	// listDuration is how long validators took to arrive.
+	listDuration time.Duration
 }
 
 // Run checks both nodes, and moves the validators. It also completes an earlier run with the same arguments.
@@ -81,13 +74,6 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 	}
 	selected, _ := selection.SelectValidators(slices.Values(from.validators),
 		m.Selection) // The old node reports an error, unless it has released them.
-	if present, err := selection.SelectValidators(slices.Values(to.validators), m.Selection); err == nil &&
-		len(selected) == 0 {
-		return Result{}, fmt.Errorf("%w: the --to node fires all %d validators, and the --from node none. "+
-			"If an earlier run has moved them, check that the list of the --to node names them. "+
-			"Otherwise --from and --to are swapped: do not add them to the list of the --from node",
-			ErrNothingToMove, len(present))
-	}
 	if shared := selection.CollectNames(slices.Values(to.validators)).ListContained(selected); len(shared) > 0 {
 		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now",
 			selection.DescribeValidators(shared))
@@ -96,11 +82,31 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 		checkSigners(&from.status, &to.status, selected)); err != nil {
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
-	if m.ReportStart != nil {
-		m.ReportStart(from.status.Chain.SlotDuration)
-	}
 	key, _ := json.Marshal([]any{from.status.ReplicaID, m.Selection}) // These types always encode.
-	return m.transferValidators(ctx, fmt.Sprintf("%x", sha256.Sum256(key)))
+	t := transfer{Move: m, key: fmt.Sprintf("%x", sha256.Sum256(key))}
+	t.ticket, err = m.To.IssueHandoverTicket(ctx, t.key)
+	if err != nil {
+		return Result{}, fmt.Errorf("new node: %w", err)
+	}
+	if len(selected) > 0 {
+		if err := t.checkTransfer(context.WithoutCancel(ctx), &from, selected); err != nil {
+			return Result{}, err
+		}
+		if m.ReportStart != nil {
+			m.ReportStart(from.status.Chain.SlotDuration)
+		}
+	}
+	result, err := t.transferValidators(ctx)
+	// The new node can have a part of a cluster, so only the old one knows whether a release is pending.
+	if len(selected) == 0 && !t.isReleased && errors.Is(err, duty.ErrRejected) {
+		if present, absence := selection.SelectValidators(slices.Values(to.validators), m.Selection); absence == nil {
+			return Result{}, fmt.Errorf("%w: the --to node fires %d selected validators, and the --from node none. "+
+				"If an earlier run has moved them, check that the list of the --to node names them. "+
+				"Otherwise --from and --to are swapped: do not add them to the list of the --from node",
+				ErrNothingToMove, len(present))
+		}
+	}
+	return result, err
 }
 
 func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
@@ -129,7 +135,9 @@ func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
 	}
 	if err == nil {
 		err = runOnBoth(func(node Node, state *nodeState) (err error) {
+			start := time.Now()
 			state.validators, err = node.ListValidators(ctx, "")
+			state.listDuration = time.Since(start)
 			return err
 		})
 	}
@@ -147,107 +155,4 @@ func wrapError(prefix string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w", prefix, err)
-}
-
-// transferValidators repeats the release after each error but a refusal, because only a new answer is valid.
-func (m *Move) transferValidators(ctx context.Context, key string) (Result, error) {
-	ticket, err := m.To.IssueHandoverTicket(ctx, key)
-	if err != nil {
-		return Result{}, fmt.Errorf("new node: %w", err)
-	}
-	var failedAt time.Time
-	isReleased := false
-	for {
-		receipt, err := m.releaseValidators(ctx, key, ticket)
-		if failedAt.IsZero() && errors.Is(err, duty.ErrRejected) {
-			if ctx.Err() != nil {
-				err = fmt.Errorf("interrupted, and nothing was moved: %w", err)
-			}
-			return Result{}, err
-		}
-		if err == nil {
-			// The wait for the list can exceed retryTimeout, so the failures before it do not limit the acceptance.
-			if !isReleased {
-				isReleased, failedAt = true, time.Time{}
-			}
-			var result Result
-			if result, err = m.acceptValidators(context.WithoutCancel(ctx), receipt); err == nil {
-				return result, nil
-			}
-		}
-		failedAt = cmp.Or(failedAt, time.Now())
-		if time.Since(failedAt) >= retryTimeout || errors.Is(err, duty.ErrRejected) || errors.Is(err, errTicketLost) {
-			return Result{}, fmt.Errorf(
-				"%w. The old node may have stopped firing the validators: run this command again", err)
-		}
-		time.Sleep(retryDelay)
-	}
-}
-
-var errTicketLost = errors.New("its ticket is lost, so it has stopped or restarted")
-
-// releaseValidators cancels the old node's wait once the new node could no longer accept its answer. At the end of
-// interruption, a second request without a wait decides. It overlaps the first, because a poll between the two would
-// remove the validators without a receipt.
-func (m *Move) releaseValidators(
-	interruption context.Context, key string, ticket duty.HandoverTicket,
-) (duty.HandoverReceipt, error) {
-	type outcome struct {
-		receipt duty.HandoverReceipt
-		err     error
-	}
-	var group sync.WaitGroup
-	defer group.Wait()
-	ctx, cancel := context.WithCancel(context.WithoutCancel(interruption))
-	defer cancel()
-	outcomes := make(chan outcome, 3)
-	sendRequest := func(wait time.Duration) {
-		waitSeconds := uint32((wait + time.Second - 1) / time.Second)
-		request := duty.ReleaseRequest{Ticket: ticket, Selection: m.Selection, WaitSeconds: waitSeconds}
-		receipt, err := m.From.ReleaseValidators(ctx, request)
-		outcomes <- outcome{receipt, wrapError("old node", err)}
-	}
-	group.Go(func() { sendRequest(m.Wait) })
-	group.Go(func() { outcomes <- outcome{err: m.watchTicket(ctx, key, ticket)} })
-	select {
-	case first := <-outcomes:
-		return first.receipt, first.err
-	case <-interruption.Done():
-	}
-	if m.Wait > 0 {
-		group.Go(func() { sendRequest(0) })
-	}
-	first := <-outcomes
-	return first.receipt, first.err
-}
-
-// watchTicket returns an error once the new node does not confirm ticket, or ctx has ended.
-func (m *Move) watchTicket(ctx context.Context, key string, ticket duty.HandoverTicket) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(ticketCheckInterval):
-		}
-		if current, err := m.To.IssueHandoverTicket(ctx, key); current != ticket {
-			return fmt.Errorf("new node: %w: %w", errTicketLost, cmp.Or(err, errors.New("it has issued another")))
-		}
-	}
-}
-
-func (m *Move) acceptValidators(ctx context.Context, receipt duty.HandoverReceipt) (Result, error) {
-	acceptance, err := m.To.AcceptValidators(ctx, receipt)
-	if err != nil {
-		return Result{}, fmt.Errorf("new node: %w", err)
-	}
-	result := Result{
-		ValidatorCount: len(receipt.Validators),
-		FirstSlot:      acceptance.FirstSlot,
-		LostSlotCount: uint64(
-			acceptance.FirstSlot - receipt.EndSlot,
-		),
-		FencedCount:   acceptance.FencedCount,
-		UnlistedCount: acceptance.UnlistedCount,
-	}
-	return result, nil
 }

@@ -224,7 +224,7 @@ func TestOldNodeKeepsFiringIfTheNewOneStopsDuringTheWait(t *testing.T) {
 		a.removeFromSource("cluster-1")
 		time.AfterFunc(2*time.Second, b.stop)
 		_, err := runCommand(a, b, "cluster-1")
-		assertErrorContains(t, err, "new node: its ticket is lost")
+		assertErrorContains(t, err, "new node: connection reset")
 		f.sleepUntil(nextEpochSlot+1, 0)
 		f.assertComplete(firstCheckedSlot)
 	})

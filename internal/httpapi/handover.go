@@ -24,8 +24,12 @@ func (s *server) listHandoverRoutes() []route {
 	issueTicket := func(node duty.HandoverNode, ctx context.Context, body ticketRequest) (duty.HandoverTicket, error) {
 		return node.IssueHandoverTicket(ctx, body.Key)
 	}
+	checkAcceptance := func(node duty.HandoverNode, ctx context.Context, draft duty.HandoverReceipt) (struct{}, error) {
+		return struct{}{}, node.CheckAcceptance(ctx, draft)
+	}
 	return []route{
 		newHandoverRoute(s, "/v1/handover/ticket", issueTicket),
+		newHandoverRoute(s, "/v1/handover/check", checkAcceptance),
 		newHandoverRoute(s, "/v1/handover/release", duty.HandoverNode.ReleaseValidators),
 		newHandoverRoute(s, "/v1/handover/accept", duty.HandoverNode.AcceptValidators),
 	}
@@ -44,11 +48,11 @@ func newHandoverRoute[Argument, Result any](
 				return newError(http.StatusNotFound, "a gateway has no validators to hand over")
 			}
 			var argument Argument
-			body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxHandoverBodyBytes))
-			if err == nil {
-				err = directjson.Unmarshal(body, &argument)
-			}
+			body, err := readHandoverBody(writer, request)
 			if err != nil {
+				return err
+			}
+			if err := directjson.Unmarshal(body, &argument); err != nil {
 				return fmt.Errorf("decode the request body: %w", err)
 			}
 			node, err := s.GetHandoverNode()
@@ -70,4 +74,19 @@ func newHandoverRoute[Argument, Result any](
 			return err
 		},
 	}
+}
+
+// readHandoverBody answers 408 to an incomplete upload, which its client can repeat.
+func readHandoverBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
+	// A receipt on a slow link takes longer than readTimeout. An error means that the client has disconnected.
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(writeTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxHandoverBodyBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, fmt.Errorf("the request body exceeds %d bytes: move fewer validators at a time", maxHandoverBodyBytes)
+	} else if err != nil {
+		return nil, newError(http.StatusRequestTimeout, "read the request body: %v", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{}) // Its expiry would cancel a release that waits for the list.
+	return body, nil
 }

@@ -13,6 +13,8 @@ func (fakeHandoverNode) IssueHandoverTicket(_ context.Context, key string) (duty
 	return duty.HandoverTicket{ID: key, GenesisValidatorsRoot: duty.Root{1}, GenesisUnixSeconds: 1}, nil
 }
 
+func (fakeHandoverNode) CheckAcceptance(context.Context, duty.HandoverReceipt) error { return nil }
+
 func (fakeHandoverNode) ReleaseValidators(
 	_ context.Context, request duty.ReleaseRequest,
 ) (duty.HandoverReceipt, error) {

@@ -119,6 +119,26 @@ func listHandoverMutants() []handoverMutant {
 			replacement{release, "+duty.Slot(spec.SlotsPerEpoch)", "+1000"},
 		},
 		{
+			"new node is not checked", "TestNewNodeWithAFenceOfTheValidatorsIsRefused", "a fence of this node",
+			replacement{"internal/handover/checks.go", "t.To.CheckAcceptance(ctx, draft)", "ctx.Err()"},
+		},
+		{
+			"late receipt is not foreseen", "TestMoveWhoseReceiptWouldBeLateOrRefusedChangesNothing", "the transfer of",
+			replacement{"internal/handover/checks.go", "duration > limit", "false"},
+		},
+		{
+			"result omits the node's fences", "TestResultCountsAFenceThatArisesAfterTheCheck", "fenced validators",
+			replacement{accept, "fences = s.actor.ListFences()", ""},
+		},
+		{
+			"failed read ends the wait", "TestWaitOutlastsOutagesOfTheListAndOfTheNewNode", "cannot be read",
+			replacement{release, " || errors.Is(err, errUnreadable)", ""},
+		},
+		{
+			"poll ignores a killed command", "TestPollReleasesTheValidatorsOfAKilledCommand", "no release is pending",
+			replacement{"scheduler/poll.go", "s.finishRelease(validators)", ""},
+		},
+		{
 			"store drops the fence's kind",
 			"TestNewNodeReportsNoMissOfTheOldNodesSlotsAfterADowntime",
 			"missed",

@@ -128,8 +128,12 @@ func (f *fencer) markHandedOver(slot duty.Slot, exclusions *exclusionList) {
 // isHandedOverUnder reports whether a handover permits the validator's attestation under set, and l has the same root.
 // The lock's set lacks that validator, but its root names the slot.
 func (f *fencer) isHandedOverUnder(l *lock, set *dutyset.Set, index duty.ValidatorIndex) bool {
-	return set != nil && set.DependentRoot == l.Root && slices.ContainsFunc(f.fences, func(fence fence) bool {
-		return fence.IsHandover && fence.PermittedRoot == l.Root && fence.CoversValidator(index, duty.PublicKey{})
+	root := l.Root
+	if root.IsZero() && l.set != nil { // A lock of format 2 has its root only in its set.
+		root = l.set.DependentRoot
+	}
+	return set != nil && set.DependentRoot == root && slices.ContainsFunc(f.fences, func(fence fence) bool {
+		return fence.IsHandover && fence.PermittedRoot == root && fence.CoversValidator(index, duty.PublicKey{})
 	})
 }
 
