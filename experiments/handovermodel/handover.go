@@ -123,12 +123,13 @@ func (m *model) visitAnswers(s *state, index, ticket int8, visit visitor) {
 		}
 	}
 	sendAnswer("node %d answers ticket %d")
-	// The release expires an epoch's duration after its first slot, which here is the length of the second epoch.
-	isExpired := s.slot >= n.released.firstSlot+slotCount-secondEpochSlot
+	// The release expires an epoch's duration after its first slot. The other cases permit any delay, which covers
+	// epochs of any length.
+	isExpired := m.repeatsOldCommand && s.slot >= n.released.firstSlot+slotCount-secondEpochSlot
 	if isExpired && !m.keepsReleaseForever {
 		return
 	}
-	if m.isOwned(s, index) && !(isExpired && m.repeatsOldCommand) || s.hasOtherValidAnswer(ticket) {
+	if m.isOwned(s, index) && !isExpired || s.hasOtherValidAnswer(ticket) {
 		return
 	}
 	answer.firstSlot = max(answer.firstSlot, s.slot+1)

@@ -19,7 +19,11 @@ const releasedExtension = ".released"
 // LoadReleased returns the names of the last SaveReleased, or nil if it had none. After a crash inside that call, the
 // result also has the names of the previous one. It skips a torn file.
 func (s *Store) LoadReleased() (released *record.Fence, err error) {
-	names, err := s.directory.listReleasedFiles()
+	var names []string
+	err = s.runWriter(func() (err error) { // A cancelled start closes the store meanwhile.
+		names, err = s.directory.listReleasedFiles()
+		return err
+	})
 	for _, name := range names {
 		err = errors.Join(err, s.directory.readFile(name, func(reader *fileReader) error {
 			decoder := codec.NewBlockDecoder(reader.readBytes(0, reader.size))
