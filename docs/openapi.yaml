@@ -577,7 +577,7 @@ components:
         pubkey: {$ref: "#/components/schemas/PublicKey"}
         cluster: {type: string}
         state: {type: string, enum: [active, pending, exited, unknown]}
-        fenced: {type: boolean, description: "Present while a fence bars duties of the validator, as after its addition."}
+        fenced: {type: boolean, description: "Present while a fence bars duties of the validator, as after its addition, or after a reorg has moved its fired attestation."}
         activation_epoch: {$ref: "#/components/schemas/Decimal"}
         exit_epoch: {$ref: "#/components/schemas/Decimal"}
     ValidatorChanges:
@@ -616,7 +616,7 @@ components:
       items:
         type: object
         properties:
-          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect, unlisted_validators, released_validators, poll_failed, no_spare_replica]}
+          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect, unlisted_validators, released_validators, poll_failed, reload_failed, no_spare_replica]}
           message: {type: string}
     NodeStatus:
       type: object
@@ -629,6 +629,7 @@ components:
         ready: {type: boolean}
         warnings: {$ref: "#/components/schemas/Warnings"}
         not_ready_reasons: {type: array, items: {type: string}}
+        list_digest: {type: string, description: Equal at nodes whose confirmed validators have the same indices and clusters.}
         snapshot_version: {$ref: "#/components/schemas/Decimal"}
         slot: {$ref: "#/components/schemas/Decimal"}
         epoch: {$ref: "#/components/schemas/Decimal"}
@@ -661,6 +662,8 @@ components:
         id: {type: string}
         state: {type: string, enum: [voting, connecting, unreachable, not_ready, duplicate, other_chain, wrong_slot, wrong_clock, conflicting]}
         problem: {type: string}
+        lacks_next_epoch: {type: boolean, description: Present unless it can be expected to fire after the current epoch too.}
+        announcements: {type: array, items: {type: string}, description: The stops that `dutyd maintenance` has announced there.}
         lag_slots: {type: integer, description: Negative if the replica is ahead of the gateway.}
         vote_lag_seconds: {type: number, description: Time from the first equal vote until the replica's last vote.}
         vote_count: {$ref: "#/components/schemas/Decimal"}
@@ -722,6 +725,7 @@ components:
         pending: {type: integer}
         exited: {type: integer}
         unknown: {type: integer}
+        fenced: {type: integer}
     UpstreamStatus:
       type: object
       properties:

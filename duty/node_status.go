@@ -10,7 +10,7 @@ type NodeStatus struct {
 	// Ready is true if the node can fire all of its duties. Otherwise NotReadyReasons says why.
 	Ready           bool     `json:"ready"`
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
-	// ReadyTypes lists the types of which the node can fire every duty, apart from those of added validators that
+	// ReadyTypes lists the types of which the node can fire every duty, apart from those of the validators that
 	// ValidatorStatus.Fenced marks. It has all types if Ready is true.
 	ReadyTypes []Type `json:"ready_types,omitempty"`
 	// Warnings lists what endangers duties but does not stop their firing.
@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Subscribers []SubscriberStatus `json:"subscribers"`
 	Store       StoreStatus        `json:"store"`
 
+	// ListDigest is equal at two nodes whose confirmed validators have the same indices and cluster IDs.
+	ListDigest string `json:"list_digest,omitempty"`
 	// ReplicaID is the header Dutyd-Replica-ID of a daemon that runs a scheduler.
 	ReplicaID string `json:"replica_id,omitempty"`
 	// Replicas is set only by a gateway.
@@ -68,6 +70,8 @@ const (
 	WarningReleasedValidators WarningKind = "released_validators"
 	// WarningPollFailed means that a daemon could not use its last poll of the validator list.
 	WarningPollFailed WarningKind = "poll_failed"
+	// WarningReloadFailed means that a daemon's last reload has failed, so that its next start can fail too.
+	WarningReloadFailed WarningKind = "reload_failed"
 	// WarningNoSpareReplica means that at most two replicas of a gateway are voting.
 	WarningNoSpareReplica WarningKind = "no_spare_replica"
 )
@@ -80,6 +84,8 @@ type ValidatorCounts struct {
 	Exited  int `json:"exited"`
 	// Unknown counts the validators that no lookup has found.
 	Unknown int `json:"unknown"`
+	// Fenced counts those with ValidatorStatus.Fenced, whatever their state.
+	Fenced int `json:"fenced,omitempty"`
 }
 
 // UpstreamState says whether an upstream votes on the canonical chain, or why it does not.

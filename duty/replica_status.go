@@ -1,5 +1,7 @@
 package duty
 
+import "strings"
+
 // ReplicaIDHeader is the response header in which a node sends the random ID of its data directory.
 const ReplicaIDHeader = "Dutyd-Replica-ID"
 
@@ -16,7 +18,7 @@ const (
 	ReplicaOtherChain  ReplicaState = "other_chain" // It has another genesis or slot duration.
 	ReplicaWrongSlot   ReplicaState = "wrong_slot"  // Its stream is two or more slots behind or ahead of the gateway.
 	ReplicaWrongClock  ReplicaState = "wrong_clock" // Its clock and the gateway's cannot both be within their bounds.
-	ReplicaConflicting ReplicaState = "conflicting" // It is on a fork, or has attested on one in this epoch.
+	ReplicaConflicting ReplicaState = "conflicting" // It is on a fork, has attested on one, or has another list.
 )
 
 // ReplicaStatus describes one replica of a gateway. The counts are of duties, since the gateway's start.
@@ -26,6 +28,10 @@ type ReplicaStatus struct {
 	State ReplicaState `json:"state"`
 	// Problem explains every state but ReplicaVoting.
 	Problem string `json:"problem,omitempty"`
+	// LacksNextEpoch is true unless it can be expected to fire after the current epoch too.
+	LacksNextEpoch bool `json:"lacks_next_epoch,omitempty"`
+	// Announcements holds the names of its subscribers that start with MaintenancePrefix.
+	Announcements []string `json:"announcements,omitempty"`
 	// LagSlots is the gateway's slot minus that of the replica's last slot event. It is negative if the replica is
 	// ahead.
 	LagSlots int64 `json:"lag_slots"`
@@ -46,4 +52,14 @@ func (s *NodeStatus) CountVotingReplicas() (count int) {
 		}
 	}
 	return count
+}
+
+// ListAnnouncements returns the names of the Subscribers that start with MaintenancePrefix.
+func (s *NodeStatus) ListAnnouncements() (names []string) {
+	for _, subscriber := range s.Subscribers {
+		if strings.HasPrefix(subscriber.Name, MaintenancePrefix) {
+			names = append(names, subscriber.Name)
+		}
+	}
+	return names
 }

@@ -17,7 +17,8 @@ type ValidatorStatus struct {
 	PublicKey PublicKey       `json:"pubkey,omitzero"`
 	Cluster   string          `json:"cluster,omitempty"`
 	State     ValidatorState  `json:"state"`
-	// Fenced is true while a fence blocks duties of the validator, as after its addition.
+	// Fenced is true while a fence blocks duties of the validator, as after its addition. It is also true for the
+	// rest of an epoch in which a reorg has moved the attestation after its firing.
 	Fenced bool `json:"fenced,omitempty"`
 	// ActivationEpoch and ExitEpoch are nil unless a lookup has shown them scheduled.
 	ActivationEpoch *Epoch `json:"activation_epoch,omitempty"`

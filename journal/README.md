@@ -29,6 +29,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Ablations of the core's rules](ablations.md) | Every mechanism of the vote has a gain, and two small rules are deleted. | Of 18 deletions that the core's tests allowed, 15 were worse with other seeds, in other tests or in a review. |
 | [Replicas](replicas.md) | A duty fires at the second of three replicas, without a shared log. | Beside one upstream on a wrong branch, "first writer wins" loses 19,428 of 40,000 attestations; this loses none. |
 | [Final removals](final-removals.md) | After a downtime, a stored list fires only once its source has confirmed it. | Firing it repeats every duty of moved validators; an empty list instead would lose the epoch. |
+| [Capacity reports](capacity-reports.md) | The tools count a node only for the duties that its status shows it will fire. | Eight scripts found a counted node that did not fire. |
 | [Failed reloads](failed-reloads.md) | A failed reload grants nothing, and applies the revocations that the files show. | Keeping the previous tokens ignored ten of ten revocations. |
 | [Past slots at a gateway](past-slots.md) | A rebuild waits until the histories decide the slot, and counts each machine once. | A timer and copied stores gave wrong outcomes in the model's 5,832 cases; these rules give none. |
 | [A gateway's events](gateway-events.md) | A gateway sends one event per validator, not per batch. | Batches are 3 to 8 ms faster, but lost 72 of 112,649 duties. |

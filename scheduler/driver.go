@@ -153,7 +153,8 @@ func (d *driver) ObserveStep(_ core.Input, effects *core.Effects) {
 		if !status.Store.FencedUntil.IsZero() {
 			fences = new(d.actor.ListFences())
 		}
-		d.fences.Store(fences)
+		d.coverage.fences.Store(fences)
+		d.coverage.earlier.Store(d.actor.GetEarlierAttestations(d.coverage.earlier.Load()))
 		d.status.Store(&status)
 		d.upstreamView.Store(&upstreamView{d.pool.Load(), &status, d.actor.ListUpstreamSpecs()})
 		d.observations.wakeup.wakeWorker()

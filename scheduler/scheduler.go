@@ -19,7 +19,6 @@ import (
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
-	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/explain"
@@ -57,8 +56,7 @@ type Scheduler struct {
 	// lifetime ends with the context of Run, or with its return.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// fences is nil while no fence blocks a duty.
-	fences atomic.Pointer[[]firing.FenceStatus]
+	coverage    coverageCache
 
 	handovers handoverState
 	// loadMutex keeps an earlier result of Config.LoadValidators from replacing a later one.

@@ -5,9 +5,10 @@ import "bifrost.internal/dutyd/duty"
 // GetStatus describes the node. It does not wait for the actor. The result's slices must not be modified.
 func (s *Scheduler) GetStatus() duty.NodeStatus {
 	status := s.getMachineStatus()
-	status.Validators, status.Subscribers = s.actor.GetSnapshot().Registry.CountValidators(
-		status.Epoch,
-	), s.log.GetSubscribers()
+	registry := s.actor.GetSnapshot().Registry
+	status.Validators = registry.CountValidators(status.Epoch)
+	status.Subscribers = s.log.GetSubscribers()
+	s.coverage.getCoverage(registry, status.Slot).fillStatus(&status)
 	s.handovers.addWarning(&status)
 	if status.Chain != nil {
 		status.Chain = new(*status.Chain)

@@ -2,11 +2,9 @@ package scheduler
 
 import (
 	"iter"
-	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clusterset"
-	"bifrost.internal/dutyd/internal/core/firing"
 )
 
 // ListValidators iterates over the validator list as of the call, with each validator's state in the current epoch:
@@ -22,16 +20,16 @@ func (s *Scheduler) ListClusterValidators(clusterID string) iter.Seq[duty.Valida
 
 // ListFilteredValidators is ListValidators for the validators of several clusters, or for all if clusterIDs is empty.
 func (s *Scheduler) ListFilteredValidators(clusterIDs []string) iter.Seq[duty.ValidatorStatus] {
-	validators := s.actor.GetSnapshot().Registry.ListValidators(s.getMachineStatus().Epoch, clusterset.New(clusterIDs))
-	fences := s.fences.Load()
-	if fences == nil {
+	registry := s.actor.GetSnapshot().Registry
+	status := s.getMachineStatus()
+	validators := registry.ListValidators(status.Epoch, clusterset.New(clusterIDs))
+	covered := s.coverage.getCoverage(registry, status.Slot)
+	if len(covered.fences)+len(covered.moved) == 0 {
 		return validators
 	}
 	return func(yield func(duty.ValidatorStatus) bool) {
 		for validator := range validators {
-			validator.Fenced = validator.Index != nil && slices.ContainsFunc(*fences, func(fence firing.FenceStatus) bool {
-				return fence.CoversValidator(*validator.Index, validator.PublicKey)
-			})
+			validator.Fenced = validator.Index != nil && covered.isFenced(*validator.Index, validator.PublicKey)
 			if !yield(validator) {
 				return
 			}

@@ -104,6 +104,9 @@ func TestReloadReplacesTheToken(t *testing.T) {
 	metrics, err := io.ReadAll(sendRequest(http.MethodGet, "/metrics", current).Body)
 	require.NoError(t, err)
 	harness.AssertContains(t, string(metrics), "\ndutyd_reload_failed 1\n")
+	status, err := io.ReadAll(sendRequest(http.MethodGet, "/v1/status", current).Body)
+	require.NoError(t, err)
+	harness.AssertContains(t, string(status), `"kind":"reload_failed"`)
 	process.WaitForOutput("1 of 1 tokens stay in use")
 	for _, revokeToken := range []func(){
 		func() { n.writeFile("token", "") },

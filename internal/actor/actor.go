@@ -48,6 +48,7 @@ type machine interface {
 	Step(clock.Sample, core.Input) *core.Effects
 	GetStatus() duty.NodeStatus
 	GetFiringStatus() firing.Status
+	GetEarlierAttestations(previous *firing.EarlierAttestations) *firing.EarlierAttestations
 	ListUpstreamSpecs() []*duty.ChainSpec
 	GetVerifiedSet(dutyset.Endpoint, duty.Epoch) *dutyset.Set
 	DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool)

@@ -167,6 +167,10 @@ func (m *scriptedMachine) GetStatus() duty.NodeStatus { return duty.NodeStatus{C
 
 func (m *scriptedMachine) GetFiringStatus() firing.Status { return m.firer.GetStatus() }
 
+func (m *scriptedMachine) GetEarlierAttestations(previous *firing.EarlierAttestations) *firing.EarlierAttestations {
+	return m.firer.GetEarlierAttestations(previous)
+}
+
 func (*scriptedMachine) ListUpstreamSpecs() []*duty.ChainSpec { return nil }
 
 func (m *scriptedMachine) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool) {

@@ -63,6 +63,11 @@ func (m *Machine) setReadiness(status *duty.NodeStatus) {
 // GetFiringStatus returns the state of the store, the fences and the lock.
 func (m *Machine) GetFiringStatus() firing.Status { return m.firer.GetStatus() }
 
+// GetEarlierAttestations is the method of that name of firing.Firer.
+func (m *Machine) GetEarlierAttestations(previous *firing.EarlierAttestations) *firing.EarlierAttestations {
+	return m.firer.GetEarlierAttestations(previous)
+}
+
 // DescribeHandover is the method of that name of firing.Firer.
 func (m *Machine) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool) {
 	return m.firer.DescribeHandover(moved, listsUnfenced)

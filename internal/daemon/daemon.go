@@ -55,7 +55,8 @@ func Run(ctx context.Context, options Options) error {
 	d := &daemon{options: options, logger: newLogger(logs, &options)}
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
 	d.reloader = newReloader(&d.options, d.logger)
-	d.reloader.scheduler, d.scheduler.listPoller = d.scheduler, &d.reloader.listPoller
+	d.reloader.scheduler = d.scheduler
+	d.scheduler.reloader = d.reloader
 	d.reloads, d.registry = newReloadQueue(d.reloader.reloadFiles), newMetricsRegistry(options.Version, logs, d.reloader)
 	d.reloader.tokenClusters = tokenClusterCheck{&d.reloader.credentials.Guard, d.scheduler.ListValidators, d.logger}
 	LockMemory(d.logger)

@@ -62,7 +62,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	d.reloader.tokenClusters = d.newClusterCheck(groupContext)
 	reloads := newReloadQueue(d.reloadFiles)
 	api := httpapi.Options{
-		Scheduler: gatewayAPI{d.gateway, groupContext, &d.lists}, Guard: &d.reloader.credentials.Guard,
+		Scheduler: gatewayAPI{d.gateway, groupContext, d}, Guard: &d.reloader.credentials.Guard,
 		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true, Explain: d.gateway.Explain,
 		Reload: reloads.requestReload, ReadNextPolicy: d.readNextPolicy,
 	}
@@ -102,8 +102,14 @@ func (d *gatewayDaemon) openGateway() (err error) {
 // gatewayAPI adapts a gateway to httpapi.Scheduler.
 type gatewayAPI struct {
 	*gateway.Gateway
-	ctx   context.Context
-	lists *sharedLists
+	ctx    context.Context
+	daemon *gatewayDaemon
+}
+
+func (a gatewayAPI) GetStatus() duty.NodeStatus {
+	status := a.Gateway.GetStatus()
+	a.daemon.reloader.addWarnings(&status)
+	return status
 }
 
 // QueryFilteredDuty is unresolved after an error, which means that the gateway is stopping.
@@ -130,7 +136,7 @@ func (a gatewayAPI) ListValidators(clusterIDs []string) (iter.Seq[duty.Validator
 	if err != nil {
 		return nil, err
 	}
-	return a.lists.openReader(validators)
+	return a.daemon.lists.openReader(validators)
 }
 
 func (a gatewayAPI) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {

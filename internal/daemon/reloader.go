@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
@@ -102,6 +103,20 @@ func (r *reloader) readNextPolicy() (access.Policy, error) {
 		return nil, err
 	}
 	return next.readValidPolicy(), nil
+}
+
+// addWarnings reports the failures of the last poll of the validator list, and of the last reload.
+func (r *reloader) addWarnings(status *duty.NodeStatus) {
+	if r.listPoller.hasFailed.Load() {
+		status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{
+			Kind: duty.WarningPollFailed, Message: "the previous validator list stays in use; the log has the cause",
+		})
+	}
+	if r.hasFailed.Load() {
+		status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{
+			Kind: duty.WarningReloadFailed, Message: "a start with these files can fail too; the log has the cause",
+		})
+	}
 }
 
 func (r *reloader) reloadFaults() { r.logFaultReload(r.scheduler.current.Load().ReloadFaults()) }

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"iter"
-	"slices"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
@@ -15,8 +14,8 @@ type startingScheduler struct {
 	ctx     context.Context
 	current atomic.Pointer[scheduler.Scheduler]
 	created chan struct{}
-	// listPoller is nil or adds its failure to the status.
-	listPoller *poller
+	// reloader is nil or adds its failures to the status.
+	reloader *reloader
 }
 
 func (s *startingScheduler) setScheduler(created *scheduler.Scheduler) {
@@ -86,10 +85,8 @@ func (s *startingScheduler) QueryFilteredDuties(
 func (s *startingScheduler) GetStatus() duty.NodeStatus {
 	if current := s.current.Load(); current != nil {
 		status := current.GetStatus()
-		if s.listPoller != nil && s.listPoller.hasFailed.Load() {
-			status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{
-				Kind: duty.WarningPollFailed, Message: "the previous validator list stays in use; the log has the cause",
-			})
+		if s.reloader != nil {
+			s.reloader.addWarnings(&status)
 		}
 		return status
 	}

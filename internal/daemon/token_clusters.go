@@ -69,7 +69,7 @@ func (d *gatewayDaemon) newClusterCheck(ctx context.Context) tokenClusterCheck {
 	listValidators := func(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
 		ctx, cancel := context.WithTimeout(ctx, replicas.ResponseTimeout)
 		defer cancel()
-		return gatewayAPI{d.gateway, ctx, &d.lists}.ListValidators(clusterIDs)
+		return gatewayAPI{d.gateway, ctx, d}.ListValidators(clusterIDs)
 	}
 	return tokenClusterCheck{&d.reloader.credentials.Guard, listValidators, d.reloader.logger}
 }

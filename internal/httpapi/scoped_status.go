@@ -48,10 +48,11 @@ type scopedStore struct {
 }
 
 type scopedReplica struct {
-	URL      string            `json:"url"`
-	ID       string            `json:"id,omitempty"`
-	State    duty.ReplicaState `json:"state"`
-	LagSlots int64             `json:"lag_slots"`
+	URL            string            `json:"url"`
+	ID             string            `json:"id,omitempty"`
+	State          duty.ReplicaState `json:"state"`
+	LacksNextEpoch bool              `json:"lacks_next_epoch,omitempty"`
+	LagSlots       int64             `json:"lag_slots"`
 }
 
 // restrictStatus returns the value to encode for grant.
@@ -76,7 +77,7 @@ func restrictStatus(status *duty.NodeStatus, grant *access.Grant) any {
 		scoped.Epochs = append(scoped.Epochs, scopedEpoch{e.Epoch, e.Type, e.Resolved, e.Reason, e.DependentRoot})
 	}
 	for _, r := range status.Replicas {
-		scoped.Replicas = append(scoped.Replicas, scopedReplica{r.URL, r.ID, r.State, r.LagSlots})
+		scoped.Replicas = append(scoped.Replicas, scopedReplica{r.URL, r.ID, r.State, r.LacksNextEpoch, r.LagSlots})
 	}
 	return scoped
 }

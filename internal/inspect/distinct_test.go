@@ -48,3 +48,19 @@ func TestOperatorsWithTheSameMissAreDistinct(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysOfOneReplicaAreNotDistinct(t *testing.T) {
+	newGateway := func(replicaIDs ...string) *nodeState {
+		gateway := &nodeState{}
+		for _, id := range replicaIDs {
+			gateway.status.Replicas = append(gateway.status.Replicas, duty.ReplicaStatus{ID: id})
+		}
+		return gateway
+	}
+	for secondID, isDistinct := range map[string]bool{"b": false, "c": true} {
+		err := checkNodesAreDistinct([]*nodeState{newGateway("a", "b", ""), newGateway("", secondID, secondID)})
+		if (err == nil) != isDistinct {
+			t.Errorf("a second gateway of replica %s yields the error %v", secondID, err)
+		}
+	}
+}

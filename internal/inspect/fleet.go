@@ -122,22 +122,30 @@ func (f *fleet) addList(node *nodeState) {
 
 // applyEvents sets isSyncMember, and decides the holders of each validator that all have fenced. If none has attested
 // for it, it is new to the cluster, and has no attestation that the loss of an operator could cost. Its other duties
-// fire before its fence ends.
+// fire before its fence ends. The same holds for one that has already attested in the current epoch.
 func (f *fleet) applyEvents() {
 	isFencedByAll := func(v fleetValidator) bool { return v.holders == f.empty && v.fencedHolders != f.empty }
 	hasFencedValidator := slices.ContainsFunc(f.validators, isFencedByAll)
+	hasAttested := map[duty.ValidatorIndex]bool{} // The value is true for the current epoch.
 	for _, node := range f.nodes {
 		for index := range node.events {
 			switch event := &node.events[index]; {
 			case event.Type == duty.SyncMessage:
 				f.visitValidators(event, func(v *fleetValidator) { v.isSyncMember = true })
 			case hasFencedValidator && event.Type == duty.Attester && hasFired(event):
-				f.visitValidators(event, func(v *fleetValidator) { v.fencedHolders = f.empty })
+				f.visitValidators(event, func(v *fleetValidator) {
+					if isFencedByAll(*v) {
+						hasAttested[v.index] = hasAttested[v.index] || event.Epoch >= node.status.Epoch
+					}
+				})
 			}
 		}
 	}
 	for position, validator := range f.validators {
-		if isFencedByAll(validator) {
+		if !isFencedByAll(validator) {
+			continue
+		}
+		if isInCurrentEpoch, isKnown := hasAttested[validator.index]; isInCurrentEpoch || !isKnown {
 			f.validators[position].holders = validator.fencedHolders
 		}
 	}

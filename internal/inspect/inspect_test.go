@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -27,7 +28,7 @@ func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeS
 			timeout:  time.Minute,
 		}
 		node.index = index
-		node.ReadyTypes = listReadyTypes(&duty.NodeStatus{Ready: node.Ready})
+		node.ReadyTypes = capacity.ListTypes(&duty.NodeStatus{Ready: node.Ready}, 0)
 		node.setSubscribers(duty.SubscriberStatus{})
 		node.hasValidators = node.Up && state != '+'
 		node.hasEvents = node.hasValidators
@@ -97,16 +98,19 @@ func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
 	for _, test := range []struct {
 		dutyType duty.Type
 		status   duty.Status
+		epoch    duty.Epoch
 		expected ClusterState
 	}{
-		{duty.Attester, duty.Missed, ClusterHealthy},
-		{duty.SyncMessage, duty.Expired, ClusterHealthy},
-		{duty.Attester, duty.Expired, ClusterQuorumLost},
+		{duty.Attester, duty.Missed, 0, ClusterHealthy},
+		{duty.SyncMessage, duty.Expired, 0, ClusterHealthy},
+		{duty.Attester, duty.Expired, 0, ClusterQuorumLost},
+		{duty.Attester, duty.Expired, 1, ClusterHealthy}, // It has no attestation left in this epoch.
 	} {
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes {
+			node.status.Epoch = 1
 			node.validators[0].isFenced, node.events = true, []duty.Event{
-				{Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}},
+				{Epoch: test.epoch, Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}},
 			}
 		}
 		if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != test.expected {

@@ -105,9 +105,8 @@ func (q *Quorum) addUnreadClusters(previous []Cluster, isUnread map[string]bool,
 }
 
 func (m *Monitor) checkCompleteness(quorum *Quorum) error {
-	// They can be all operators of a cluster that no other one lists.
-	if count := len(m.nodes) - len(m.wasListed); count >= min(m.options.Threshold, len(m.nodes)) {
-		return fmt.Errorf("%d operators have never answered with their validators", count)
+	if err := quorum.checkCompleteness(&m.options, len(m.nodes)-len(m.wasListed), len(m.nodes)); err != nil {
+		return err
 	}
 	if err := quorum.checkClusterIDs(m.options.Clusters, m.nodes); err != nil {
 		return err

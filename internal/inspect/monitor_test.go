@@ -197,3 +197,26 @@ func TestMonitorNamesAnUnknownCluster(t *testing.T) {
 	_, err := monitor.FetchMargins(t.Context())
 	harness.AssertContains(t, fmt.Sprint(err), `no listed validator has cluster ID "z"`)
 }
+
+func TestReportFailsWhileAllOperatorsOfAClusterCanBeDown(t *testing.T) {
+	for _, test := range []struct {
+		states     string
+		clusterIDs []string
+		isHealthy  bool
+	}{
+		{"xxxx----", nil, false}, {"xxxx----", []string{"x", "y"}, false}, {"xxxx----", []string{"x"}, true},
+		{"xxxxx-", nil, true},
+	} {
+		monitor, operators := startMonitor(t, len(test.states))
+		for index, state := range test.states {
+			operators[index].state.Store(string(state))
+		}
+		options := monitor.options
+		options.Clusters = test.clusterIDs
+		quorum, err := FetchQuorum(t.Context(), *monitor.targets.Load(), options)
+		require.NoError(t, err)
+		if err := quorum.CheckMargins(); (err == nil) != test.isHealthy {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}

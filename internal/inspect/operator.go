@@ -10,6 +10,7 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
 )
 
 // maxPreallocatedCount bounds the memory that the validator count in a status can make the command allocate.
@@ -34,6 +35,8 @@ type Operator struct {
 	ClustersWithoutSigner int `json:"clusters_without_signer"`
 	// TokenClusterCount is the number of clusters to which the token is limited, or 0 if it has all.
 	TokenClusterCount int `json:"token_cluster_count,omitempty"`
+	// LacksNextEpoch is true unless the operator can be expected to fire after the report's epoch too.
+	LacksNextEpoch bool `json:"-"`
 	// IsStopping is the result of QuorumOptions.IsStopping.
 	IsStopping bool `json:"-"`
 	// IsReplica is true if a gateway reads the node, so that the operator's signers are those of the gateway.
@@ -111,20 +114,9 @@ func (n *nodeState) recheckStatus(ctx context.Context) error {
 	if !n.Up || !status.Ready {
 		n.Ready, n.NotReadyReasons = false, status.NotReadyReasons
 	}
-	readyTypes := listReadyTypes(&status)
+	readyTypes := capacity.ListTypes(&status, status.Epoch)
 	n.ReadyTypes = slices.DeleteFunc(n.ReadyTypes, func(t duty.Type) bool { return !slices.Contains(readyTypes, t) })
 	return err
-}
-
-// listReadyTypes also serves a node of release 0.3.0, which sends no ready_types and can be ready with a disabled type.
-func listReadyTypes(status *duty.NodeStatus) (types []duty.Type) {
-	for dutyType := range duty.TypeCount {
-		isReady := status.Ready || slices.Contains(status.ReadyTypes, dutyType)
-		if isReady && !slices.Contains(status.DisabledTypes, dutyType) {
-			types = append(types, dutyType)
-		}
-	}
-	return types
 }
 
 // readEvent fails if the node is down, which the subscription hides by reconnecting.
@@ -155,7 +147,7 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	n.status, n.Up = status, true
 	n.TokenClusterCount = len(status.Clusters)
 	n.Ready, n.NotReadyReasons = status.Ready, status.NotReadyReasons
-	n.ReadyTypes = listReadyTypes(&status)
+	n.ReadyTypes = capacity.ListTypes(&status, status.Epoch)
 	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
 	n.IsReplica = IsReplica(&status)
 	n.IsStopping = options.IsStopping != nil && options.IsStopping(n.URL, &status)

@@ -11,6 +11,7 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
 )
 
 // transferTimeout bounds the reading of a node's validators, and of its events. A list of 400,000 has about 70 MiB.
@@ -45,13 +46,18 @@ type QuorumOptions struct {
 type Quorum struct {
 	Threshold int `json:"threshold"`
 	// Slot and Epoch are the median of the operators', or zero if none knows the chain.
-	Slot      duty.Slot  `json:"slot"`
-	Epoch     duty.Epoch `json:"epoch"`
-	Totals    Totals     `json:"totals"`
-	Operators []Operator `json:"operators"`
-	Clusters  []Cluster  `json:"clusters"`
+	Slot  duty.Slot  `json:"slot"`
+	Epoch duty.Epoch `json:"epoch"`
+	// NextEpochStart is the end of Epoch, or zero.
+	NextEpochStart time.Time  `json:"-"`
+	Totals         Totals     `json:"totals"`
+	Operators      []Operator `json:"operators"`
+	Clusters       []Cluster  `json:"clusters"`
 	// DutiesWithoutQuorum is ordered by slot.
 	DutiesWithoutQuorum []Shortfall `json:"duties_without_quorum"`
+
+	// incompleteErr says why Clusters can lack a cluster, or is nil.
+	incompleteErr error
 }
 
 // ClusterState says whether a cluster can sign.
@@ -98,6 +104,8 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	if err := quorum.checkClusterIDs(options.Clusters, nodes); err != nil {
 		return Quorum{}, err
 	}
+	unreadCount := len(slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return node.hasValidators }))
+	quorum.incompleteErr = quorum.checkCompleteness(&options, unreadCount, len(nodes))
 	quorum.Totals = quorum.computeTotals()
 	return quorum, nil
 }
@@ -107,6 +115,23 @@ func (q *Quorum) checkClusterIDs(clusterIDs []string, nodes []*nodeState) error 
 	if len(listStartedNodes(nodes)) < len(nodes) {
 		return nil
 	}
+	return q.checkClustersAreReported(clusterIDs)
+}
+
+// checkCompleteness returns an error if the report can lack a selected cluster, because unreadCount of the operators
+// have not sent their validators.
+func (q *Quorum) checkCompleteness(options *QuorumOptions, unreadCount, operatorCount int) error {
+	if err := q.checkClustersAreReported(options.Clusters); err != nil && unreadCount > 0 {
+		return fmt.Errorf("%w, and %d operators have not answered with their validators", err, unreadCount)
+	}
+	if len(options.Clusters) == 0 && unreadCount >= min(options.Threshold, operatorCount) {
+		return fmt.Errorf("%d operators have never answered with their validators, and can be all of a cluster's",
+			unreadCount)
+	}
+	return nil
+}
+
+func (q *Quorum) checkClustersAreReported(clusterIDs []string) error {
 	return CheckClustersAreListed(clusterIDs, func(id string) bool {
 		_, isFound := slices.BinarySearchFunc(q.Clusters, id, func(c Cluster, id string) int { return cmp.Compare(c.ID, id) })
 		return isFound
@@ -148,6 +173,7 @@ func fetchNodes(
 		slices.SortFunc(started, func(a, b *nodeState) int { return cmp.Compare(a.status.Slot, b.status.Slot) })
 		median := &started[(len(started)-1)/2].status
 		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
+		quorum.NextEpochStart = median.Chain.EpochStart(median.Epoch + 1)
 	}
 	firstSlot, eventTypes := quorum.getFirstSlot(options), listEventTypes(nodes, options)
 	if quorum.Slot > 0 { // The margin needs recent events also if SlotCount is 0.
@@ -177,10 +203,10 @@ func listEventTypes(nodes []*nodeState, options *QuorumOptions) []duty.Type {
 	return []duty.Type{duty.SyncMessage}
 }
 
-// checkNodesAreDistinct returns an error if two URLs serve the same slot event. Its ID identifies the process that
-// created it.
+// checkNodesAreDistinct returns an error if two URLs serve the same slot event, whose ID identifies the process that
+// created it, or are gateways of the same replica.
 func checkNodesAreDistinct(nodes []*nodeState) error {
-	indices := map[duty.EventID]int{}
+	indices, indicesByReplicaID := map[duty.EventID]int{}, map[string]int{}
 	for index, node := range nodes {
 		if node.IsStopping {
 			continue
@@ -190,6 +216,13 @@ func checkNodesAreDistinct(nodes []*nodeState) error {
 				previous+1, index+1, node.lastEventID)
 		}
 		indices[node.lastEventID] = index
+		for _, replica := range node.status.Replicas {
+			if previous, isRepeated := indicesByReplicaID[replica.ID]; isRepeated && previous != index && replica.ID != "" {
+				return fmt.Errorf("URLs %d and %d are gateways of replica %s, which would count one operator twice",
+					previous+1, index+1, replica.ID)
+			}
+			indicesByReplicaID[replica.ID] = index
+		}
 	}
 	return nil
 }
@@ -221,6 +254,7 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 func (q *Quorum) summarizeOperators(nodes []*nodeState) {
 	for _, node := range nodes {
 		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
+		node.LacksNextEpoch = len(capacity.ListTypes(&node.status, q.Epoch+1)) == 0
 		q.Operators = append(q.Operators, node.Operator)
 	}
 }

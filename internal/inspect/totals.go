@@ -68,5 +68,5 @@ func (q *Quorum) CheckMargins() error {
 	if len(q.Clusters) == 0 {
 		return fmt.Errorf("none of the %d operators has answered with a validator", len(q.Operators))
 	}
-	return nil
+	return q.incompleteErr
 }

@@ -12,7 +12,8 @@ import (
 
 const (
 	// announcementDelay is how long a command announces its stop before it can return. Two commands then see each
-	// other, also if their hosts' clocks, which order them, differ by 1 s.
+	// other, also if their hosts' clocks, which order them, differ by 1 s. A gateway shows a replica's announcement one
+	// replicas.PollInterval later, so a replica's command waits that much longer.
 	announcementDelay = 2 * time.Second
 	// announcementHold is how long a node counts as stopping after its announcement has ended. The caller of that
 	// command must stop it within this time.
@@ -70,14 +71,13 @@ func (a *announcements) announceStop(ctx context.Context, node Node) error {
 	return nil
 }
 
-// isStoppingFirst reports whether status, or one of the last announcementHold, has an earlier announcement for
-// identity. It is safe for concurrent use.
-func (a *announcements) isStoppingFirst(status *duty.NodeStatus, identity string) bool {
+// isStoppingFirst reports whether names, or those of a call in the last announcementHold, have an earlier announcement
+// for identity. It is safe for concurrent use.
+func (a *announcements) isStoppingFirst(names []string, identity string) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, subscriber := range status.Subscribers {
-		name := subscriber.Name
-		if strings.HasPrefix(name, duty.MaintenancePrefix) && strings.HasSuffix(name, " "+identity) && name < a.ownName {
+	for _, name := range names {
+		if strings.HasSuffix(name, " "+identity) && name < a.ownName {
 			a.lastSeenAt[identity] = time.Now()
 		}
 	}

@@ -123,7 +123,7 @@ func (f *fixture) GetUpcoming(ctx context.Context, _ []string) (duty.Upcoming, e
 func (f *fixture) readNodeState() *nodeState {
 	status, _ := f.GetStatus(f.t.Context())
 	upcoming, _ := f.GetUpcoming(f.t.Context(), nil)
-	return &nodeState{status, upcoming}
+	return &nodeState{status: status, upcoming: upcoming}
 }
 
 func (f *fixture) newPlanner(options Options) *Planner {

@@ -10,10 +10,14 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
 )
 
 // MaxDuration bounds Options.Duration. Far shorter downtimes already end beyond the known duties.
 const MaxDuration = 24 * time.Hour
+
+// startWarnings show that the next start would not have the validators and settings that are in use.
+var startWarnings = []duty.WarningKind{duty.WarningUnlistedValidators, duty.WarningPollFailed, duty.WarningReloadFailed}
 
 // Options describes the planned downtime.
 type Options struct {
@@ -66,13 +70,19 @@ func newPlan() Plan { return Plan{IsSafe: true, Obstacles: []string{}, QuorumChe
 // newNodePlan returns the plan of a node whose duties no replica takes over.
 func newNodePlan(node *nodeState, options *Options) Plan {
 	plan, status := newPlan(), &node.status
-	if !canFireAllTypes(status) {
+	// A stop does not make a disabled type or a fence of some validators worse.
+	if !capacity.CanFireEnabledTypes(status, status.Epoch) {
 		plan.addObstacles("this node is not ready: " + strings.Join(status.NotReadyReasons, "; "))
 	} else if status.Store.Error != "" { // A node that cannot save its duty sets stays ready.
 		plan.addObstacles("the next start can lack duty sets: " + status.Store.Error)
 	}
 	if status.Clock.Suspect != "" {
 		plan.addObstacles("the next start can reject this node's clock: " + status.Clock.Suspect)
+	}
+	for _, warning := range status.Warnings {
+		if slices.Contains(startWarnings, warning.Kind) {
+			plan.addObstacles(fmt.Sprintf("the next start can fail or lack validators: %s: %s", warning.Kind, warning.Message))
+		}
 	}
 	if status.Chain == nil {
 		return plan
@@ -105,16 +115,6 @@ func newNodePlan(node *nodeState, options *Options) Plan {
 		}
 	}
 	return plan
-}
-
-// canFireAllTypes ignores a disabled type and the fence of added validators, which a stop does not make worse.
-func canFireAllTypes(status *duty.NodeStatus) bool {
-	for dutyType := range duty.TypeCount {
-		if !slices.Contains(status.ReadyTypes, dutyType) && !slices.Contains(status.DisabledTypes, dutyType) {
-			return false
-		}
-	}
-	return true
 }
 
 func (n *nodeState) describeProposals(window *Window) string {

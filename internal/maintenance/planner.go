@@ -11,6 +11,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/inspect"
+	"bifrost.internal/dutyd/internal/replicas"
 )
 
 // pollInterval separates the plans of WaitForWindow.
@@ -64,7 +65,7 @@ func NewPlanner(ctx context.Context, config Config) (*Planner, error) {
 				p.ownURLs.Store(url, true)
 				return true
 			}
-			return p.announcements.isStoppingFirst(status, identity)
+			return p.announcements.isStoppingFirst(status.ListAnnouncements(), identity)
 		}
 		p.monitor = inspect.NewMonitor(config.Operators, config.QuorumOptions)
 	}
@@ -73,44 +74,59 @@ func NewPlanner(ctx context.Context, config Config) (*Planner, error) {
 
 // FetchPlan reads the other operators or the gateway first, so that the plan's times are current.
 func (p *Planner) FetchPlan(ctx context.Context) (Plan, error) {
-	return p.fetchNodePlan(ctx, p.checkQuorum(ctx))
+	return p.fetchNodePlan(ctx, p.checkQuorum(ctx), &nodeState{})
 }
 
-func (p *Planner) checkQuorum(ctx context.Context) Plan {
-	plan := newPlan()
+func (p *Planner) checkQuorum(ctx context.Context) quorumObstacles {
 	if p.Gateway != nil {
-		plan.QuorumCheck = CheckedReplicas
-		plan.addObstacles(p.checkReplicas(ctx)...)
+		return p.checkReplicas(ctx)
 	} else if p.monitor != nil {
-		plan.QuorumCheck = CheckedOperators
-		plan.addObstacles(p.checkOperators(ctx)...)
+		return p.checkOperators(ctx)
 	}
-	return plan
+	return quorumObstacles{source: CheckedNothing}
 }
 
-// fetchNodePlan completes the result of checkQuorum.
-func (p *Planner) fetchNodePlan(ctx context.Context, checked Plan) (plan Plan, err error) {
+// fetchNodePlan updates node, and adds the result of checkQuorum to its plan.
+func (p *Planner) fetchNodePlan(ctx context.Context, checked quorumObstacles, node *nodeState) (Plan, error) {
+	plan := newPlan()
 	if p.Gateway != nil { // The other two replicas fire every duty.
-		checked.Window = new(newWindow(time.Now().Round(0), p.Duration))
-		return checked, nil
+		plan.Window = new(newWindow(time.Now().Round(0), p.Duration))
+	} else {
+		if err := node.fetchChanges(ctx, p.Node); err != nil {
+			return Plan{}, err
+		}
+		plan = newNodePlan(node, &p.Options)
+		if inspect.IsReplica(&node.status) {
+			plan.addObstacles("a gateway reads this node, so its other replicas decide; set --gateway")
+		}
 	}
-	// A node without a chain refuses this request, and its status says why. The status comes last for its clock.
-	var node nodeState
-	var upcomingErr error
-	node.upcoming, upcomingErr = p.Node.GetUpcoming(ctx, nil)
-	node.status, err = p.Node.GetStatus(ctx)
-	if err != nil {
-		return Plan{}, err
-	} else if upcomingErr != nil && node.status.Chain != nil {
-		return Plan{}, upcomingErr
-	}
-	plan = newNodePlan(&node, &p.Options)
-	if inspect.IsReplica(&node.status) {
-		plan.addObstacles("a gateway reads this node, so its other replicas decide; set --gateway")
-	}
-	plan.QuorumCheck = checked.QuorumCheck
-	plan.addObstacles(checked.Obstacles...)
+	checked.applyToPlan(&plan)
 	return plan, nil
+}
+
+// fetchChanges reads the upcoming duties only if the status shows that they can have changed. A gateway needs several
+// round trips per slot for them, which can exceed stopTolerance.
+func (n *nodeState) fetchChanges(ctx context.Context, node Node) error {
+	var err error
+	n.status, err = node.GetStatus(ctx)
+	if err != nil || n.status.Chain == nil { // A node without a chain has no duties, and its status says why.
+		return err
+	}
+	if len(n.upcoming.Slots) > 0 && n.dutyVersion == formatDutyVersion(&n.status) {
+		return nil
+	}
+	n.dutyVersion = formatDutyVersion(&n.status)
+	n.upcoming, err = node.GetUpcoming(ctx, nil)
+	if err != nil {
+		return err
+	}
+	n.status, err = node.GetStatus(ctx) // The status comes last for its clock.
+	return err
+}
+
+// formatDutyVersion identifies what the upcoming duties depend on.
+func formatDutyVersion(status *duty.NodeStatus) string {
+	return fmt.Sprint(status.Epoch, status.SnapshotVersion, status.Validators, status.Epochs)
 }
 
 // WaitForWindow returns a safe plan at its StopAt. It plans again every second, and once more at that time, so it
@@ -118,12 +134,14 @@ func (p *Planner) fetchNodePlan(ctx context.Context, checked Plan) (plan Plan, e
 func (p *Planner) WaitForWindow(ctx context.Context) (last Plan, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	target := p.Node
-	if p.Gateway != nil {
-		target = p.Gateway
-	}
-	if err := p.announcements.announceStop(ctx, target); err != nil {
-		return Plan{}, fmt.Errorf("announce the stop: %w", err)
+	// Every gateway shows a replica's own announcement. One of release 0.4.0 shows only those that it has received.
+	for _, target := range []Node{p.Node, p.Gateway} {
+		if target == nil {
+			continue
+		}
+		if err := p.announcements.announceStop(ctx, target); err != nil {
+			return Plan{}, fmt.Errorf("announce the stop: %w", err)
+		}
 	}
 	last = newPlan()
 	for description := ""; ctx.Err() == nil; sleep(ctx, pollInterval) {
@@ -146,27 +164,33 @@ func (p *Planner) WaitForWindow(ctx context.Context) (last Plan, err error) {
 }
 
 // pollPlan waits for a window that opens before the next poll could have finished, which takes the quorum's timeout
-// while an operator hangs. It then reads only this node again, because the window is open for just stopTolerance.
+// while an operator hangs. It then reads only this node's changes, because the window is open for just stopTolerance.
 func (p *Planner) pollPlan(ctx context.Context) (plan Plan, isDue bool) {
 	startedAt := time.Now()
 	checked := p.checkQuorum(ctx)
-	isAnnounced := checked.QuorumCheck == CheckedNothing || startedAt.Sub(p.announcements.startedAt) >= announcementDelay
-	plan = p.fetchPlanOrObstacle(ctx, checked)
+	delay := announcementDelay
+	if p.Gateway != nil {
+		delay += replicas.PollInterval
+	}
+	isAnnounced := checked.source == CheckedNothing || startedAt.Sub(p.announcements.startedAt) >= delay
+	var node nodeState
+	plan = p.fetchPlanOrObstacle(ctx, checked, &node)
 	if !plan.IsSafe || !isAnnounced {
 		return plan, false
 	}
 	if wait := convertSeconds(plan.WaitSeconds); wait > 0 && wait < pollInterval+2*time.Since(startedAt) {
 		sleep(ctx, wait+time.Millisecond) // The node's clock can run slightly slower than this one.
-		plan = p.fetchPlanOrObstacle(ctx, checked)
+		plan = p.fetchPlanOrObstacle(ctx, checked, &node)
 	}
 	return plan, plan.IsSafe && plan.WaitSeconds == 0 && !plan.Window.AssumesLock
 }
 
 // fetchPlanOrObstacle lets a wait continue after a failed request.
-func (p *Planner) fetchPlanOrObstacle(ctx context.Context, checked Plan) Plan {
-	plan, err := p.fetchNodePlan(ctx, checked)
+func (p *Planner) fetchPlanOrObstacle(ctx context.Context, checked quorumObstacles, node *nodeState) Plan {
+	plan, err := p.fetchNodePlan(ctx, checked, node)
 	if err != nil {
-		plan = checked
+		plan = newPlan()
+		checked.applyToPlan(&plan)
 		plan.addObstacles("this node is unreadable: " + err.Error())
 	}
 	return plan

@@ -163,5 +163,32 @@ func TestStatusThatEndangersTheNextStartIsAnObstacle(t *testing.T) {
 		node.status.Store.Error = "disk is full"
 		node.status.Clock.Suspect = "clock is slow"
 		assertObstacle(t, newNodePlan(node, &Options{Duration: second}), "can lack duty sets: disk is full", "clock is slow")
+		for _, kind := range []duty.WarningKind{"unlisted_validators", "poll_failed", "reload_failed"} {
+			node := f.readNodeState()
+			node.status.Warnings = []duty.Warning{{Kind: kind}}
+			assertObstacle(t, newNodePlan(node, &Options{Duration: second}), "can fail or lack validators: "+string(kind))
+		}
+	})
+}
+
+// distantGateway needs longer than stopTolerance for the upcoming duties.
+type distantGateway struct{ *fixture }
+
+func (g distantGateway) GetUpcoming(ctx context.Context, clusterIDs []string) (duty.Upcoming, error) {
+	time.Sleep(2 * second)
+	return g.fixture.GetUpcoming(ctx, clusterIDs)
+}
+
+func TestWaitReturnsAtAGatewayWithDistantReplicas(t *testing.T) {
+	runWithFixture(t, 1, chainValidatorCount, nil, func(t *testing.T, f *fixture) {
+		planner := f.newPlanner(Options{Duration: second, IsRestartOnly: true})
+		planner.Node = distantGateway{f}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*slotDuration)
+		defer cancel()
+		plan, err := planner.WaitForWindow(ctx)
+		require.NoError(t, err)
+		if delay := time.Since(plan.Window.StopAt); delay < 0 || delay > stopTolerance {
+			t.Errorf("the wait has ended %s after its window opened", delay)
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/inspect"
@@ -14,20 +15,62 @@ import (
 // maxExcludedOperatorCount bounds the operators that an obstacle names.
 const maxExcludedOperatorCount = 4
 
+// quorumObstacles says why the other operators or replicas cannot cover a stop.
+type quorumObstacles struct {
+	source QuorumCheck
+	// present applies to every stop. later applies to one that lasts until nextEpochStart.
+	present, later []string
+	nextEpochStart time.Time
+}
+
+func (o *quorumObstacles) applyToPlan(plan *Plan) {
+	plan.QuorumCheck = o.source
+	if len(o.present) > 0 || plan.Window == nil {
+		plan.addObstacles(o.present...)
+	} else if !getLater(plan.Window.RunningBy.Add(recoveryTime), plan.Window.ResumesAt).Before(o.nextEpochStart) {
+		plan.addObstacles(o.later...)
+	}
+}
+
+// lacksNextEpoch is the cause for which an operator or a replica does not count in quorumObstacles.later.
+const lacksNextEpoch = "does not have the next epoch's duties yet"
+
 // checkOperators returns why a cluster of this node, which is the monitor's last target, can lose its quorum.
-func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
+func (p *Planner) checkOperators(ctx context.Context) quorumObstacles {
+	obstacles := quorumObstacles{source: CheckedOperators}
 	quorum, err := p.monitor.FetchMargins(ctx) // With a report, an error can concern only other nodes' clusters.
 	if len(quorum.Operators) == 0 {
-		return []string{fmt.Sprintf("the operators' margins are unknown: %v", err)}
+		obstacles.present = []string{fmt.Sprintf("the operators' margins are unknown: %v", err)}
+	} else if own := &quorum.Operators[len(quorum.Operators)-1]; own.Error != "" {
+		obstacles.present = []string{"this node's clusters are unknown: " + own.Error}
+	} else {
+		lacking := map[string]bool{}
+		for _, operator := range quorum.Operators {
+			lacking[operator.URL] = operator.LacksNextEpoch && !operator.IsStopping && len(operator.ReadyTypes) > 0
+		}
+		obstacles.present = p.describeLostQuorums(&quorum, nil)
+		obstacles.later = p.describeLostQuorums(&quorum, lacking)
+		obstacles.nextEpochStart = quorum.NextEpochStart
 	}
-	own := &quorum.Operators[len(quorum.Operators)-1]
-	if own.Error != "" {
-		return []string{"this node's clusters are unknown: " + own.Error}
-	}
+	return obstacles
+}
+
+// describeLostQuorums does not count the operators whose URL is true in lacking.
+func (p *Planner) describeLostQuorums(quorum *inspect.Quorum, lacking map[string]bool) []string {
+	ownURL := quorum.Operators[len(quorum.Operators)-1].URL
 	var withoutQuorum []*inspect.Cluster
 	for index := range quorum.Clusters {
 		cluster := &quorum.Clusters[index]
-		if cluster.Margin < 0 && cluster.State != inspect.ClusterIdle && slices.Contains(cluster.Operators, own.URL) {
+		if cluster.State == inspect.ClusterIdle || !slices.Contains(cluster.Operators, ownURL) {
+			continue
+		}
+		margin := cluster.Margin
+		for _, url := range cluster.Operators { // Available is that of one validator, and another can have other holders.
+			if lacking[url] {
+				margin--
+			}
+		}
+		if margin < 0 {
 			withoutQuorum = append(withoutQuorum, cluster)
 		}
 	}
@@ -35,13 +78,15 @@ func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 		return nil
 	}
 	example := withoutQuorum[0]
+	available := slices.DeleteFunc(slices.Clone(example.Available), func(url string) bool { return lacking[url] })
 	obstacle := fmt.Sprintf("%d clusters would have no known quorum, such as %q with %d of the %d operators that it needs",
-		len(withoutQuorum), example.ID, len(example.Available), quorum.Threshold)
-	others := slices.DeleteFunc(quorum.Operators, func(operator inspect.Operator) bool {
+		len(withoutQuorum), example.ID, len(available), quorum.Threshold)
+	others := slices.DeleteFunc(slices.Clone(quorum.Operators), func(operator inspect.Operator) bool {
 		_, isOwn := p.ownURLs.Load(operator.URL)
 		return isOwn
 	})
-	if exclusions := describeExcludedOperators(others, example); len(exclusions) > maxExcludedOperatorCount {
+	exclusions := describeExcludedOperators(others, example, lacking)
+	if len(exclusions) > maxExcludedOperatorCount {
 		obstacle += fmt.Sprintf(" (%s, and %d more)", strings.Join(exclusions[:maxExcludedOperatorCount], ", "),
 			len(exclusions)-maxExcludedOperatorCount)
 	} else if len(exclusions) > 0 {
@@ -52,7 +97,9 @@ func (p *Planner) checkOperators(ctx context.Context) (obstacles []string) {
 
 // describeExcludedOperators says why operators do not count for cluster. One that is down cannot say whether it is a
 // member.
-func describeExcludedOperators(operators []inspect.Operator, cluster *inspect.Cluster) (exclusions []string) {
+func describeExcludedOperators(
+	operators []inspect.Operator, cluster *inspect.Cluster, lacking map[string]bool,
+) (exclusions []string) {
 	var hidden []string // They come last, because most of them are no members.
 	for _, operator := range operators {
 		cause := "is not ready"
@@ -62,6 +109,8 @@ func describeExcludedOperators(operators []inspect.Operator, cluster *inspect.Cl
 		case operator.TokenClusterCount > 0 && !slices.Contains(cluster.Operators, operator.URL):
 			hidden = append(hidden, operator.URL+" has a token that is limited to other clusters")
 			continue
+		case lacking[operator.URL] && slices.Contains(cluster.Operators, operator.URL):
+			cause = lacksNextEpoch
 		case !slices.Contains(cluster.Operators, operator.URL), slices.Contains(cluster.Available, operator.URL):
 			continue
 		case operator.IsStopping:
@@ -77,24 +126,37 @@ func describeExcludedOperators(operators []inspect.Operator, cluster *inspect.Cl
 }
 
 // checkReplicas returns why the gateway can lose its quorum without this replica.
-func (p *Planner) checkReplicas(ctx context.Context) (obstacles []string) {
+func (p *Planner) checkReplicas(ctx context.Context) quorumObstacles {
+	obstacles := quorumObstacles{source: CheckedReplicas}
 	status, err := p.Gateway.GetStatus(ctx)
-	if err != nil {
-		return []string{"the gateway is unreadable: " + err.Error()}
-	}
-	if !slices.ContainsFunc(status.Replicas, func(r duty.ReplicaStatus) bool { return r.ID == p.identity }) {
-		return []string{fmt.Sprintf("--gateway has %d replicas, and none has this node's replica ID %s",
+	switch {
+	case err != nil:
+		obstacles.present = []string{"the gateway is unreadable: " + err.Error()}
+	case !slices.ContainsFunc(status.Replicas, func(r duty.ReplicaStatus) bool { return r.ID == p.identity }):
+		obstacles.present = []string{fmt.Sprintf("--gateway has %d replicas, and none has this node's replica ID %s",
 			len(status.Replicas), p.identity)}
+	default:
+		obstacles.present = p.describeLostSpares(&status, false)
+		obstacles.later = p.describeLostSpares(&status, true)
+		if status.Chain != nil {
+			obstacles.nextEpochStart = status.Chain.EpochStart(status.Epoch + 1)
+		}
 	}
+	return obstacles
+}
+
+func (p *Planner) describeLostSpares(status *duty.NodeStatus, needsNextEpoch bool) []string {
 	var exclusions []string
 	votingCount := 0
 	for _, replica := range status.Replicas {
 		switch {
 		case replica.ID == p.identity:
-		case p.announcements.isStoppingFirst(&status, replica.ID):
+		case p.announcements.isStoppingFirst(slices.Concat(status.ListAnnouncements(), replica.Announcements), replica.ID):
 			exclusions = append(exclusions, replica.URL+" is about to stop")
 		case replica.State != duty.ReplicaVoting:
 			exclusions = append(exclusions, fmt.Sprintf("%s is %s", replica.URL, replica.State))
+		case needsNextEpoch && replica.LacksNextEpoch:
+			exclusions = append(exclusions, replica.URL+" "+lacksNextEpoch)
 		default:
 			votingCount++
 		}

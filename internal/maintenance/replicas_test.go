@@ -123,3 +123,42 @@ func TestReplicasThatWaitTogetherStopOneAtATime(t *testing.T) {
 		})
 	}
 }
+
+// secondGateway shows the announcements of its replicas, and only those subscriptions that it has received.
+type secondGateway struct {
+	*fakeNode
+	nodes []*fakeNode
+}
+
+func (g secondGateway) GetStatus(ctx context.Context) (duty.NodeStatus, error) {
+	for index, node := range g.nodes {
+		nodeStatus, _ := node.GetStatus(ctx)
+		g.changeStatus(
+			func(status *duty.NodeStatus) { status.Replicas[index].Announcements = nodeStatus.ListAnnouncements() },
+		)
+	}
+	return g.fakeNode.GetStatus(ctx)
+}
+
+func TestReplicasTakeTurnsThroughDifferentGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := []*fakeNode{{status: duty.NodeStatus{ReplicaID: "a"}}, {status: duty.NodeStatus{ReplicaID: "b"}}}
+		var returnedAt [2]time.Time
+		var commands sync.WaitGroup
+		for index, node := range nodes {
+			commands.Go(func() {
+				planner, err := NewPlanner(t.Context(), Config{
+					Node: node, Gateway: secondGateway{newFakeGateway(), nodes}, Logger: slog.New(slog.DiscardHandler),
+				})
+				require.NoError(t, err)
+				_, err = planner.WaitForWindow(t.Context())
+				require.NoError(t, err)
+				returnedAt[index] = time.Now()
+			})
+		}
+		commands.Wait()
+		if gap := returnedAt[1].Sub(returnedAt[0]); gap < announcementHold-pollInterval {
+			t.Errorf("the second command has returned %s after the first, expected about %s", gap, announcementHold)
+		}
+	})
+}

@@ -52,6 +52,8 @@ func (w *Window) countPossibleProposals() int {
 type nodeState struct {
 	status   duty.NodeStatus
 	upcoming duty.Upcoming
+	// dutyVersion is that of the status before upcoming was read.
+	dutyVersion string
 }
 
 // listWindows returns one window for each upcoming slot, after its last duty. It omits those that have passed, and

@@ -138,30 +138,33 @@ func findLookups(answers []Answer[[]duty.ValidatorStatus]) map[validatorName]*du
 	return lookups
 }
 
-func haveSameNames(a, b []duty.ValidatorStatus) bool {
+func haveSameListings(a, b []duty.ValidatorStatus) bool {
 	return slices.EqualFunc(a, b, func(first, second duty.ValidatorStatus) bool {
-		return getValidatorName(&first) == getValidatorName(&second)
+		return getValidatorName(&first) == getValidatorName(&second) && first.Fenced == second.Fenced
 	})
 }
 
 // MergeValidators returns the validators that two replicas list in the same cluster, in the order of their first
-// listing. isComplete is true if that is every validator of two or more answers.
+// listing. One is fenced unless two replicas fire it. isComplete is true if no further answer can change the result.
 func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []duty.ValidatorStatus, isComplete bool) {
 	if len(answers) < QuorumSize {
 		return nil, false
 	}
 	// Equal lists need no map.
-	if agreed, isAgreed := findAgreement(answers, haveSameNames); isAgreed && len(answers) == QuorumSize {
+	if agreed, isAgreed := findAgreement(answers, haveSameListings); isAgreed && len(answers) == QuorumSize {
 		return agreed, true
 	}
 	type listing struct {
 		Voter
 		status   *duty.ValidatorStatus
 		isAgreed bool
+		// unfenced is the first replica that fires it, and isFired is true if a second one does.
+		unfenced          *Voter
+		isFired, hasFence bool
 	}
 	var listings []listing
 	indices, lookups := map[validatorName]int{}, findLookups(answers)
-	for _, answer := range answers {
+	for answerIndex, answer := range answers {
 		for rowIndex := range answer.Value {
 			status := cmp.Or(lookups[getValidatorName(&answer.Value[rowIndex])], &answer.Value[rowIndex])
 			name := getValidatorName(status)
@@ -171,13 +174,24 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 			} else if first := &listings[index]; first.isDistinctFrom(answer.Voter) {
 				first.isAgreed = true
 			}
+			switch listed := &listings[indices[name]]; {
+			case answer.Value[rowIndex].Fenced:
+				listed.hasFence = true
+			case listed.unfenced == nil:
+				listed.unfenced = &answers[answerIndex].Voter
+			default:
+				listed.isFired = listed.isFired || listed.unfenced.isDistinctFrom(answer.Voter)
+			}
 		}
 	}
 	validators = make([]duty.ValidatorStatus, 0, len(listings))
+	hasOpenFence := false
 	for _, listed := range listings {
 		if listed.isAgreed {
 			validators = append(validators, *listed.status)
+			validators[len(validators)-1].Fenced = listed.hasFence && !listed.isFired
+			hasOpenFence = hasOpenFence || (listed.hasFence && listed.unfenced != nil && len(answers) < Count)
 		}
 	}
-	return validators, len(validators) == len(listings)
+	return validators, len(validators) == len(listings) && !hasOpenFence
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
@@ -111,6 +112,10 @@ func (m *Machine) describeReplica(r *replica) duty.ReplicaStatus {
 		status.LagSlots = int64(m.getCurrentSlot() - r.slot)
 	}
 	status.State, status.Problem = m.findState(r, status.LagSlots)
+	if r.status != nil {
+		status.LacksNextEpoch = !capacity.CanFireEnabledTypes(r.status, r.status.Epoch+1)
+		status.Announcements = r.status.ListAnnouncements()
+	}
 	return status
 }
 
@@ -142,8 +147,10 @@ func (m *Machine) findState(r *replica, lagSlots int64) (state duty.ReplicaState
 		return duty.ReplicaConflicting, "no other replica has the dependent root of its attestations"
 	case m.hasAttestedOnFork(r):
 		return duty.ReplicaConflicting, "it has attested on a fork, and cannot vote for those validators in this epoch"
-	case !r.status.Ready && len(r.status.ReadyTypes) < int(duty.TypeCount): // Fenced additions leave all types ready.
+	case !r.canFireAllTypes() || m.hasAdditionalFence(r):
 		return duty.ReplicaNotReady, strings.Join(r.status.NotReadyReasons, ", ")
+	case m.hasConflictingList(r):
+		return duty.ReplicaConflicting, "no other replica has the same validators and cluster IDs"
 	}
 	return duty.ReplicaVoting, ""
 }

@@ -1,0 +1,56 @@
+package firing
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+// EarlierAttestations holds the attestations of the current epoch that an earlier process or another set has reserved.
+// It is immutable, so another goroutine can compare them with the set in use.
+type EarlierAttestations struct {
+	inUse   *dutyset.Set
+	entries []identityEntry
+}
+
+// GetEarlierAttestations returns nil if there are none. It returns previous, which can be nil, if that is still valid.
+func (f *Firer) GetEarlierAttestations(previous *EarlierAttestations) *EarlierAttestations {
+	if f.cursor.state == cursorUnset {
+		return nil
+	}
+	inUse := f.schedule.GetSet(duty.Attester, f.cursor.slot)
+	var entries []identityEntry
+	for _, entry := range f.identities.entries[duty.Attester] {
+		if inUse != nil && entry.isReserved && entry.set != inUse && f.spec.EpochOf(entry.slot) == inUse.Epoch {
+			entries = append(entries, identityEntry{slot: entry.slot, validators: entry.validators})
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	if previous != nil && previous.inUse == inUse && len(previous.entries) == len(entries) {
+		return previous
+	}
+	return &EarlierAttestations{inUse, entries}
+}
+
+// ListMoved returns, sorted, the validators that have another slot in the set in use, where they cannot attest again.
+// a can be nil.
+func (a *EarlierAttestations) ListMoved(registry *dutyset.Registry) (moved []duty.ValidatorIndex) {
+	if a == nil {
+		return nil
+	}
+	for _, entry := range a.entries {
+		for _, index := range entry.validators {
+			if _, isInSlot := a.inUse.FindDuty(entry.slot, index); isInSlot {
+				continue
+			}
+			if _, isListed := registry.FindCluster(index); isListed && a.inUse.CoversValidator(registry, index) {
+				moved = append(moved, index)
+			}
+		}
+	}
+	slices.Sort(moved)
+	return moved
+}

@@ -1,0 +1,42 @@
+package replicas
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
+)
+
+// A replica is a spare only if it fires every duty that the other two fire.
+
+func (r *replica) canFireAllTypes() bool {
+	return r.status != nil && len(capacity.ListTypes(r.status, r.status.Epoch)) == int(duty.TypeCount)
+}
+
+// hasAdditionalFence reports whether r has fenced more validators than both others. A fence that two replicas share
+// blocks those duties whichever replica stops.
+func (m *Machine) hasAdditionalFence(r *replica) bool {
+	lessFencedCount := 0
+	for index := range m.replicas {
+		if other := &m.replicas[index]; other.canFireAllTypes() &&
+			other.status.Validators.Fenced < r.status.Validators.Fenced {
+			lessFencedCount++
+		}
+	}
+	return lessFencedCount >= QuorumSize
+}
+
+// hasConflictingList reports whether the list of each other replica that answers differs from that of r. A replica of
+// release 0.4.0 sends no digest.
+func (m *Machine) hasConflictingList(r *replica) bool {
+	hasOtherList := false
+	for index := range m.replicas {
+		other := &m.replicas[index]
+		if other == r || other.status == nil {
+			continue
+		}
+		if other.status.ListDigest == r.status.ListDigest || other.status.ListDigest == "" {
+			return false
+		}
+		hasOtherList = true
+	}
+	return hasOtherList && r.status.ListDigest != ""
+}

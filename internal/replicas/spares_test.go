@@ -1,0 +1,71 @@
+package replicas_test
+
+import (
+	"fmt"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+func TestReplicaVotesOnlyIfItFiresWhatTheOthersDo(t *testing.T) {
+	for _, test := range []struct {
+		digests      [replicas.Count]string
+		fencedCounts [replicas.Count]int
+		expected     string
+	}{
+		{[...]string{"a", "a", "a"}, [...]int{0, 0, 4}, "[voting voting not_ready]"},
+		{[...]string{"a", "a", "a"}, [...]int{0, 4, 4}, "[voting voting voting]"},
+		{[...]string{"a", "a", "a"}, [...]int{8, 4, 0}, "[not_ready voting voting]"},
+		{[...]string{"a", "b", "a"}, [...]int{0, 0, 0}, "[voting conflicting voting]"},
+		{[...]string{"a", "", ""}, [...]int{0, 0, 0}, "[voting voting voting]"},
+	} {
+		f := newFixture(t)
+		for index := range replicas.Count {
+			status := &duty.NodeStatus{ReadyTypes: core.ListTypes(), ListDigest: test.digests[index]}
+			status.Validators.Fenced = test.fencedCounts[index]
+			f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
+		}
+		var states []duty.ReplicaState
+		for _, replica := range f.machine.GetStatus(f.now).Replicas {
+			states = append(states, replica.State)
+		}
+		if fmt.Sprint(states) != test.expected {
+			t.Errorf("%+v: the states are %s", test, states)
+		}
+	}
+}
+
+func TestGatewayShowsEachReplicasNextEpochAndAnnouncements(t *testing.T) {
+	f, name := newFixture(t), duty.MaintenancePrefix+"id0"
+	status := &duty.NodeStatus{Ready: true, Chain: spec, Subscribers: []duty.SubscriberStatus{{Name: name}, {}}}
+	status.Epochs = []duty.EpochStatus{
+		{Epoch: 1, Type: duty.Attester, Resolved: true}, {Epoch: 1, Type: duty.Proposer, Resolved: true},
+	}
+	f.step(replicas.StatusReport{ID: "id0", Status: status})
+	described := f.machine.GetStatus(f.now).Replicas
+	if described[0].LacksNextEpoch || !described[1].LacksNextEpoch ||
+		fmt.Sprint(described[0].Announcements) != "["+name+"]" {
+		t.Errorf("the replicas are %+v, expected only the first to have the next epoch and an announcement", described)
+	}
+}
+
+func TestValidatorIsFencedUnlessTwoReplicasFireIt(t *testing.T) {
+	unfenced := []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(1))}}
+	fenced := []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(1)), Fenced: true}}
+	for _, test := range []struct {
+		lists                [][]duty.ValidatorStatus
+		isFenced, isComplete bool
+	}{
+		{[][]duty.ValidatorStatus{unfenced, fenced}, true, false},
+		{[][]duty.ValidatorStatus{unfenced, fenced, fenced}, true, true},
+		{[][]duty.ValidatorStatus{fenced, unfenced, unfenced}, false, true},
+		{[][]duty.ValidatorStatus{unfenced, unfenced}, false, true},
+	} {
+		merged, isComplete := replicas.MergeValidators(newAnswers(test.lists...))
+		if len(merged) != 1 || merged[0].Fenced != test.isFenced || isComplete != test.isComplete {
+			t.Errorf("%+v: merged %+v with isComplete %t", test, merged, isComplete)
+		}
+	}
+}
