@@ -108,12 +108,29 @@ func (c *credentials) formatURL(listener net.Listener) string {
 	return "http://" + listener.Addr().String()
 }
 
-// switchFiles replaces the tokens and the certificate with those of the files that options names.
+// switchFiles replaces the tokens and the certificate with those of the files that options names. A file that cannot be
+// read keeps its previous path, so that its revocations and later polls still apply.
 func (c *credentials) switchFiles(options *AccessOptions) error {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
-	c.files = options
-	return c.replaceCredentials(options.readTokens())
+	next, tokens := *options, options.readTokens()
+	if tokens.list.IsUnreadable {
+		next.AccessFile = cmp.Or(c.files.AccessFile, next.AccessFile)
+	}
+	if tokens.hasInvalidAdminFile {
+		next.AuthTokenFile = cmp.Or(c.files.AuthTokenFile, next.AuthTokenFile)
+	}
+	if next != *options {
+		switchErr := tokens.err
+		tokens = next.readTokens()
+		tokens.err = switchErr
+	}
+	if _, err := options.readCertificate(); err != nil {
+		next.TLSCertFile = c.files.TLSCertFile
+		next.TLSKeyFile = c.files.TLSKeyFile
+	}
+	c.files = &next
+	return c.replaceCredentials(tokens, options)
 }
 
 // revokeAfterSettingsError applies the revocations of the files in use, because settingsErr hides their next paths. It
@@ -135,7 +152,7 @@ func (c *credentials) pollFiles() error {
 	delay := min(c.files.AccessPollInterval, maxDebounceDelay)
 	if !hasChanged {
 		defer c.reloadMutex.Unlock()
-		return c.replaceCredentials(first)
+		return c.replaceCredentials(first, c.files)
 	}
 	c.reloadMutex.Unlock()
 	time.Sleep(cmp.Or(delay, maxDebounceDelay))
@@ -145,14 +162,14 @@ func (c *credentials) pollFiles() error {
 	if !reflect.DeepEqual(first.list, second.list) || !reflect.DeepEqual(first.entries, second.entries) {
 		return errors.New("the tokens have changed between two reads")
 	}
-	return c.replaceCredentials(second)
+	return c.replaceCredentials(second, c.files)
 }
 
 // replaceCredentials replaces the tokens and the certificate independently, so that an error of one does not delay the
 // other.
-func (c *credentials) replaceCredentials(tokens tokenFiles) error {
+func (c *credentials) replaceCredentials(tokens tokenFiles, certificateFiles *AccessOptions) error {
 	policyErr := c.replacePolicy(tokens)
-	if err := c.reloadCertificate(c.files); err != nil {
+	if err := c.reloadCertificate(certificateFiles); err != nil {
 		return errors.Join(policyErr, fmt.Errorf("%w; the previous certificate stays in use", err))
 	}
 	return policyErr

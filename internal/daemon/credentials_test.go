@@ -128,3 +128,20 @@ func TestPollIgnoresAnAccessFileThatIsBeingWritten(t *testing.T) {
 		}
 	})
 }
+
+func TestMistypedPathStopsNeitherRevocationsNorPolls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current, directory := newLoadedCredentials(t)
+		harness.WriteFile(t, directory, "access.yaml", signerEntry+addedEntry)
+		mistyped := *current.files
+		mistyped.AccessFile += "x"
+		mistyped.AuthTokenFile += "x"
+		if err := current.switchFiles(&mistyped); err == nil || formatGrants(current) != withoutTenant {
+			t.Errorf("grants %q and error %v, expected %q and an error", formatGrants(current), err, withoutTenant)
+		}
+		harness.WriteFile(t, directory, "access.yaml", "[]")
+		if err := current.pollFiles(); err != nil || formatGrants(current) != "admin:admin[]" {
+			t.Errorf("the poll has left the grants %q with error %v, expected only the admin", formatGrants(current), err)
+		}
+	})
+}

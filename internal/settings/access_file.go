@@ -34,8 +34,8 @@ type AccessList struct {
 	Entries []AccessEntry
 	// invalidWords holds the words of the invalid entries.
 	invalidWords map[string]bool
-	// isUnreadable is true if nothing is known about the entries.
-	isUnreadable bool
+	// IsUnreadable is true if nothing is known about the entries.
+	IsUnreadable bool
 }
 
 // ReadAccessFile reads the YAML list at path. The error is the first one, and names the file and the line. The list is
@@ -43,10 +43,10 @@ type AccessList struct {
 func ReadAccessFile(path string) (AccessList, error) {
 	content, err := textfile.Read(path, maxAccessFileSize)
 	if err != nil {
-		return AccessList{isUnreadable: true}, err
+		return AccessList{IsUnreadable: true}, err
 	}
 	if len(bytes.TrimSpace(content)) == 0 {
-		return AccessList{isUnreadable: true}, fmt.Errorf("%s: the file is empty; write [] for a list without tokens", path)
+		return AccessList{IsUnreadable: true}, fmt.Errorf("%s: the file is empty; write [] for a list without tokens", path)
 	}
 	list := AccessList{invalidWords: map[string]bool{}}
 	root, err := decodeAccessDocument(content)

@@ -19,7 +19,7 @@ var commentPattern = regexp.MustCompile(`(?m)(^|\s)#.*$`)
 // be read at all. The file then does not say what that token permits.
 func (l *AccessList) CanHaveInvalidEntry(previous AccessEntry) bool {
 	isMissing := func(word string) bool { return !l.invalidWords[word] }
-	return l.isUnreadable || !slices.ContainsFunc(splitWords(previous.TokenPathText), isMissing)
+	return l.IsUnreadable || !slices.ContainsFunc(splitWords(previous.TokenPathText), isMissing)
 }
 
 // IsRevokedByTokenFile reports whether the token's file is deleted, or no longer contains the token.
