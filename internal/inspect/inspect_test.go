@@ -381,7 +381,7 @@ func TestOperatorThatStopsDuringTheReportIsDown(t *testing.T) {
 				chain := &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4}
 				require.NoError(t,
 					json.NewEncoder(writer).Encode(duty.NodeStatus{
-						Ready: true, Slot: 5, Chain: chain, Clock: duty.ClockStatus{Confirmed: true},
+						Ready: true, ReplicaID: "id", Slot: 5, Chain: chain, Clock: duty.ClockStatus{Confirmed: true},
 					}))
 			case request.URL.Path == "/v1/validators":
 				fmt.Fprint(writer, `[{"index":"7","cluster":"alpha","state":"active"}]`)

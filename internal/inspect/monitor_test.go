@@ -51,7 +51,7 @@ func (o *fakeOperator) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 			Ready: !o.isNotReady.Load(), Epochs: []duty.EpochStatus{{Type: duty.Proposer, DependentRoot: root}},
 			Slot: 5, SnapshotVersion: o.version.Load(), Clock: duty.ClockStatus{Confirmed: true},
 			Chain: &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4}, Subscribers: []duty.SubscriberStatus{signer},
-			Store: store,
+			Store: store, ReplicaID: map[bool]string{true: "id"}[state != "o"],
 		})
 	case path == "/v1/validators":
 		o.listCount.Add(1)
@@ -218,5 +218,12 @@ func TestReportFailsWhileAllOperatorsOfAClusterCanBeDown(t *testing.T) {
 		if err := quorum.CheckMargins(); (err == nil) != test.isHealthy {
 			t.Errorf("%+v: the error is %v", test, err)
 		}
+	}
+}
+
+func TestOperatorOfAReleaseWithoutSubscriberFiltersIsUnknown(t *testing.T) {
+	monitor, operators := startMonitor(t, 4)
+	if actual := describeMargins(t, monitor, operators, "x,x,x,o"); actual != "x=unknown incomplete" {
+		t.Errorf("the report is %q, expected an unknown margin", actual)
 	}
 }

@@ -140,6 +140,11 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	if err != nil {
 		return err
 	}
+	if status.ReplicaID == "" &&
+		len(status.Replicas) == 0 { // Its subscribers have no filters, so its signers are unknown.
+		n.IsUnknown = true
+		return errors.New("its status has no replica ID, expected a node of release 0.4.0 or later")
+	}
 	if wall := status.Clock.Wall; !wall.IsZero() {
 		n.ClockOffsetSeconds = wall.Sub(sentAt.Add(time.Since(sentAt) / 2)).Seconds()
 	}

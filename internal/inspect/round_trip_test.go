@@ -21,7 +21,7 @@ func TestRoundTripTimeoutAppliesToEachRoundTrip(t *testing.T) {
 				if r.URL.Path == "/v1/status" {
 					time.Sleep(roundTrip)
 				}
-				fmt.Fprint(writer, "{}")
+				fmt.Fprint(writer, `{"replica_id":"id"}`)
 			}))
 			server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 				time.Sleep(roundTrip)
