@@ -36,7 +36,7 @@ func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceip
 	if status.Store.Error != "" {
 		return fmt.Errorf("its store is failing: %s", status.Store.Error)
 	}
-	if fences := s.fences.Load(); fences != nil {
+	if fences := s.coverage.fences.Load(); fences != nil {
 		unfenced := slices.DeleteFunc(slices.Clone(draft.Validators),
 			func(validator duty.ValidatorStatus) bool { return validator.Fenced })
 		if fenced, _ := listFenced(unfenced, *fences, spec.SlotStart(status.Slot+1)); len(fenced) > 0 {
