@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -93,20 +95,26 @@ func (n beaconAPINode) GetView() beaconapi.View {
 	return view
 }
 
-// ListFiredValidators returns fewer validators if the store is unreadable or the scheduler has stopped.
-func (n beaconAPINode) ListFiredValidators(dutyType duty.Type, slot duty.Slot) (validators []duty.ValidatorIndex) {
+// ListFiredValidators returns an error if the store is unreadable or the scheduler has stopped.
+func (n beaconAPINode) ListFiredValidators(dutyType duty.Type, slot duty.Slot) ([]duty.ValidatorIndex, error) {
 	cursor, err := n.log.Subscribe(SubscribeOptions{
 		Name: deliveries.GateName, FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
 	})
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer cursor.Close()
-	for event, found, _ := cursor.Poll(); found; event, found, _ = cursor.Poll() {
-		if event.Status == duty.Fired || event.Status == duty.Expired {
+	var validators []duty.ValidatorIndex
+	for {
+		event, found, err := cursor.Poll()
+		switch {
+		case err != nil && !errors.Is(err, io.EOF):
+			return nil, err
+		case !found:
+			slices.Sort(validators)
+			return validators, nil
+		case event.Status == duty.Fired || event.Status == duty.Expired:
 			validators = append(validators, event.Validators...)
 		}
 	}
-	slices.Sort(validators)
-	return validators
 }

@@ -99,7 +99,7 @@ func (h *handler) parseDutyQuery(ctx context.Context, c *call, endpoint dutyEndp
 	if endpoint.dutyType == duty.Proposer {
 		return query, nil
 	}
-	if strings.HasPrefix(c.header.Get("Content-Type"), sszType) {
+	if isSSZ(c.header) {
 		return nil, newError(http.StatusUnsupportedMediaType, "Content-Type is %s, expected %s", sszType, jsonType)
 	}
 	const indexBytes, maxIndexCount = 8, 2_000_000

@@ -25,6 +25,9 @@ const (
 
 var errNoUpstream = newError(http.StatusServiceUnavailable, "no beacon node is known to be on the winning branch")
 
+var errRateLimit = newError(http.StatusServiceUnavailable,
+	"the limit of %d forwarded requests per second would delay this one beyond its deadline", forwardsPerSecond)
+
 // attempt is the outcome of one request to one upstream. It has a reply or an error.
 type attempt struct {
 	index int
@@ -49,8 +52,8 @@ func (h *handler) sendWithFailover(ctx context.Context, c *call) (*reply, error)
 		}
 		defer h.interimRequests.Release(1)
 	}
-	if err := h.forwardLimiter.Wait(ctx); err != nil {
-		return nil, err
+	if h.forwardLimiter.Wait(ctx) != nil {
+		return nil, cmp.Or[error](ctx.Err(), errRateLimit)
 	}
 	hasUpstream := func(v *View) bool { return v.Spec != nil && len(v.listUpstreams(c.lastRank)) > 0 }
 	view, ok := h.waitForView(ctx, voteTimeout, hasUpstream)
@@ -66,16 +69,11 @@ func (h *handler) sendWithFailover(ctx context.Context, c *call) (*reply, error)
 	default:
 		r, err := h.sendRead(ctx, c, &view, candidates)
 		if c.isProduction && err == nil && r.statusCode == http.StatusOK {
-			h.recordBuilder(c, r.client)
+			if err := h.acceptBlock(c, r); err != nil {
+				return nil, err
+			}
 		}
 		return r, err
-	}
-}
-
-func (h *handler) recordBuilder(c *call, client *beaconhttp.Client) {
-	view := h.Node.GetView()
-	if slot, err := parseSlot(c); err == nil && view.Spec != nil {
-		h.getLink(client).recordBlock(slot, view.Spec.SlotAt(view.Clock.Estimate))
 	}
 }
 
@@ -112,6 +110,11 @@ func (h *handler) sendAttempt(ctx context.Context, c *call, upstream *Upstream, 
 }
 
 func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (*reply, error) {
+	if c.checkValidity != nil {
+		if err := c.checkValidity(); err != nil {
+			return nil, err
+		}
+	}
 	forwarded := beaconhttp.Forwarded{Method: c.method, Path: c.path, Query: c.query, Header: c.header, Body: c.body}
 	response, err := upstream.Client.Forward(ctx, h.getTransport(upstream.Client, c.getConnectionPool()), forwarded)
 	if err != nil {

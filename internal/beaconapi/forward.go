@@ -40,6 +40,10 @@ type call struct {
 	duties *dutyQuery
 	// isInterim is true if the scheduler is fetching the same duties.
 	isInterim bool
+	// needsProposerCheck is true if only the block itself can show whether its proposer is in clusterIDs.
+	needsProposerCheck bool
+	// checkValidity is nil, or returns an error once no further attempt may start.
+	checkValidity func() error
 }
 
 // reply is an upstream's response without anything that identifies the upstream. It is immutable.

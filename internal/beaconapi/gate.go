@@ -1,11 +1,13 @@
 package beaconapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/deliveries"
@@ -19,6 +21,13 @@ var gatedResources = map[string]duty.Type{
 	"validator/aggregate_attestation":       duty.Aggregator,
 	"validator/sync_committee_contribution": duty.SyncContribution,
 	"validator/payload_attestation_data":    duty.PayloadAttester,
+}
+
+const deadlineCause = "its deadline has passed"
+
+var errOrphanedFiring = &apiError{
+	Code: http.StatusServiceUnavailable, outcome: outcomeRefused,
+	Message: "dutyd: the gate refuses the request: the validators whose duty has fired no longer have it",
 }
 
 // newRefusal has status 503, which every production route defines and which no client takes for an empty result.
@@ -40,73 +49,191 @@ func parseSlot(c *call) (slot duty.Slot, err error) {
 	return slot, nil
 }
 
-// waitForFiring returns nil once a duty of dutyType has fired in the call's slot, unless its deadline has passed.
-// No such request names a validator, so any listed one counts.
-func (h *handler) waitForFiring(ctx context.Context, c *call, dutyType duty.Type) error {
+// serveGated forwards a request once a duty of dutyType has fired in its slot. No such request names a validator, so
+// any listed one counts. The deadline and the duty must hold until the response has been sent.
+func (h *handler) serveGated(writer http.ResponseWriter, request *http.Request, c *call, dutyType duty.Type) error {
 	slot, err := parseSlot(c)
 	if err != nil {
 		return err
 	}
+	deadline, err := h.admitRequest(request.Context(), c, dutyType, slot)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(request.Context(), deadline)
+	defer cancel()
+	// The reason of a miss is known only after the deadline.
+	clock := h.Node.GetView().Clock
+	waitContext, cancelWait := context.WithDeadline(request.Context(), deadline.Add(clock.Latest.Sub(clock.Earliest)))
+	defer cancelWait()
+	w, err := h.watchSlot(ctx, c, dutyType, slot)
+	if err != nil {
+		return err
+	}
+	r, err := w.fetchData(ctx, waitContext)
+	w.subscription.Close()
+	if err != nil {
+		return err
+	}
+	_ = http.NewResponseController(writer).SetWriteDeadline(deadline) // A host's writer need not support it.
+	h.proxyRequest(writer, request, func() (*reply, error) { return r, nil })
+	return nil
+}
+
+// admitRequest returns the slot's deadline on the host's clock, or the refusal of a request that cannot wait for it.
+func (h *handler) admitRequest(ctx context.Context, c *call, dutyType duty.Type, slot duty.Slot) (time.Time, error) {
 	view, hasSpec := h.waitForView(ctx, voteTimeout, func(v *View) bool { return v.Spec != nil })
 	switch {
 	case !hasSpec:
-		return newRefusal(dutyType, slot, "the chain is not known yet")
+		return time.Time{}, newRefusal(dutyType, slot, "the chain is not known yet")
 	case slot > view.Spec.SlotAt(view.Clock.Estimate)+1:
-		return newRefusal(dutyType, slot, "it is later than the next slot")
+		return time.Time{}, newRefusal(dutyType, slot, "it is later than the next slot")
 	case slot < view.Spec.SlotAt(view.Clock.Latest):
-		if view.canIncludeAttestation(slot) { // A client must not fill the history with other slots.
+		if view.isRecentSlot(slot) { // A client must not fill the history with other slots.
 			h.recordRequest(c, dutyType, slot, duty.Late)
 		}
-		return newRefusal(dutyType, slot, "its deadline has passed")
+		return time.Time{}, newRefusal(dutyType, slot, deadlineCause)
 	case c.queryDuties(&view, dutyType, slot).Status == duty.NotAssigned:
-		return newRefusal(dutyType, slot, "no validator of --validators has that duty")
+		return time.Time{}, newRefusal(dutyType, slot, "no validator of --validators has that duty")
 	}
-	ctx, cancel := context.WithTimeout(ctx, view.Spec.SlotStart(slot+1).Sub(view.Clock.Earliest))
-	defer cancel()
+	return time.Now().Add(view.Spec.SlotStart(slot + 1).Sub(view.Clock.Latest)), nil
+}
+
+// slotWatch reads the outcomes of one slot's duties of one type, in the clusters of call.
+type slotWatch struct {
+	handler      *handler
+	call         *call
+	dutyType     duty.Type
+	slot         duty.Slot
+	subscription duty.Subscription
+	// firings holds the sorted validators of each event with status duty.Fired.
+	firings [][]duty.ValidatorIndex
+	missed  map[duty.ValidatorIndex]bool
+}
+
+// watchSlot returns a watch whose subscription the caller must close.
+func (h *handler) watchSlot(ctx context.Context, c *call, dutyType duty.Type, slot duty.Slot) (*slotWatch, error) {
 	subscription, err := h.Node.OpenSubscription(ctx, duty.SubscribeOptions{
 		Name: deliveries.GateName, FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
 		Clusters: c.clusterIDs,
 	})
-	if err != nil {
-		return newRefusal(dutyType, slot, "the scheduler has stopped")
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, newRefusal(dutyType, slot, deadlineCause)
+	case err != nil:
+		return nil, cmp.Or[error](ctx.Err(), errStopped)
 	}
-	defer subscription.Close()
-	return h.readOutcome(ctx, c, subscription, dutyType, slot)
+	return &slotWatch{h, c, dutyType, slot, subscription, nil, map[duty.ValidatorIndex]bool{}}, nil
 }
 
-// readOutcome returns nil at the first firing. After a miss it goes on while another validator's duty can still fire.
-func (h *handler) readOutcome(
-	ctx context.Context, c *call, subscription duty.Subscription, dutyType duty.Type, slot duty.Slot,
-) error {
-	missed := map[duty.ValidatorIndex]bool{}
-	for {
-		event, err := subscription.Next(ctx)
-		switch {
-		case errors.Is(err, context.Canceled):
-			return err
-		case err != nil:
-			return newRefusal(dutyType, slot, "it has not fired by its deadline")
-		case event.Kind != duty.DutyEvent:
-			continue
-		case event.Status == duty.Fired:
-			h.recordRequest(c, dutyType, slot, duty.Released)
-			return nil
-		}
+func (w *slotWatch) readEvent(ctx context.Context) (duty.Event, error) {
+	event, err := w.subscription.Next(ctx)
+	switch {
+	case err != nil, event.Kind != duty.DutyEvent:
+	case event.Status == duty.Fired:
+		w.firings = append(w.firings, event.Validators)
+	default:
 		for _, index := range event.Validators {
-			missed[index] = true
+			w.missed[index] = true
 		}
-		if h.areAllMissed(c, dutyType, slot, missed) {
-			return newRefusal(dutyType, slot, fmt.Sprintf("it is %s, with reason %q", event.Status, event.Reason))
+	}
+	return event, err
+}
+
+// fetchData repeats the wait and the request if a reorg overtakes the upstream's answer.
+func (w *slotWatch) fetchData(ctx, waitContext context.Context) (*reply, error) {
+	for {
+		if err := w.waitForFiring(waitContext); err != nil {
+			return nil, err
+		}
+		firings, forwarded := w.firings, *w.call
+		forwarded.checkValidity = func() error { return w.checkFirings(firings) }
+		r, err := w.handler.forwardCall(ctx, &forwarded)
+		validityErr := forwarded.checkValidity()
+		switch {
+		case errors.Is(ctx.Err(), context.DeadlineExceeded):
+			return nil, newRefusal(w.dutyType, w.slot, deadlineCause)
+		case errors.Is(validityErr, errOrphanedFiring):
+			continue
+		case err != nil || validityErr != nil:
+			return nil, cmp.Or(validityErr, err)
+		}
+		w.handler.recordRequest(w.call, w.dutyType, w.slot, duty.Released)
+		checked := *r
+		checked.checkValidity = forwarded.checkValidity
+		return &checked, nil
+	}
+}
+
+// waitForFiring returns nil once checkFirings does. After a miss it goes on while another validator's duty can fire.
+func (w *slotWatch) waitForFiring(ctx context.Context) error {
+	for {
+		viewChange := w.handler.Node.GetView().Superseded
+		if len(w.firings) == 0 {
+			viewChange = nil
+		} else if err := w.checkFirings(w.firings); !errors.Is(err, errOrphanedFiring) {
+			return err
+		} else if w.areAllMissed() {
+			return errOrphanedFiring
+		}
+		event, err := w.readEventUntil(ctx, viewChange)
+		switch {
+		case errors.Is(ctx.Err(), context.Canceled):
+			return ctx.Err()
+		case errors.Is(err, context.Canceled):
+		case err != nil:
+			return newRefusal(w.dutyType, w.slot, "it has not fired by its deadline")
+		case event.Kind == duty.DutyEvent && event.Status != duty.Fired && w.areAllMissed():
+			return newRefusal(w.dutyType, w.slot, fmt.Sprintf("it is %s, with reason %q", event.Status, event.Reason))
 		}
 	}
 }
 
-// areAllMissed reports whether the slot's duties are resolved, and missed holds all of their validators.
-func (h *handler) areAllMissed(c *call, dutyType duty.Type, slot duty.Slot, missed map[duty.ValidatorIndex]bool) bool {
-	view := h.Node.GetView()
-	result := c.queryDuties(&view, dutyType, slot)
+// readEventUntil returns context.Canceled once interrupt, which can be nil, is closed.
+func (w *slotWatch) readEventUntil(ctx context.Context, interrupt <-chan struct{}) (duty.Event, error) {
+	if interrupt == nil {
+		return w.readEvent(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-interrupt:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return w.readEvent(ctx)
+}
+
+// checkFirings returns nil if the deadline has not passed, and a validator of firings still has its duty. A duty that is
+// unresolved for another reason than a reorg counts, because an outage contradicts nothing. It is safe for concurrent
+// use.
+func (w *slotWatch) checkFirings(firings [][]duty.ValidatorIndex) error {
+	view := w.handler.Node.GetView()
+	if view.Spec == nil || w.slot < view.Spec.SlotAt(view.Clock.Latest) {
+		return newRefusal(w.dutyType, w.slot, deadlineCause)
+	}
+	result := w.call.queryDuties(&view, w.dutyType, w.slot)
+	if result.Status == duty.Unresolved && result.Reason != duty.ReasonReorg {
+		return nil
+	}
 	for definition := range result.Definitions.Values() {
-		if !missed[definition.ValidatorIndex] {
+		for _, validators := range firings {
+			if _, hasFired := slices.BinarySearch(validators, definition.ValidatorIndex); hasFired {
+				return nil
+			}
+		}
+	}
+	return errOrphanedFiring
+}
+
+// areAllMissed reports whether the slot's duties are resolved, and all of their validators have missed them.
+func (w *slotWatch) areAllMissed() bool {
+	view := w.handler.Node.GetView()
+	result := w.call.queryDuties(&view, w.dutyType, w.slot)
+	for definition := range result.Definitions.Values() {
+		if !w.missed[definition.ValidatorIndex] {
 			return false
 		}
 	}

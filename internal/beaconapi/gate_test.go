@@ -2,6 +2,7 @@ package beaconapi_test
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
@@ -168,4 +170,191 @@ func TestGatePublishesNoSecondAttestationAfterAReorg(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGateForwardsAndAnswersNothingAfterTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil)
+		f.options.Gate = true
+		f.startAndResolveDuties().sleepUntil(startSlot+3, -700*time.Millisecond)
+		f.upstreams[0].overridePath("attestation_data", hangRequest)
+		f.expectResponse(f.sendRequest(getDataPath(startSlot+2), ""), http.StatusServiceUnavailable, "deadline has passed")
+		time.Sleep(2 * hedgeDelay)
+		if requests := f.upstreams[1].takeRequests("attestation_data"); len(requests) > 0 {
+			t.Error("the failover has followed the deadline")
+		}
+		for _, u := range f.upstreams {
+			u.overridePath("attestation_data", respondAfter(slotDuration, http.StatusOK, "late"))
+		}
+		f.expectResponse(f.sendRequest(getDataPath(startSlot+3), ""), http.StatusServiceUnavailable, "deadline has passed")
+	})
+}
+
+func TestGateWithholdsABlockWhoseProposerAReorgHasReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t)
+		const slot = startSlot + 2
+		f.startAndResolveDuties()
+		proposers := f.listAssigned(duty.Proposer, slot)
+		_, err := f.scheduler.SetValidators([]duty.Validator{{Index: proposers[0]}})
+		require.NoError(t, err)
+		f.upstreams[0].overridePath("/validator/blocks/", respondAfter(3*time.Second, http.StatusOK, "orphaned block"))
+		time.AfterFunc(time.Second, func() {
+			now := f.getElapsed()
+			reorg := beacontest.Reorg{At: now, Depth: f.getChain().GetReorgDepth(duty.Attester, startEpoch, now)}
+			require.NoError(t, f.upstreams[0].InjectReorg(reorg))
+		})
+		f.expectResponse(f.sendRequest(getBlockPath(slot), ""), http.StatusServiceUnavailable, "no longer have it")
+	})
+}
+
+func TestGateWaitsForTheRecordsAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const slot = startSlot + 2
+		f.expectResponse(f.sendRequest(getDataPath(slot), ""), http.StatusOK, "beacon0.test")
+		attestations := encodeAttestations(false, slot, f.listAssigned(duty.Attester, slot)...)
+		f.stop()
+		f.startScheduler()
+		f.expectResponse(f.sendRequest(poolPath, attestations), http.StatusOK, "beacon0.test")
+	})
+}
+
+func TestFailuresHaveTheIndicesOfTheClientsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const slot = startSlot + 2
+		f.sleepUntil(slot, 5*time.Second)
+		assigned := f.listAssigned(duty.Attester, slot)
+		body := encodeAttestations(false, slot, listedCount, assigned[0], assigned[1])
+		for refusal, expected := range map[string][]int{
+			`{"failures":[{"index":1,"message":"unknown"}]}`: {0, 2}, `{"failures":[{"index":"0"}]}`: {0, 1}, "invalid": {0, 1, 2},
+		} {
+			f.upstreams[0].overridePath(poolPath, respondWith(http.StatusBadRequest, refusal))
+			var document struct{ Failures []struct{ Index int } }
+			require.NoError(t, json.Unmarshal([]byte(f.sendRequest(poolPath, body).body), &document))
+			var actual []int
+			for _, failure := range document.Failures {
+				actual = append(actual, failure.Index)
+			}
+			if !slices.Equal(actual, expected) {
+				t.Errorf("after %s, the failures are %v, expected %v", refusal, actual, expected)
+			}
+		}
+	})
+}
+
+func TestGateRefusesASecondSpellingOfAMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const slot = startSlot + 2
+		f.sleepUntil(slot, 5*time.Second)
+		valid := encodeAttestations(false, slot, f.listAssigned(duty.Attester, slot)[0])
+		for _, member := range []string{`"Attester_Index":"639"`, `"attesterIndex":"639"`, `"DATA":{"slot":"1"}`} {
+			ambiguous := strings.Replace(valid, `"signature"`, member+`,"signature"`, 1)
+			f.expectResponse(f.sendRequest(poolPath, ambiguous), http.StatusBadRequest, "found 2")
+		}
+	})
+}
+
+// encodeSSZ returns size bytes with validator and slot at their offsets, after prefix.
+func encodeSSZ(prefix string, size, validatorOffset, slotOffset int) func(duty.ValidatorIndex, duty.Slot) string {
+	return func(validator duty.ValidatorIndex, slot duty.Slot) string {
+		encoded := make([]byte, size)
+		copy(encoded, prefix)
+		binary.LittleEndian.PutUint64(encoded[validatorOffset:], uint64(validator))
+		binary.LittleEndian.PutUint64(encoded[slotOffset:], uint64(slot))
+		return string(encoded)
+	}
+}
+
+func encodeJSON(format string) func(duty.ValidatorIndex, duty.Slot) string {
+	return func(validator duty.ValidatorIndex, slot duty.Slot) string {
+		return fmt.Sprintf(format, validator, slot, fmt.Sprintf(`"signature":"0x%0192d"`, 0))
+	}
+}
+
+func TestGatePublishesOnlyTheMessagesOfFiredDuties(t *testing.T) {
+	const aggregatePath, payloadPath = "v2/validator/aggregate_and_proofs", "v1/beacon/pool/payload_attestations"
+	const jsonBlock = `{"message":{"proposer_index":"%d","slot":"%d"},%s}`
+	for index, c := range []struct {
+		path     string
+		dutyType duty.Type
+		encode   func(duty.ValidatorIndex, duty.Slot) string
+	}{
+		{"v2/beacon/blocks", duty.Proposer, encodeJSON(jsonBlock)},
+		{"v2/beacon/blocks", duty.Proposer, encodeJSON(`{"signed_block":` + jsonBlock + `,"blobs":[]}`)},
+		{"v2/beacon/blinded_blocks", duty.Proposer, encodeSSZ("\x64", 400, 108, 100)},
+		{"v2/beacon/blocks", duty.Proposer, encodeSSZ("\x0c", 400, 120, 112)},
+		{"v1/beacon/pool/sync_committees", duty.SyncMessage, encodeJSON(`[{"validator_index":"%d","slot":"%d",%s}]`)},
+		{payloadPath, duty.PayloadAttester, encodeJSON(`[{"validator_index":"%d","data":{"slot":"%d"},%s}]`)},
+		{payloadPath, duty.PayloadAttester, encodeSSZ("", 146, 0, 40)},
+		{aggregatePath, duty.Aggregator, encodeSSZ("\x04", 460, 104, 216)},
+		{
+			aggregatePath, duty.Aggregator,
+			encodeJSON(`[{"message":{"aggregator_index":"%d","aggregate":{"data":{"slot":"%d"}}},%s}]`),
+		},
+		{
+			"v1/validator/contribution_and_proofs", duty.SyncContribution,
+			encodeJSON(`[{"message":{"aggregator_index":"%d","contribution":{"slot":"%d"}},%s}]`),
+		},
+	} {
+		runSubtest(t, fmt.Sprint(index, " ", c.dutyType), func(t *testing.T) {
+			f := newGatedFixture(t).startAndResolveDuties()
+			const slot = startSlot + 2
+			path, body, contentType := "/eth/"+c.path, c.encode(f.listAssigned(c.dutyType, slot)[0], slot), "application/json"
+			if !json.Valid([]byte(body)) {
+				contentType = "application/octet-stream"
+			}
+			actual := f.sendRequest(path, body, "Content-Type", contentType)
+			if f.expectResponse(actual, http.StatusOK, "beacon0.test"); actual.duration == 0 {
+				t.Error("the message has passed before its duty fired")
+			}
+			f.expectResponse(f.sendRequest(path, c.encode(listedCount, slot), "Content-Type", contentType),
+				http.StatusBadRequest, fmt.Sprintf("no %s duty of validator %d", c.dutyType, listedCount))
+			for length := 1; length < len(body); length += 7 {
+				f.sendRequest(path, body[:length], "Content-Type", contentType)
+			}
+			f.expectResponse(f.sendRequest(path, body, "Content-Type", contentType), http.StatusOK, "beacon0.test")
+		})
+	}
+}
+
+func TestGateFiltersAListOfVariableSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const slot, path = startSlot + 2, "/eth/v2/validator/aggregate_and_proofs"
+		assigned := f.listAssigned(duty.Aggregator, slot)
+		first, second := encodeSSZ("", 450, 100, 212)(assigned[0], slot), encodeSSZ("", 460, 100, 212)(assigned[1], slot)
+		unlisted := encodeSSZ("", 470, 100, 212)(listedCount, slot)
+		encodeList := func(elements ...string) string {
+			var offsets []byte
+			for index := range elements {
+				offset := 4*len(elements) + len(strings.Join(elements[:index], ""))
+				offsets = binary.LittleEndian.AppendUint32(offsets, uint32(offset))
+			}
+			return string(offsets) + strings.Join(elements, "")
+		}
+		f.expectResponse(f.sendRequest(path, encodeList(first, unlisted, second), "Content-Type", "application/octet-stream"),
+			http.StatusBadRequest, `"failures":[{"index":1,`)
+		if requests := f.upstreams[0].takeRequests(path); len(requests) != 1 || requests[0].body != encodeList(first, second) {
+			t.Errorf("the upstream has received %v, expected the first and the last aggregate", requests)
+		}
+	})
+}
+
+func TestGatePublishesOneSignatureForASlashableDuty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const slot = startSlot + 2
+		attester := f.listAssigned(duty.Attester, slot)[0]
+		block := encodeJSON(`{"message":{"proposer_index":"%d","slot":"%d"},%s}`)(f.listAssigned(duty.Proposer, slot)[0], slot)
+		for path, body := range map[string]string{poolPath: encodeAttestations(false, slot, attester), publishPath: block} {
+			f.expectResponse(f.sendRequest(path, body), http.StatusOK, "beacon0.test")
+			f.expectResponse(f.sendRequest(path, strings.Replace(body, "0x00", "0x01", 1)), http.StatusBadRequest,
+				"has signed another")
+		}
+		f.expectResponse(f.sendRequest(poolPath, encodeAttestations(true, slot, attester), "Content-Type",
+			"application/octet-stream"), http.StatusOK, "beacon0.test")
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/deliveries"
 	"bifrost.internal/dutyd/internal/lowpriority"
@@ -62,6 +64,8 @@ type handler struct {
 	forwardLimiter  *rate.Limiter
 	flights         singleflight.Group
 	feeds           feedTable
+	signatures      signatureTable
+	proposers       proposerTable
 	links           linkTable
 	settings        settingLog
 }
@@ -77,10 +81,11 @@ func newHandler(options Options) *handler {
 		options.CheckAccess = func(*http.Request) ([]string, int, error) { return nil, http.StatusOK, nil }
 	}
 	return &handler{
-		Options:  options,
-		metrics:  newMetrics(),
-		links:    linkTable{links: map[*beaconhttp.Client]*link{}},
-		settings: settingLog{byteCounts: map[string]int{}},
+		Options:    options,
+		metrics:    newMetrics(),
+		signatures: signatureTable{seed: maphash.MakeSeed(), digests: map[slotDuty]map[duty.ValidatorIndex]uint64{}},
+		links:      linkTable{links: map[*beaconhttp.Client]*link{}},
+		settings:   settingLog{byteCounts: map[string]int{}},
 		// One processor stays free for the actor, unless there is no other.
 		work:            lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
 		eventWork:       lowpriority.NewQueue(1, lowpriority.TimeSlice),
@@ -136,12 +141,13 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 	if endpoint, isDutyRoute := findDutyEndpoint(c); isDutyRoute {
 		return h.serveDuties(writer, request, c, endpoint)
 	}
-	if h.HasGate && h.submitsSingleAttestations(c) {
-		return h.serveAttestations(writer, request, c)
-	}
 	if dutyType, isGated := gatedResources[target.getResource()]; isGated && h.HasGate {
-		if err := h.waitForFiring(ctx, c, dutyType); err != nil {
-			return err
+		return h.serveGated(writer, request, c, dutyType)
+	}
+	if h.HasGate {
+		if format := h.findSubmissionFormat(c); format != nil {
+			h.proxyRequest(writer, request, func() (*reply, error) { return h.forwardSubmission(c, format) })
+			return nil
 		}
 	}
 	h.proxyRequest(writer, request, func() (*reply, error) { return h.forwardCall(ctx, c) })

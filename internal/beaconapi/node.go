@@ -21,7 +21,7 @@ type Node interface {
 	GetView() View
 	OpenSubscription(context.Context, duty.SubscribeOptions) (duty.Subscription, error)
 	// ListFiredValidators returns, sorted, the validators whose duty has fired in slot so far.
-	ListFiredValidators(duty.Type, duty.Slot) []duty.ValidatorIndex
+	ListFiredValidators(duty.Type, duty.Slot) ([]duty.ValidatorIndex, error)
 }
 
 // View is the scheduler's state at one instant.

@@ -76,14 +76,20 @@ func comparePendingToRefusal(candidates []candidate, results []*attempt) (order 
 	return compareStandings(candidates[pendingIndex].standing, candidates[refusalIndex].standing), true
 }
 
-// sendDetachedAttempt ends only with requestTimeout, the scheduler's stop, or an eviction from the memory budget.
 func (h *handler) sendDetachedAttempt(c *call, upstream *Upstream, index int) attempt {
-	ctx, cancel := context.WithTimeout(h.Lifetime, requestTimeout)
-	defer cancel()
-	ctx, closeAccount := h.memory.openAccount(ctx, nil)
+	ctx, closeAccount, err := h.openDetachedAccount(c)
 	defer closeAccount()
-	if err := h.memory.reserveBytes(ctx, max(len(c.body), firstBufferBytes)); err != nil {
+	if err != nil {
 		return attempt{index: index, err: err}
 	}
 	return h.sendAttempt(ctx, c, upstream, index)
+}
+
+// openDetachedAccount returns a context that ends only with requestTimeout, the scheduler's stop, or an eviction from
+// the memory budget. The caller must call closeAccount, also after an error.
+func (h *handler) openDetachedAccount(c *call) (_ context.Context, closeAccount func(), err error) {
+	ctx, cancel := context.WithTimeout(h.Lifetime, requestTimeout)
+	ctx, closeInner := h.memory.openAccount(ctx, nil)
+	err = h.memory.reserveBytes(ctx, max(len(c.body), firstBufferBytes))
+	return ctx, func() { closeInner(); cancel() }, err
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/go-faster/jx"
 
@@ -27,6 +26,8 @@ const (
 	ruleOwnDuties
 	// ruleOwnValidators is for unsigned settings, such as a fee recipient, in a list of objects with a validator_index.
 	ruleOwnValidators
+	// ruleOwnKeys is for settings that name a public key, and whose signature a beacon node leaves to the builder.
+	ruleOwnKeys
 	// ruleOwnProposal is for what is built with the settings of the proposer of the slot in the path.
 	ruleOwnProposal
 )
@@ -40,13 +41,15 @@ var scopeRules = map[string]scopeRule{
 	"validator/attestation_data": ruleOpen, "validator/payload_attestation_data": ruleOpen,
 	"validator/aggregate_attestation": ruleOpen, "validator/aggregate_and_proofs": ruleOpen,
 	"validator/sync_committee_contribution": ruleOpen, "validator/contribution_and_proofs": ruleOpen,
-	"validator/register_validator": ruleOpen, "validator/proposer_preferences": ruleOpen, "validator/liveness": ruleOpen,
+	"validator/proposer_preferences": ruleOpen, "validator/liveness": ruleOpen,
 
 	"validator/duties": ruleOwnDuties,
 
 	"validator/prepare_beacon_proposer":        ruleOwnValidators,
 	"validator/beacon_committee_subscriptions": ruleOwnValidators,
 	"validator/sync_committee_subscriptions":   ruleOwnValidators,
+
+	"validator/register_validator": ruleOwnKeys, "validator/builder_preferences": ruleOwnKeys,
 
 	"validator/blocks":                      ruleOwnProposal,
 	"validator/blinded_blocks":              ruleOwnProposal,
@@ -57,8 +60,12 @@ var scopeRules = map[string]scopeRule{
 // show which validators use the beacon node.
 var openTopics = []string{
 	"head", "head_v2", "block", "block_gossip", "chain_reorg", "finalized_checkpoint",
-	"execution_payload", "execution_payload_available",
+	"execution_payload", "execution_payload_available", "execution_payload_gossip", "fast_confirmation",
+	"attester_slashing", "proposer_slashing",
 }
+
+var errScopedMediaType = newError(http.StatusUnsupportedMediaType, "a token with clusters must send uncompressed %s",
+	jsonType)
 
 // checkScope returns an error for a call that concerns other clusters than c.clusterIDs.
 func (h *handler) checkScope(ctx context.Context, c *call) error {
@@ -75,55 +82,31 @@ func (h *handler) checkScope(ctx context.Context, c *call) error {
 			return err
 		}
 		return h.checkIndices(ctx, c, indices)
+	case rule == ruleOwnKeys:
+		return h.checkKeys(ctx, c)
 	case rule == ruleOwnProposal && len(c.segments) > 3:
 		return h.checkProposal(c)
 	}
 	return newError(http.StatusForbidden, "path %.200q needs a token without clusters", c.path)
 }
 
-// checkIndices refuses a validator of another cluster and one that is not listed in the same way.
-func (h *handler) checkIndices(ctx context.Context, c *call, indices []duty.ValidatorIndex) error {
-	if len(c.clusterIDs) == 0 {
-		return nil
-	}
-	var foreign duty.ValidatorIndex
-	var isOwn bool
-	h.waitForView(ctx, voteTimeout, func(view *View) bool {
-		for position, index := range indices {
-			foreign = index
-			if !c.hasValidator(view, index) {
-				return view.Spec != nil && !view.Registry.IsLookupPending() // Otherwise it can be listed by its key.
-			}
-			if (position+1)%elementsPerYield == 0 {
-				h.work.YieldProcessor()
-			}
-		}
-		isOwn = true
-		return true
-	})
-	if !isOwn {
-		return newError(http.StatusForbidden, "validator %d is not in the token's clusters", foreign)
-	}
-	return nil
+func (c *call) hasValidator(view *View, index duty.ValidatorIndex) bool {
+	return len(c.clusterIDs) == 0 || c.hasCluster(view.Registry.FindClusterID(duty.Validator{Index: index}))
 }
 
-func (c *call) hasValidator(view *View, index duty.ValidatorIndex) bool {
-	if len(c.clusterIDs) == 0 {
-		return true
-	}
-	id := view.Registry.FindClusterID(duty.Validator{Index: index})
+func (c *call) hasCluster(id string) bool {
 	_, found := slices.BinarySearch(c.clusterIDs, id)
 	return found && id != ""
 }
 
 // parseSettingIndices returns every index that an upstream could read from the body, whatever the spelling of its key.
 func (h *handler) parseSettingIndices(c *call) (indices []duty.ValidatorIndex, err error) {
-	if strings.HasPrefix(c.header.Get("Content-Type"), sszType) || c.header.Get("Content-Encoding") != "" {
-		return nil, newError(http.StatusUnsupportedMediaType, "a token with clusters must send uncompressed %s", jsonType)
+	if isSSZ(c.header) || c.header.Get("Content-Encoding") != "" {
+		return nil, errScopedMediaType
 	}
 	c.header.Set("Content-Type", jsonType)
 	decodeIndex := func(decoder *jx.Decoder, key []byte) error {
-		if !strings.EqualFold(strings.ReplaceAll(string(key), "_", ""), "validatorindex") {
+		if !isKeyOf(key, "validator_index") {
 			return decoder.Skip()
 		}
 		indices = append(indices, 0)
@@ -145,25 +128,6 @@ func (h *handler) parseSettingIndices(c *call) (indices []duty.ValidatorIndex, e
 			cmp.Or(err, errors.New("data follows the array")))
 	}
 	return indices, nil
-}
-
-// checkProposal lets a request of the current or the next slot pass while its proposer is unresolved. The proposer
-// would otherwise lose a block whose content is about to be public.
-func (h *handler) checkProposal(c *call) error {
-	var slot duty.Slot
-	if err := slot.UnmarshalText([]byte(c.segments[3])); err != nil {
-		return newError(http.StatusBadRequest, "%v", err)
-	}
-	view := h.Node.GetView()
-	status := c.queryDuties(&view, duty.Proposer, slot).Status
-	isDue := view.Spec != nil && slot-view.Spec.SlotAt(view.Clock.Earliest) <= 1
-	switch {
-	case status == duty.NotAssigned:
-		return newError(http.StatusForbidden, "no validator of the token's clusters proposes in slot %d", slot)
-	case status == duty.Unresolved && !isDue:
-		return newError(http.StatusServiceUnavailable, "the proposer of slot %d is unresolved", slot)
-	}
-	return nil
 }
 
 // queryDuties returns the duties of the call's clusters.

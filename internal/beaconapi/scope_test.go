@@ -1,14 +1,19 @@
 package beaconapi_test
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // newTenantFixture puts the even validators into cluster alpha, to which every request is limited, and the odd ones
@@ -58,7 +63,7 @@ func TestScopedClientCannotDistinguishAnotherClusterFromUnlistedValidators(t *te
 		f.expectResponse(f.sendRequest(preparePath, `[{"index":"1"}]`), http.StatusBadRequest, "no validator_index")
 		for _, path := range []string{
 			"/eth/v1/validator/future_route", "/eth/v7/validator/duties/attester/10", "/eth/v1/lodestar/monitored_validators",
-			"/eth/v1/events?topics=head,payload_attributes",
+			"/eth/v1/node/identity", "/eth/v1/node/peers", "/eth/v1/events?topics=head,payload_attributes",
 		} {
 			f.expectResponse(f.sendRequest(path, ""), http.StatusForbidden, "needs a token without clusters")
 		}
@@ -73,7 +78,7 @@ func TestScopedClientCannotDistinguishAnotherClusterFromUnlistedValidators(t *te
 	})
 }
 
-func TestUnresolvedProposerCostsAScopedClientNoBlock(t *testing.T) {
+func TestScopedClientGetsOnlyItsOwnBlockWhileProposersAreUnresolved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil)
 		f.config.Validators[0].Cluster = "alpha"
@@ -81,7 +86,37 @@ func TestUnresolvedProposerCostsAScopedClientNoBlock(t *testing.T) {
 		f.upstreams[0].overridePath("/duties/proposer/", respondWith(http.StatusInternalServerError, ""))
 		f.startAndResolveDuties().sleepUntil(startSlot+2, time.Second)
 		const path = "/eth/v3/validator/blocks/"
-		f.expectResponse(f.sendRequest(fmt.Sprint(path, startSlot+2), ""), http.StatusOK, "beacon0.test")
+		failDuties := *f.upstreams[0].override.Load()
+		envelopePath := fmt.Sprintf("/eth/v1/validator/execution_payload_envelopes/%d/0x01", startSlot+2)
+		f.expectResponse(f.sendRequest(envelopePath, ""), http.StatusServiceUnavailable, "unresolved")
+		sszBlock := func(proposer uint64) []byte {
+			return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(startSlot+2)), proposer)
+		}
+		for _, proposer := range []uint64{1, 0} {
+			for block, contentType := range map[string]string{
+				fmt.Sprintf(`{"data":{"proposer_index":"%d"}}`, proposer):           "application/json",
+				fmt.Sprintf(`{"data":{"block":{"proposer_index":"%d"}}}`, proposer): "application/json",
+				string(sszBlock(proposer)):                                          "application/octet-stream",
+				"\x0c\x00\x00\x00offsets!" + string(sszBlock(proposer)):             "application/octet-stream",
+			} {
+				f.upstreams[0].override.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+					if !strings.HasPrefix(request.URL.Path, path) {
+						return failDuties(writer, request)
+					}
+					writer.Header().Set("Content-Type", contentType)
+					fmt.Fprint(writer, block)
+					return true
+				}))
+				actual, envelope := f.sendRequest(fmt.Sprint(path, startSlot+2), ""), f.sendRequest(envelopePath, "")
+				if proposer == 0 {
+					f.expectResponse(actual, http.StatusOK, block)
+					f.expectResponse(envelope, http.StatusOK, "beacon0.test")
+				} else {
+					f.expectResponse(actual, http.StatusForbidden, "no validator of the token's clusters proposes")
+					f.expectResponse(envelope, http.StatusServiceUnavailable, "unresolved")
+				}
+			}
+		}
 		f.expectResponse(f.sendRequest(fmt.Sprint(path, startSlot+4), ""), http.StatusServiceUnavailable, "unresolved")
 	})
 }
@@ -116,6 +151,63 @@ func TestOnlyANarrowedTokenEndsItsEventStream(t *testing.T) {
 			"event: head")
 		if lag := time.Since(start) - 4*slotDuration; lag < 0 || lag > 5*time.Second {
 			t.Errorf("the stream has ended %s after the token lost a cluster, expected 0 to 5 s", lag)
+		}
+	})
+}
+
+func (f *fixture) fetchPublicKey(index duty.ValidatorIndex) duty.PublicKey {
+	var document struct {
+		Data []struct {
+			Validator struct{ Pubkey duty.PublicKey }
+		}
+	}
+	actual := f.sendTo("http://beacon0.test/eth/v1/beacon/states/head/validators", fmt.Sprintf(`{"ids":["%d"]}`, index))
+	require.NoError(f.t, json.Unmarshal([]byte(actual.body), &document))
+	return document.Data[0].Validator.Pubkey
+}
+
+func TestScopedClientSendsSettingsOnlyForItsOwnKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newTenantFixture(t, false)
+		const registrationPath = "/eth/v1/validator/register_validator"
+		for index, statusCode := range []int{http.StatusOK, http.StatusForbidden} {
+			key := f.fetchPublicKey(duty.ValidatorIndex(index))
+			f.expectResponse(f.sendRequest(registrationPath, fmt.Sprintf(`[{"message":{"pubkey":"%s"}}]`, key)), statusCode, "")
+			encoded := slices.Concat(make([]byte, 36), key[:], make([]byte, 96))
+			f.expectResponse(f.sendRequest(registrationPath, string(encoded), "Content-Type", "application/octet-stream"),
+				statusCode, "")
+			preference := fmt.Sprintf(`[{"proposer_pubkey":"%s"}]`, key)
+			f.expectResponse(f.sendRequest("/eth/v1/validator/builder_preferences", preference), statusCode, "")
+		}
+		ambiguous := fmt.Sprintf(`[{"message":{"pubkey":"%s","Pubkey":"%s"}}]`, f.fetchPublicKey(0), f.fetchPublicKey(1))
+		f.expectResponse(f.sendRequest(registrationPath, ambiguous), http.StatusBadRequest, "found 2")
+		if statusCode := f.sendWithTimeout(time.Minute, http.MethodGet,
+			"/eth/v1/events?topics=head,attester_slashing,proposer_slashing"); statusCode == http.StatusForbidden {
+			t.Error("the topics of slashings are forbidden")
+		}
+	})
+}
+
+func TestScopedClientCanUseAnIndexBeforeTheSchedulersLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil)
+		f.config.Validators = []duty.Validator{
+			{Index: 1, Cluster: "alpha"}, {PublicKey: f.fetchPublicKey(2), Cluster: "alpha"},
+			{PublicKey: f.fetchPublicKey(3), Cluster: "beta"},
+		}
+		f.options.CheckAccess = func(*http.Request) ([]string, int, error) { return []string{"alpha"}, http.StatusOK, nil }
+		u := f.upstreams[0]
+		u.overridePath("/head/validators", func(writer http.ResponseWriter, request *http.Request) {
+			request.Body = io.NopCloser(strings.NewReader(`{"ids":["1"]}`)) // The other deposits are not on the chain yet.
+			request.ContentLength = -1
+			u.Node.ServeHTTP(writer, request)
+		})
+		f.startAndResolveDuties()
+		u.override.Store(nil)
+		f.expectResponse(f.sendRequest(preparationPath, `[{"validator_index":"1"},{"validator_index":"2"}]`), http.StatusOK, "")
+		for _, index := range []int{3, 4} {
+			f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), fmt.Sprintf(`["2","%d"]`, index)), http.StatusForbidden,
+				fmt.Sprint("validator ", index))
 		}
 	})
 }
