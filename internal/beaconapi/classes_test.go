@@ -25,10 +25,10 @@ const (
 
 func getBlockPath(slot duty.Slot) string { return fmt.Sprint("/eth/v3/validator/blocks/", slot) }
 
-func respondAfter(delay time.Duration, statusCode int, body string) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
+func respondAfter(delay time.Duration, body string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
 		time.Sleep(delay)
-		respondWith(statusCode, body)(writer, request)
+		fmt.Fprint(writer, body)
 	}
 }
 
@@ -56,7 +56,7 @@ func TestWorseUpstreamAnswersOnlyAfterTheBetterOne(t *testing.T) {
 				getBlockPath(startSlot + 5), "/eth/v1/validator/attestation_data", "/eth/v1/beacon/blocks/head/root",
 				"/eth/v1/validator/payload_attestation_data", "/eth/v2/validator/aggregate_attestation",
 			} {
-				f.upstreams[0].overridePath(path, respondAfter(2*hedgeDelay, http.StatusOK, "slow"))
+				f.upstreams[0].overridePath(path, respondAfter(2*hedgeDelay, "slow"))
 				f.expectResponse(f.sendRequest(path, ""), http.StatusOK, "slow")
 			}
 			if kind == beacontest.FaultFrozen {
@@ -81,7 +81,7 @@ func TestRetryAfterAShortTimeoutReachesTheNextUpstream(t *testing.T) {
 			synctest.Wait()
 		}
 		for _, delay := range []time.Duration{latency, hedgeDelay / 2} { // The first answer restores the full hedge delay.
-			f.upstreams[0].overridePath("attestation_data", respondAfter(delay, http.StatusOK, "recovered"))
+			f.upstreams[0].overridePath("attestation_data", respondAfter(delay, "recovered"))
 			f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "recovered")
 		}
 	})
@@ -184,7 +184,7 @@ func TestEnvelopeReachesEachBuilderOfItsSlot(t *testing.T) {
 			for _, u := range f.upstreams {
 				u.overridePath("envelopes", respondWith(http.StatusBadRequest, "no blobs"))
 			}
-			f.upstreams[builderIndex].overridePath("envelopes", respondAfter(2*hedgeDelay, http.StatusOK, "builder"))
+			f.upstreams[builderIndex].overridePath("envelopes", respondAfter(2*hedgeDelay, "builder"))
 			f.expectResponse(f.sendRequest(envelopePath, "envelope"), http.StatusOK, "builder")
 			f.expectResponse(f.sendRequest("/eth/v1/validator/execution_payload_envelopes/342/0x01", ""), http.StatusOK,
 				"builder")

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -207,5 +209,131 @@ func TestInvalidTopicsAreRefused(t *testing.T) {
 		f.expectResponse(f.sendRequest("/eth/v1/events", ""), http.StatusBadRequest, "topics is")
 		f.expectResponse(f.sendRequest("/eth/v1/events?topics=head%0a", ""), http.StatusBadRequest, "topics is")
 		f.expectResponse(f.sendRequest("/eth/v1/events?topics=unknown", ""), http.StatusBadRequest, "refuse the topics")
+	})
+}
+
+func TestStalledOrPartialStreamIsReopened(t *testing.T) {
+	for name, handle := range map[string]func(*upstream, http.ResponseWriter, *http.Request){
+		"stalled": func(u *upstream, writer http.ResponseWriter, request *http.Request) {
+			u.override.Store(nil)
+			writer.(http.Flusher).Flush()
+			hangRequest(writer, request)
+		},
+		"partial": func(u *upstream, writer http.ResponseWriter, request *http.Request) {
+			topics := strings.Split(request.URL.Query().Get("topics"), ",")
+			request.URL.RawQuery = url.Values{"topics": topics}.Encode()
+			u.Node.ServeHTTP(writer, request)
+		},
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			f := newFixture(t, 1, nil).startAndResolveDuties()
+			u := f.upstreams[0]
+			u.overridePath("/events", func(writer http.ResponseWriter, request *http.Request) { handle(u, writer, request) })
+			events := f.openEvents("head,chain_reorg")
+			f.sleepUntil(startSlot+5, 0)
+			takeEvents(events)
+			u.takeRequests("")
+			f.sleepUntil(startSlot+15, 0)
+			f.expectCanonicalHeads(events, startSlot+5, startSlot+14)
+			if requests := u.takeRequests("/events"); len(requests) > 0 {
+				t.Errorf("a working stream was reopened %d times", len(requests))
+			}
+		})
+	}
+}
+
+func TestTopicThatOnlyADeadUpstreamHasIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		f.upstreams[1].overridePath("/events", respondWith(http.StatusBadRequest, ""))
+		events := f.openEvents("chain_reorg")
+		f.upstreams[0].server.Close()
+		select {
+		case <-events:
+		case <-time.After(slotDuration):
+			t.Error("the stream is open without a source")
+		}
+		f.expectResponse(f.sendRequest("/eth/v1/events?topics=chain_reorg", ""), http.StatusBadRequest, "refuse the topics")
+	})
+}
+
+// serveEvents makes the upstream's next stream send each element of the returned channel, a topic and its data.
+func (u *upstream) serveEvents() chan<- [2]string {
+	events := make(chan [2]string, 10)
+	u.overridePath("/events", func(writer http.ResponseWriter, request *http.Request) {
+		for u.override.Store(nil); ; {
+			writer.(http.Flusher).Flush()
+			select {
+			case event := <-events:
+				fmt.Fprintf(writer, "event: %s\ndata: %s\n\n", event[0], event[1])
+			case <-request.Context().Done():
+				return
+			}
+		}
+	})
+	return events
+}
+
+func expectTopics(t *testing.T, events chan sse.Event, expected ...string) {
+	t.Helper()
+	synctest.Wait()
+	var actual []string
+	for _, event := range takeEvents(events) {
+		actual = append(actual, event.Type)
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the events are %q, expected %q", actual, expected)
+	}
+}
+
+func TestReorgPassesAfterTheHeadHasMovedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		sent, oldHead := f.upstreams[0].serveEvents(), f.scheduler.GetStatus().Head.Root
+		events := f.openEvents("head,chain_reorg")
+		f.sleepUntil(startSlot+2, 4*time.Second)
+		const reorgFormat = `{"old_head_block":"%s","new_head_block":"%s"}`
+		sent <- [2]string{"chain_reorg", fmt.Sprintf(reorgFormat, oldHead, duty.Root{1})}
+		sent <- [2]string{"chain_reorg", fmt.Sprintf(reorgFormat, duty.Root{1}, duty.Root{2})}
+		expectTopics(t, events)
+		sent <- [2]string{"head", fmt.Sprintf(`{"block":"%s"}`, f.scheduler.GetStatus().Head.Root)}
+		expectTopics(t, events, "chain_reorg", "chain_reorg", "head")
+	})
+}
+
+func TestEventWaitsForTheUpstreamThatGetsTheReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		f.sleepUntil(startSlot+2, 4*time.Second)
+		first, second := f.upstreams[0].serveEvents(), f.upstreams[1].serveEvents()
+		events, head := f.openEvents("head_v2,block,execution_payload_available"), f.scheduler.GetStatus().Head
+		const headFormat = `{"data":{"block":"%s","payload_status":"%s","execution_optimistic":%t}}`
+		for _, event := range [][2]string{
+			{"head_v2", fmt.Sprintf(headFormat, head.Root, "empty", true)},
+			{"head_v2", fmt.Sprintf(headFormat, head.Root, "full", false)},
+			{"execution_payload_available", fmt.Sprintf(`{"slot":"%d"}`, head.Slot)},
+			{"block", fmt.Sprintf(`{"slot":"%d","block":"%s"}`, head.Slot+1, duty.Root{1})},
+		} {
+			second <- event
+			expectTopics(t, events)
+			first <- [2]string{event[0], strings.Replace(event[1], "true", "false", 1)}
+			expectTopics(t, events, event[0])
+		}
+		second <- [2]string{"execution_payload_available", fmt.Sprintf(`{"slot":"%d"}`, head.Slot+1)}
+		f.upstreams[0].server.Close()
+		time.Sleep(4 * time.Second)
+		expectTopics(t, events, "execution_payload_available")
+	})
+}
+
+func TestOptimisticHeadsPassWithoutAVerifiedUpstream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil)
+		for index := range f.upstreams {
+			f.addFault(index, beacontest.Fault{Kind: beacontest.FaultBriefOptimistic})
+		}
+		events := f.startAndResolveDuties().openEvents("head")
+		f.sleepUntil(startSlot+6, 0)
+		f.expectCanonicalHeads(events, startSlot+2, startSlot+5)
 	})
 }

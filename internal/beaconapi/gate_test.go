@@ -184,7 +184,7 @@ func TestGateForwardsAndAnswersNothingAfterTheDeadline(t *testing.T) {
 			t.Error("the failover has followed the deadline")
 		}
 		for _, u := range f.upstreams {
-			u.overridePath("attestation_data", respondAfter(slotDuration, http.StatusOK, "late"))
+			u.overridePath("attestation_data", respondAfter(slotDuration, "late"))
 		}
 		f.expectResponse(f.sendRequest(getDataPath(startSlot+3), ""), http.StatusServiceUnavailable, "deadline has passed")
 	})
@@ -198,7 +198,7 @@ func TestGateWithholdsABlockWhoseProposerAReorgHasReplaced(t *testing.T) {
 		proposers := f.listAssigned(duty.Proposer, slot)
 		_, err := f.scheduler.SetValidators([]duty.Validator{{Index: proposers[0]}})
 		require.NoError(t, err)
-		f.upstreams[0].overridePath("/validator/blocks/", respondAfter(3*time.Second, http.StatusOK, "orphaned block"))
+		f.upstreams[0].overridePath("/validator/blocks/", respondAfter(3*time.Second, "orphaned block"))
 		time.AfterFunc(time.Second, func() {
 			now := f.getElapsed()
 			reorg := beacontest.Reorg{At: now, Depth: f.getChain().GetReorgDepth(duty.Attester, startEpoch, now)}
@@ -337,7 +337,10 @@ func TestGateFiltersAListOfVariableSize(t *testing.T) {
 		}
 		f.expectResponse(f.sendRequest(path, encodeList(first, unlisted, second), "Content-Type", "application/octet-stream"),
 			http.StatusBadRequest, `"failures":[{"index":1,`)
-		if requests := f.upstreams[0].takeRequests(path); len(requests) != 1 || requests[0].body != encodeList(first, second) {
+		if requests := f.upstreams[0].takeRequests(
+			path,
+		); len(requests) != 1 ||
+			requests[0].body != encodeList(first, second) {
 			t.Errorf("the upstream has received %v, expected the first and the last aggregate", requests)
 		}
 	})
@@ -348,7 +351,12 @@ func TestGatePublishesOneSignatureForASlashableDuty(t *testing.T) {
 		f := newGatedFixture(t).startAndResolveDuties()
 		const slot = startSlot + 2
 		attester := f.listAssigned(duty.Attester, slot)[0]
-		block := encodeJSON(`{"message":{"proposer_index":"%d","slot":"%d"},%s}`)(f.listAssigned(duty.Proposer, slot)[0], slot)
+		block := encodeJSON(
+			`{"message":{"proposer_index":"%d","slot":"%d"},%s}`,
+		)(
+			f.listAssigned(duty.Proposer, slot)[0],
+			slot,
+		)
 		for path, body := range map[string]string{poolPath: encodeAttestations(false, slot, attester), publishPath: block} {
 			f.expectResponse(f.sendRequest(path, body), http.StatusOK, "beacon0.test")
 			f.expectResponse(f.sendRequest(path, strings.Replace(body, "0x00", "0x01", 1)), http.StatusBadRequest,

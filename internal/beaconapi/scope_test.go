@@ -204,7 +204,11 @@ func TestScopedClientCanUseAnIndexBeforeTheSchedulersLookup(t *testing.T) {
 		})
 		f.startAndResolveDuties()
 		u.override.Store(nil)
-		f.expectResponse(f.sendRequest(preparationPath, `[{"validator_index":"1"},{"validator_index":"2"}]`), http.StatusOK, "")
+		f.expectResponse(
+			f.sendRequest(preparationPath, `[{"validator_index":"1"},{"validator_index":"2"}]`),
+			http.StatusOK,
+			"",
+		)
 		for _, index := range []int{3, 4} {
 			f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), fmt.Sprintf(`["2","%d"]`, index)), http.StatusForbidden,
 				fmt.Sprint("validator ", index))

@@ -72,7 +72,7 @@ func (h *handler) forwardSubmission(c *call, format *submissionFormat) (*reply, 
 	case err != nil:
 		return nil, err
 	case r.statusCode == http.StatusBadRequest:
-		refusal.Failures = append(failures, listUpstreamFailures(r.body, acceptedIndices)...)
+		refusal.Failures = slices.Concat(failures, listUpstreamFailures(r.body, acceptedIndices))
 		slices.SortStableFunc(refusal.Failures, func(a, b indexedError) int { return a.Index - b.Index })
 	case r.statusCode >= http.StatusMultipleChoices:
 		return r, nil

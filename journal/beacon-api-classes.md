@@ -1,0 +1,57 @@
+# Classes of Beacon API routes
+
+**Problem.** On a Lodestar chain, a client lost blocks and fees behind dutyd that it did not lose on the same beacon nodes directly: 3 of 4 blocks
+beside a stale second node, and 8 of 8 payloads behind a proxy that drops cancelled requests. Nearly every route used one race, in which the first
+answer won and the others were cancelled.
+
+The options below were compared by reasoning. Only the chosen ones were built, so the others have no figures.
+
+## Reads
+
+| Option | Result |
+|-|-|
+| Ask only upstreams at the head | A hung first beside a second that is one block behind loses the duty |
+| Lengthen the hedge delay to 3 s | A hung first beside a healthy second costs 3 s instead of 1 s |
+| Hedge as before, and hold a worse upstream's answer for up to a quarter of a slot (chosen) | An equal upstream still answers after 1 s |
+
+After a client has given up on an upstream, the first idea was to ask all upstreams at once. A healthy first that is slightly slower would then never
+answer again, and the second would supply payload data whose event the first had sent. An eighth of the hedge delay lets it recover.
+
+## Signed messages
+
+Sending each to all upstreams at once is simpler. But a client publishes its envelope as soon as any node has accepted the block, and the builder
+may not have imported it yet. So the order and the hedge delay stay, and only the cancellation is gone.
+
+A block's root is not in its publication, and computing it needs every fork's containers. Builders are therefore kept by slot, and all builders of a
+slot get the block and the envelope.
+
+One test required that the first upstream's 400 be final beside an equal second. It now requires that only if both refuse, and another requires it
+beside a lagging second. A first node refuses an attestation for a block that it lacks, and the data can have come from the second.
+
+## Settings
+
+| Option | Result |
+|-|-|
+| Close the client's stream when an upstream reconnects | Helps only a client that then repeats its settings |
+| Send the proposer's fee recipient before each block | A round trip in every proposal, and too late to prepare the payload |
+| A table by validator | Needs a parser for each route and encoding |
+| A log of whole requests, replayed in order (chosen) | No parser. Equal requests share an entry. |
+
+A replayed or slow entry can override a later one. So when an upstream takes an entry, it counts as lacking all that arrived after that entry's first
+acceptance. Limiting this to one client's entries was wrong, because a validator can move between clients.
+
+## What the gate cannot do
+
+- **Without the gate, dutyd's firings do not bind the client.** That is the meaning of the setting.
+- **A second request is answered.** dutyd cannot tell a retry after a lost response from a second signer. Refusing it loses the duty of every client
+  with a short timeout, so the rule is applied to the publication instead: one signature for each block and attestation.
+- **That signature is forgotten at a restart.** Keeping it needs a synced write before each publication, and a new store format. That was not built.
+  A repeat needs a client without slashing protection that signs twice for one slot, on both sides of a restart.
+
+## Reports that needed no change
+
+- **Stalled bodies.** `TestStalledRequestsDoNotKeepMemoryFromOthers` has the reported case, 16 uploads of 32 MiB, and passes: other requests are served
+  at once. The eviction that fixed it was in 0.4.0.
+- **A client that is 4,096 events behind is disconnected, and nothing is replayed.** The Beacon API's events have no ID, so a client cannot ask for a
+  replay. An unbounded queue would let one client exhaust the memory. A closed stream is the only signal at which a client refetches.
+- **`/eth/v1/node/identity`** is 403 for a scoped token. Any other client sees what it would see on the beacon node itself.
