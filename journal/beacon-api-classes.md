@@ -22,6 +22,10 @@ answer again, and the second would supply payload data whose event the first had
 Sending each to all upstreams at once is simpler. But a client publishes its envelope as soon as any node has accepted the block, and the builder
 may not have imported it yet. So the order and the hedge delay stay, and only the cancellation is gone.
 
+The first version stopped at an acceptance, and still lost 3 of 4 blocks on the Lodestar chain. Both nodes had the same head when the second lost its
+peers. It won the hedge, got its block as the builder, and accepted it. The first never saw that block, so it looked like the lagging one from then on.
+An accepted block or envelope now goes to all upstreams, and a block waits 2 s for a preferred upstream of the same standing.
+
 A block's root is not in its publication, and computing it needs every fork's containers. Builders are therefore kept by slot, and all builders of a
 slot get the block and the envelope.
 

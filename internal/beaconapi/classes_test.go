@@ -192,6 +192,27 @@ func TestEnvelopeReachesEachBuilderOfItsSlot(t *testing.T) {
 	})
 }
 
+func TestBlockComesFromThePreferredUpstreamAndReachesAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		path := getBlockPath(startSlot + 2)
+		f.upstreams[0].overridePath(path, hangRequest)
+		actual := f.sendRequest(path, "")
+		if f.expectResponse(actual, http.StatusOK, "beacon1.test"); actual.duration != 2*hedgeDelay {
+			t.Errorf("the second upstream's block took %s, expected %s", actual.duration, 2*hedgeDelay)
+		}
+		for _, path := range []string{publishPath, envelopePath} {
+			f.expectResponse(f.sendRequest(path, "signed"), http.StatusOK, "beacon1.test")
+			synctest.Wait()
+			if requests := f.upstreams[0].takeRequests(path); len(requests) != 1 {
+				t.Errorf("the first upstream has received %d requests for %s, expected 1", len(requests), path)
+			}
+		}
+		f.upstreams[0].overridePath(path, respondAfter(hedgeDelay*3/2, "with a bid"))
+		f.expectResponse(f.sendRequest(path, ""), http.StatusOK, "with a bid")
+	})
+}
+
 // feeStore is an upstream's fee recipient. Its blocks consist of the host and that recipient.
 type feeStore struct {
 	recipient atomic.Value

@@ -41,6 +41,7 @@ func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidate
 		select {
 		case result := <-completions:
 			if result.isSuccess() {
+				h.spreadBlock(c, candidates[len(results):])
 				return result.reply, nil
 			}
 			results[result.index] = &result
@@ -57,6 +58,17 @@ func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidate
 		}
 	}
 	return nil, errStopped
+}
+
+// spreadBlock sends an accepted block or envelope to the upstreams that have not got it. Its builder can have lost its
+// peers, and its head would then win the vote against those of the network.
+func (h *handler) spreadBlock(c *call, remaining []candidate) {
+	if !c.followsProduction {
+		return
+	}
+	for index, candidate := range remaining {
+		go h.sendDetachedAttempt(c, candidate.Upstream, index)
+	}
 }
 
 // comparePendingToRefusal compares the best upstream without a result to the best one that has refused the message.

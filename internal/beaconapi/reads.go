@@ -10,6 +10,9 @@ import (
 const (
 	// maxWaitHedgeDelays bounds the wait for a better upstream at a quarter of a slot, which is 3 s of 12 s.
 	maxWaitHedgeDelays = 3
+	// blockWaitHedgeDelays bounds the wait for the block of a preferred upstream of the same standing. That is enough
+	// for a builder's bid, and leaves the other upstream's block 1 s before the attestations of Gloas.
+	blockWaitHedgeDelays = 2
 	// unansweredDelayDivisor shortens the hedge delay of an upstream that has outlasted a client's timeout. It fits
 	// into a timeout of 1/24 slot, and lets an upstream that has recovered answer first.
 	unansweredDelayDivisor = 8
@@ -27,6 +30,8 @@ type read struct {
 	// results has nil for an attempt in progress.
 	results     []*attempt
 	completions chan attempt
+	// preferenceEnd is nil unless an answer waits for an earlier upstream of the same standing.
+	preferenceEnd <-chan time.Time
 }
 
 func (h *handler) sendRead(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
@@ -53,6 +58,9 @@ func (r *read) waitForAnswer(ctx context.Context, view *View) *attempt {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		maxWait = min(maxWait, time.Until(deadline)*3/4)
 	}
+	if r.call.isProduction {
+		r.preferenceEnd = time.After(blockWaitHedgeDelays * view.getHedgeDelay())
+	}
 	waitEnd, hedgeTimeout := time.After(maxWait), r.startAttempt(ctx, view)
 	for {
 		var viewChange <-chan struct{}
@@ -78,6 +86,8 @@ func (r *read) waitForAnswer(ctx context.Context, view *View) *attempt {
 			hedgeTimeout = r.startAttempt(ctx, view)
 		case <-waitEnd:
 			waitEnd = nil
+		case <-r.preferenceEnd:
+			r.preferenceEnd = nil
 		case <-viewChange:
 		case <-ctx.Done():
 			return nil
@@ -146,7 +156,8 @@ func (r *read) hasBetterPendingAttempt(view *View, answer *attempt) bool {
 			continue
 		}
 		order := compareStandings(r.findStanding(view, index), r.candidates[answer.index].standing)
-		if order < 0 || (order == 0 && !answer.isSuccess()) {
+		winsTie := !answer.isSuccess() || (r.preferenceEnd != nil && index < answer.index)
+		if order < 0 || (order == 0 && winsTie) {
 			return true
 		}
 	}
