@@ -17,6 +17,9 @@ The options below were compared by reasoning. Only the chosen ones were built, s
 After a client has given up on an upstream, the first idea was to ask all upstreams at once. A healthy first that is slightly slower would then never
 answer again, and the second would supply payload data whose event the first had sent. An eighth of the hedge delay lets it recover.
 
+The first run of `TestRandomHistory` failed in at least 8 of 40 seeds, each time on an optimistic upstream. The status calls one `syncing` only after probes have
+shown the flag for 3 s, which took over a slot. The standing now uses the last flag itself.
+
 ## Signed messages
 
 Sending each to all upstreams at once is simpler. But a client publishes its envelope as soon as any node has accepted the block, and the builder

@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beaconapi"
 	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/deliveries"
 )
 
@@ -48,11 +49,11 @@ func (s *Scheduler) getHostTransport() http.RoundTripper {
 	return s.upstreams.httpClient.Transport
 }
 
-// upstreamView holds a pool, and the status and the specs of the same step, whose upstreams are parallel.
+// upstreamView holds a pool, and the status and the details of the same step, whose upstreams are parallel.
 type upstreamView struct {
-	pool   *upstreamPool
-	status *duty.NodeStatus
-	specs  []*duty.ChainSpec
+	pool    *upstreamPool
+	status  *duty.NodeStatus
+	details []core.UpstreamDetails
 }
 
 // changeSignal wakes any number of readers. Its zero value is ready for use.
@@ -84,7 +85,7 @@ func (n beaconAPINode) GetView() beaconapi.View {
 		view.Head = current.status.Head
 		for index, status := range current.status.Upstreams {
 			if client, isHTTP := current.pool.clients[index].(*beaconhttp.Client); isHTTP {
-				upstream := beaconapi.Upstream{UpstreamStatus: status, Client: client, Spec: current.specs[index]}
+				upstream := beaconapi.Upstream{UpstreamStatus: status, Client: client, UpstreamDetails: current.details[index]}
 				view.Upstreams = append(view.Upstreams, upstream)
 			}
 		}

@@ -156,7 +156,7 @@ func (d *driver) ObserveStep(_ core.Input, effects *core.Effects) {
 		d.coverage.fences.Store(fences)
 		d.coverage.earlier.Store(d.actor.GetEarlierAttestations(d.coverage.earlier.Load()))
 		d.status.Store(&status)
-		d.upstreamView.Store(&upstreamView{d.pool.Load(), &status, d.actor.ListUpstreamSpecs()})
+		d.upstreamView.Store(&upstreamView{d.pool.Load(), &status, d.actor.ListUpstreamDetails()})
 		d.observations.wakeup.wakeWorker()
 	}
 }

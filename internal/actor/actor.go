@@ -49,7 +49,7 @@ type machine interface {
 	GetStatus() duty.NodeStatus
 	GetFiringStatus() firing.Status
 	GetEarlierAttestations(previous *firing.EarlierAttestations) *firing.EarlierAttestations
-	ListUpstreamSpecs() []*duty.ChainSpec
+	ListUpstreamDetails() []core.UpstreamDetails
 	GetVerifiedSet(dutyset.Endpoint, duty.Epoch) *dutyset.Set
 	DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool)
 	CheckInvariants() error

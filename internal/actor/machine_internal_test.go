@@ -171,7 +171,7 @@ func (m *scriptedMachine) GetEarlierAttestations(previous *firing.EarlierAttesta
 	return m.firer.GetEarlierAttestations(previous)
 }
 
-func (*scriptedMachine) ListUpstreamSpecs() []*duty.ChainSpec { return nil }
+func (*scriptedMachine) ListUpstreamDetails() []core.UpstreamDetails { return nil }
 
 func (m *scriptedMachine) DescribeHandover(moved *dutyset.Registry, listsUnfenced bool) (firing.Handover, bool) {
 	return m.firer.DescribeHandover(moved, listsUnfenced)

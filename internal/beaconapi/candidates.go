@@ -20,13 +20,15 @@ type standing struct {
 	buildOrder int
 	rank       upstreamRank
 	lagSlots   duty.Slot
+	// flagOrder is 1 if the upstream has last reported an optimistic head.
+	flagOrder int
 	// feeOrder is 1 if the call builds a block and the upstream lacks a fee recipient.
 	feeOrder int
 }
 
 func compareStandings(a, b standing) int {
 	return cmp.Or(a.buildOrder-b.buildOrder, int(a.rank-b.rank), cmp.Compare(a.lagSlots, b.lagSlots),
-		a.feeOrder-b.feeOrder)
+		a.flagOrder-b.flagOrder, a.feeOrder-b.feeOrder)
 }
 
 func (c *candidate) isBuilder() bool { return c.standing.buildOrder == 0 }
@@ -47,6 +49,9 @@ func (h *handler) listCandidates(view *View, c *call) (candidates []candidate) {
 			s.buildOrder = 1
 			s.rank = view.getRank(upstream)
 			s.lagSlots = view.Head.Slot - min(upstream.HeadSlot, view.Head.Slot)
+			if upstream.HasOptimisticFlag {
+				s.flagOrder = 1
+			}
 		}
 		if c.isProduction && h.settings.lacksFeeRecipient(upstream.Client) {
 			s.feeOrder = 1

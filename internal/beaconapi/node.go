@@ -39,9 +39,8 @@ type View struct {
 // Upstream is a beacon node and its standing in the vote.
 type Upstream struct {
 	duty.UpstreamStatus
+	core.UpstreamDetails
 	Client *beaconhttp.Client
-	// Spec is nil unless the upstream has shown this chain.
-	Spec *duty.ChainSpec
 }
 
 // upstreamRank orders the upstreams by how well they can answer.
