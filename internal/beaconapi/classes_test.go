@@ -70,6 +70,18 @@ func TestWorseUpstreamAnswersOnlyAfterTheBetterOne(t *testing.T) {
 	}
 }
 
+func TestMissingRouteDoesNotCancelASlowAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, nil).startAndResolveDuties()
+		for _, path := range []string{getBlockPath(startSlot + 2), "/eth/v1/validator/payload_attestation_data"} {
+			f.upstreams[0].overridePath(path, respondWith(http.StatusNotFound, "unknown route"))
+			f.upstreams[1].overridePath(path, hangRequest)
+			f.upstreams[2].overridePath(path, respondAfter(hedgeDelay*3/2, "slow"))
+			f.expectResponse(f.sendRequest(path, ""), http.StatusOK, "slow")
+		}
+	})
+}
+
 func TestRetryAfterAShortTimeoutReachesTheNextUpstream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 2, nil).startAndResolveDuties()

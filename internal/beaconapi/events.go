@@ -105,8 +105,8 @@ func (h *handler) addSubscriber(topics []string, events subscriber) (*feed, erro
 	key := strings.Join(topics, ",")
 	f := h.feeds.feeds[key]
 	if f == nil {
-		if len(h.feeds.feeds) >= maxFeedCount {
-			return nil, newError(http.StatusServiceUnavailable, "the limit of %d topic sets is reached", maxFeedCount)
+		if limit := h.scaleConnectionLimit(maxFeedCount); len(h.feeds.feeds) >= limit {
+			return nil, newError(http.StatusServiceUnavailable, "the limit of %d topic sets is reached", limit)
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		f = newFeed(h, topics, cancel)

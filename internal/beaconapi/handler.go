@@ -51,7 +51,8 @@ type Options struct {
 
 type handler struct {
 	Options
-	metrics metrics
+	metrics   metrics
+	fileLimit uint64
 	// work runs whatever takes time in proportion to the number or the size of the requests. A small request passes it
 	// only once, because in a burst each pass waits for all others.
 	work lowpriority.Queue
@@ -83,6 +84,7 @@ func newHandler(options Options) *handler {
 	return &handler{
 		Options:    options,
 		metrics:    newMetrics(),
+		fileLimit:  readFileLimit(),
 		signatures: signatureTable{seed: maphash.MakeSeed(), digests: map[slotDuty]map[duty.ValidatorIndex]uint64{}},
 		links:      linkTable{links: map[*beaconhttp.Client]*link{}},
 		settings:   settingLog{byteCounts: map[string]int{}},

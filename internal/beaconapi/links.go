@@ -23,6 +23,20 @@ var (
 	streamPool      = connectionPool{"streams", maxFeedCount}
 )
 
+const (
+	// maxLinkConnections is the sum of one upstream's pools, including the six of settings.
+	maxLinkConnections = 256
+	// All links together can use an eighth of the file descriptors. See descriptorsPerConnection.
+	descriptorsPerLinkConnection = 8
+)
+
+// scaleConnectionLimit lowers the limit of a pool in proportion, if the open file limit does not suffice for all.
+func (h *handler) scaleConnectionLimit(limit int) int {
+	required := uint64(maxLinkConnections * max(len(h.Node.GetView().Upstreams), 1))
+	available := min(h.fileLimit/descriptorsPerLinkConnection, required)
+	return max(int(uint64(limit)*available/required), 2)
+}
+
 // link is the handler's state of one upstream. It is safe for concurrent use.
 type link struct {
 	mutex      sync.Mutex
@@ -65,7 +79,10 @@ func (h *handler) getTransport(client *beaconhttp.Client, pool connectionPool) h
 	if l.transports[pool] == nil {
 		transport := beaconhttp.NewHTTPClient().Transport.(*http.Transport)
 		transport.MaxConnsPerHost = pool.maxConnections
-		transport.MaxIdleConnsPerHost = pool.maxConnections
+		if pool != streamPool { // addSubscriber bounds the streams.
+			transport.MaxConnsPerHost = h.scaleConnectionLimit(pool.maxConnections)
+		}
+		transport.MaxIdleConnsPerHost = transport.MaxConnsPerHost
 		l.transports[pool] = transport
 	}
 	return l.transports[pool]

@@ -54,3 +54,26 @@ func TestLargeSettingsDisplaceOnlyThoseOfTheirOwner(t *testing.T) {
 		t.Errorf("the log has %d bytes and starts with an entry of %q", log.totalBytes, log.entries[0].owner)
 	}
 }
+
+func TestConnectionsFitIntoTheFileLimit(t *testing.T) {
+	const upstreamCount = 6
+	var node fixedNode
+	for range upstreamCount {
+		node.view.Upstreams = append(node.view.Upstreams, Upstream{Client: &beaconhttp.Client{}})
+	}
+	pools := map[connectionPool]bool{readPool: true}
+	for resource := range submissionPolicies {
+		pools[newPostCall(resource, nil).getConnectionPool()] = true
+	}
+	for fileLimit, expected := range map[uint64]int{1024: 24, 4096: 82, 1 << 20: maxLinkConnections} {
+		h := newHandler(Options{Node: node})
+		h.fileLimit = fileLimit
+		count := h.scaleConnectionLimit(maxFeedCount)
+		for pool := range pools {
+			count += h.getTransport(node.view.Upstreams[0].Client, pool).(*http.Transport).MaxConnsPerHost
+		}
+		if count != expected {
+			t.Errorf("with %d files, an upstream can have %d connections, expected %d", fileLimit, count, expected)
+		}
+	}
+}

@@ -80,7 +80,7 @@ func (r *read) waitForAnswer(ctx context.Context, view *View) *attempt {
 				hedgeTimeout = r.startAttempt(ctx, view)
 			}
 		case <-hedgeTimeout:
-			if r.isAbsent() {
+			if r.isAbsent(waitEnd == nil) {
 				return r.results[0] // That is an ordinary answer, which a hung fallback must not hold.
 			}
 			hedgeTimeout = r.startAttempt(ctx, view)
@@ -164,8 +164,12 @@ func (r *read) hasBetterPendingAttempt(view *View, answer *attempt) bool {
 	return false
 }
 
-// isAbsent reports whether the best upstream has answered 404, and no other one has built the object.
-func (r *read) isAbsent() bool {
+// isAbsent reports whether the best upstream's 404 is the answer. For a block it never is, because that upstream can
+// lack the route, and for other data to sign only after the wait. A builder of the object must also have answered.
+func (r *read) isAbsent(hasWaitEnded bool) bool {
+	if r.call.isProduction || (r.call.isUrgent && r.call.segments[1] == "validator" && !hasWaitEnded) {
+		return false
+	}
 	for index, candidate := range r.candidates {
 		isPending := index >= len(r.results) || r.results[index] == nil
 		if isPending && candidate.isBuilder() {

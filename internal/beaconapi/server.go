@@ -17,20 +17,22 @@ import (
 const (
 	maxConnections = 4096
 	// descriptorsPerConnection leaves the store its file descriptors. The HTTP API can use three quarters of them,
-	// and each client of this API can have a connection to every upstream.
+	// and the connections to the upstreams an eighth.
 	descriptorsPerConnection = 16
 	readTimeout              = 30 * time.Second
 )
+
+func readFileLimit() uint64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource or address.
+	return limit.Cur
+}
 
 // Serve answers requests until ctx is cancelled, and then returns nil. It does not wait for the handlers. tlsConfig is
 // nil for plain HTTP.
 func Serve(
 	ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger,
 ) error {
-	var fileLimit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
-		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
-	}
 	server := &http.Server{
 		Handler:        handler,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
@@ -41,7 +43,7 @@ func Serve(
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	listener = netutil.LimitListener(listener, int(min(maxConnections, fileLimit.Cur/descriptorsPerConnection)))
+	listener = netutil.LimitListener(listener, int(min(maxConnections, readFileLimit()/descriptorsPerConnection)))
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
