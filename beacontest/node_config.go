@@ -49,6 +49,8 @@ type NodeConfig struct {
 	// change of the slot duration. Blocks and duties follow the chain's schedule throughout.
 	UpgradeTime        time.Duration `json:"upgrade_time_ns,omitempty" yaml:"upgrade_time,omitempty" range:"0s to inf"`
 	OutdatedGloasEpoch duty.Epoch    `json:"outdated_gloas_epoch,omitempty" yaml:"outdated_gloas_epoch,omitempty"`
+	// OutdatedShortSlotEpoch, unless zero, is where that spec instead halves the slot duration.
+	OutdatedShortSlotEpoch duty.Epoch `json:"outdated_short_slot_epoch,omitempty" yaml:"outdated_short_slot_epoch,omitempty"`
 	// MissingEndpoints are answered with status 404.
 	MissingEndpoints []Endpoint `json:"missing_endpoints,omitempty" yaml:"missing_endpoints,omitempty"`
 

@@ -44,7 +44,10 @@ func (s nodeState) getSpec() map[string]string {
 	}
 	if s.from < s.config.UpgradeTime {
 		config.GloasEpoch = cmp.Or(s.config.OutdatedGloasEpoch, duty.FarFutureEpoch)
-		config.ShortSlotDuration = 0
+		config.ShortSlotEpoch, config.ShortSlotDuration = s.config.OutdatedShortSlotEpoch, 0
+		if config.ShortSlotEpoch != 0 {
+			config.ShortSlotDuration = config.SlotDuration / 2
+		}
 	}
 	spec := map[string]string{"CONFIG_NAME": "dutysim"}
 	if config.ShortSlotDuration != 0 {
