@@ -19,7 +19,7 @@ old heads there withholds slots from a first start in two empty epochs (the plan
 **Wrong guess:** A schedule that is learned late first needed a new block too. A restart two slots after a real fork then published one slot at its former time. A frozen head
 cannot be current under shorter slots, so those need no new block.
 
-**Also wrong:** The record was first rewritten in each epoch for its slot time. Any earlier slot serves as well, and the extra write shifted every simulated latency.
+**Also wrong:** The slot time first named no genesis. A test network that is started anew on the same paths would have waited for a block that only its own proposers could make.
 
 ## What removes a fork
 

@@ -162,7 +162,7 @@ func TestNothingFiresLateWhenTheFirstOfTwoUpstreamsMissesShorterSlots(t *testing
 
 // Until the first upstream lags, its spec and heads are those of a chain without the fork and with empty slots.
 func TestSlotEventsAreOnTimeWhenTheFirstOfTwoUpstreamsMissesShorterSlots(t *testing.T) {
-	knownbug.ExpectFailure(t, "first-upstream-misses-a-fork", `Rule:slot_status Operator:operator-0 Slot:353`)
+	knownbug.ExpectFailure(t, "first-upstream-misses-a-fork", `Rule:slot_withheld Operator:operator-0 Slot:353`)
 	runWithMissedFork(t, 2, 0, (*fixture).assertSafety)
 }
 
@@ -193,5 +193,26 @@ func TestPostponedChangeOfTheSlotDurationIsNotApplied(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+11, 0)
 		f.assertFired(startSlot+1, boundarySlot+10, defaultTypes...)
+	})
+}
+
+// The upstream's address leads to a test fork of the same genesis, on which the slots of the records are hours old.
+func TestProvenSlotScheduleDoesNotPruneRecentRecords(t *testing.T) {
+	runWithFixture(t, 1, configureLongSlots, func(t *testing.T, f *fixture) {
+		f.config.Retention = 30 * time.Minute
+		f.startScheduler()
+		f.sleepUntil(startSlot+4, 0)
+		f.stopScheduler()
+		config := beacontest.Config{Chain: f.getChain().GetConfig()}
+		config.Chain.ShortSlotEpoch, config.Chain.ShortSlotDuration = 1, 4*time.Second
+		f.replaceUpstream(0, config)
+		f.startScheduler()
+		f.sleepUntil(startSlot+12, 0)
+		if actual := f.scheduler.GetStatus().Chain.SlotDuration; actual != 4*time.Second {
+			t.Fatalf("the slot duration is %s, expected 4s", actual)
+		}
+		if recorded, _ := f.readDuties(duty.Proposer, startSlot+2); len(recorded) != 1 {
+			t.Errorf("slot %d has the stored proposals %v, expected one", startSlot+2, recorded)
+		}
 	})
 }

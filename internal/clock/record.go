@@ -3,7 +3,7 @@ package clock
 import (
 	"time"
 
-	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // recordInterval is the period at which the record is rewritten. Its interval widens by 12 ms in that time.
@@ -37,20 +37,11 @@ type Record struct {
 	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
 	Former FormerClock
 	// SlotTime is the last argument of SetSlotTime in this boot.
-	SlotTime SlotTime
+	SlotTime record.SlotTime
 }
-
-// SlotTime is the start of a slot under a spec with which duties can have fired. The zero value describes none.
-type SlotTime struct {
-	Slot           duty.Slot
-	StartUnixNanos int64
-}
-
-// NewSlotTime returns the SlotTime of a slot that begins at start.
-func NewSlotTime(slot duty.Slot, start time.Time) SlotTime { return SlotTime{slot, start.UnixNano()} }
 
 // SetSlotTime adds slotTime to the Record, so that a process that has lost the store can test a spec against it.
-func (e *Estimator) SetSlotTime(slotTime SlotTime) { e.record.SlotTime = slotTime }
+func (e *Estimator) SetSlotTime(slotTime record.SlotTime) { e.record.SlotTime = slotTime }
 
 // FormerClock is a clock on which duties can have fired. The zero value describes none.
 type FormerClock struct {
@@ -72,8 +63,7 @@ func (r Record) Supersedes(written Record) bool {
 	isOutdated := r.ValidAt.Sub(written.ValidAt) >= recordInterval ||
 		(r.DateOffset-written.DateOffset).Abs() > scaleDuration(recordInterval, maxRateError)
 	isSameClock := r.ID == written.ID && r.State == written.State && r.Former == written.Former
-	hasFirstSlotTime := r.SlotTime.Slot != 0 && written.SlotTime.Slot == 0
-	return isOutdated || !isSameClock || hasFirstSlotTime
+	return isOutdated || !isSameClock || r.SlotTime != written.SlotTime
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {

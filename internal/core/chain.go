@@ -1,11 +1,11 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
@@ -26,7 +26,8 @@ func (m *Machine) startIdentity() {
 		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
 		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
 		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot, LastFiring: m.config.Start.LastFiring,
-		LastSlotTime: m.config.ClockRecord.SlotTime,
+		LastSlotTime:   cmp.Or(m.config.ClockRecord.SlotTime, m.savedState.SlotTime),
+		HasHistoryLoss: m.config.Start.HistoryLoss != "",
 		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool {
 			return set.Endpoint == dutyset.ProposerEndpoint
 		}),
@@ -71,20 +72,12 @@ func (m *Machine) updateChain() {
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
 	m.updateReportedHeads()
-	m.recordSlotTime()
+	m.now.Record.SlotTime = m.identity.UpdateSlotTime(&m.now)
+	m.clock.SetSlotTime(m.now.Record.SlotTime)
 	if m.now.Confirmed {
 		m.advanceEpoch(m.spec.EpochOf(m.getEpochSlot()))
 	} else if len(m.votes) > 0 {
 		m.advanceEpoch(m.getEpoch()) // The schedule must follow a change of the forks.
-	}
-}
-
-// recordSlotTime adds the end of the current epoch to the clock's record, once duties can fire under the spec in use.
-func (m *Machine) recordSlotTime() {
-	if m.now.Confirmed && m.identity.IsBound() && m.identity.IsSlotDurationProven() {
-		slot := m.spec.FirstSlot(m.spec.EpochOf(m.getSlot()) + 1)
-		m.now.Record.SlotTime = clock.NewSlotTime(slot, m.spec.SlotStart(slot))
-		m.clock.SetSlotTime(m.now.Record.SlotTime)
 	}
 }
 
@@ -211,6 +204,9 @@ func (m *Machine) saveState() {
 		m.firer.MarkSetsOfDowntime(sets)
 	}
 	next.Spec, next.IsSpecConfirmed = reported, isConfirmed
+	if !m.identity.IsBound() {
+		next.SlotTime = m.now.Record.SlotTime
+	}
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
 	// The clock check of a start uses only the head's epoch.
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)

@@ -150,6 +150,8 @@ func (h *host) startProcess(options []string) {
 			config.Registry, config.Start.State, config.Start.Chain = h.snapshot.Registry, h.state, record.NewChainID(
 				h.state.Spec,
 			)
+		case "unbound":
+			config.Start.State, config.Start.HistoryLoss = h.state, "no commit has followed the wipe"
 		case "wiped":
 			config.Start.HistoryLoss = "the disk was wiped"
 		case "rebooted":

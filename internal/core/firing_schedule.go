@@ -38,12 +38,11 @@ func (m firingSchedule) IsPreviousEpochJustified(epoch duty.Epoch) bool {
 func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
 	endpoint := dutytable.GetEndpoint(dutyType)
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
-	hasEvidenceConflict := entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict
 	return firing.Duties{
 		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set),
 		IsVerified:          entry.Reason == "",
 		HasViewConflict:     entry.Choice != nil && entry.Choice.State == quorum.ViewConflict,
-		HasEvidenceConflict: hasEvidenceConflict || m.identity.HasScheduleConflict(),
+		HasEvidenceConflict: entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict,
 		HasForkConflict:     hasForkConflict(m.spec, endpoint, m.spec.EpochOf(slot), m.identity.GetPossibleGloasEpoch()),
 	}
 }
@@ -62,8 +61,6 @@ func (m firingSchedule) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set 
 func (m firingSchedule) GetWaitingSince(dutyType duty.Type, slot duty.Slot) clock.Instant {
 	endpoint := dutytable.GetEndpoint(dutyType)
 	switch choice := m.schedule.FindChoice(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot)); {
-	case m.identity.HasScheduleConflict():
-		return clock.Never
 	case choice == nil:
 		return 0
 	case choice.HasPendingConflict || choice.State == quorum.EvidenceConflict:
@@ -107,6 +104,16 @@ func (m firingSchedule) HasConflictingRoot(epoch duty.Epoch, root duty.Root) boo
 		return isConflicting(report.Root, report.IsFinal) ||
 			isConflicting(report.Candidate.Root, !report.Candidate.IsProvisional)
 	})
+}
+
+// processDueWork stops the slot cursor during a conflict on the slot times, as for an unconfirmed clock.
+func (m *Machine) processDueWork() {
+	if m.identity.HasScheduleConflict(&m.now) {
+		unconfirmed := m.now
+		unconfirmed.Confirmed = false
+		m.firer.SetReading(unconfirmed)
+	}
+	m.firer.ProcessDueWork()
 }
 
 // GetVerifiedSet implements miss.VerifiedSets, as of the last step.

@@ -20,6 +20,13 @@ func TestFrozenHeadDoesNotProveLongerSlotsToANewHost(t *testing.T) {
 		"expect-fired proposer none")
 }
 
+// Until slot 356, the heads are those of a chain with the change, and with blocks that arrive late.
+func TestNothingFiresEarlyUnderAPostponedChangeToShorterSlots(t *testing.T) {
+	knownbug.ExpectFailure(t, "postponed-shorter-slots-fire-early", `actual \[352=a319\S* 353=a319\S* 354=`)
+	(&host{}).runLines("nodes 1", "set 0 slot-change=11:6s", "start", "import 351 0:a", "reset", "import 353 0:a",
+		"expect-fired proposer 352..353=a319")
+}
+
 // The responses equal those of a healthy first upstream beside a faulty second one.
 func TestProxyThatMisroutesEverySyncRequestSuppliesNoCommittee(t *testing.T) {
 	knownbug.ExpectFailure(t, "misrouted-sync-response", `actual \[assigned  b\]`)

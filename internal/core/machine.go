@@ -233,7 +233,7 @@ func (m *Machine) reconcileState() {
 	m.applyVoteToRootlessData()
 	m.schedule.ApplyRootsInUse(m.now.Elapsed)
 	m.updateJustification()
-	m.firer.ProcessDueWork()
+	m.processDueWork()
 	m.maintainStreams()
 	m.dispatcher.Dispatch(m.now.Elapsed, m.listTasks(), &m.effects.Changes)
 	m.chargeProbeBudgets()

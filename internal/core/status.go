@@ -234,6 +234,10 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 			fmt.Sprintf("starting: no beacon node has shown a recent head that fits its slot duration of %s",
 				m.spec.SlotDuration))
 	}
+	if m.identity.HasScheduleConflict(&m.now) {
+		reasons = append(reasons,
+			fmt.Sprintf("clock: a head or an earlier process contradicts the slot duration of %s", m.spec.SlotDuration))
+	}
 	if age := m.getHeadAge(); uint64(age) > m.spec.SlotsPerEpoch {
 		reasons = append(reasons,
 			fmt.Sprintf("old_head: the head of the chain in use is %d slots old, so the duties may not be the chain's", age))

@@ -1,11 +1,16 @@
 package record
 
-import "bifrost.internal/dutyd/duty"
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
 
 // Store is the durable storage that operations run against.
 type Store interface {
 	LoadHistory(HistoryRequest) (History, error)
 	Commit(Commit) error
+	LimitPruneSlot(pruneBefore duty.Slot, retainedSince time.Time) duty.Slot
 	Maintain(pruneBefore duty.Slot) error
 }
 
@@ -19,12 +24,14 @@ const (
 	MaintainStore
 )
 
-// Operation is one call that the state machine asks of the store. Only the argument for Kind is set.
+// Operation is one call that the state machine asks of the store. Only the arguments for Kind are set.
 type Operation struct {
 	Kind        OperationKind
 	History     HistoryRequest
 	Commit      Commit
 	PruneBefore duty.Slot
+	// RetainedSince is the start of PruneBefore under the spec in use.
+	RetainedSince time.Time
 }
 
 // Result completes an Operation.
@@ -42,7 +49,7 @@ func (o *Operation) Execute(store Store) Result {
 	case CommitRecords:
 		result.Err = store.Commit(o.Commit)
 	case MaintainStore:
-		result.Err = store.Maintain(o.PruneBefore)
+		result.Err = store.Maintain(store.LimitPruneSlot(o.PruneBefore, o.RetainedSince))
 	}
 	return result
 }

@@ -7,20 +7,19 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 const (
 	clockRecordExtension = ".clock"
-	// clockRecordSize has 10 fields. A record can have only the first 4.
-	clockRecordSize      = sha256.Size + 10*8 + codec.ChecksumSize
+	// clockRecordSize has 13 fields, of which the 6th and the 9th are unused. A record can have only the first 4 or 10.
+	clockRecordSize      = sha256.Size + 13*8 + codec.ChecksumSize
 	shortClockRecordSize = sha256.Size + 4*8 + codec.ChecksumSize
 
 	// These are flags of the 5th field. Only release 0.3.0 sets rejectedClockFlag.
 	rejectedClockFlag = 1
 	usedClockFlag     = 2
-	// slotTimeFlag says that the 6th and the 9th field hold the SlotTime. Release 0.3.0 has other values there.
-	slotTimeFlag = 16
 )
 
 // ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
@@ -37,18 +36,21 @@ func (s *Store) ReadClockRecord() clock.Record {
 		r.State = clock.Accepted
 	}
 	if len(block) != shortClockRecordSize {
-		flags, slot := d.ReadUint64(), d.ReadUint64()
+		flags, _ := d.ReadUint64(), d.ReadUint64()
 		r.Former.LatestOffset = time.Duration(d.ReadUint64())
 		r.Former.UsedUntil = clock.Counter(d.ReadUint64())
-		if startUnixNanos := d.ReadUint64(); flags&slotTimeFlag != 0 {
-			r.SlotTime = clock.SlotTime{Slot: duty.Slot(slot), StartUnixNanos: int64(startUnixNanos)}
-		}
+		d.ReadUint64()
 		r.DateOffset = time.Duration(d.ReadUint64())
 		if flags&usedClockFlag != 0 {
 			r.State = max(r.State, clock.Used)
 		}
 		if flags&rejectedClockFlag != 0 && r.State != clock.Accepted {
 			r.DateOffset = 1 // The Date is not stored. One of 1970 stops the clock until new ones outvote it.
+		}
+	}
+	if len(block) == clockRecordSize {
+		r.SlotTime = record.SlotTime{
+			GenesisUnixSeconds: int64(d.ReadUint64()), Slot: duty.Slot(d.ReadUint64()), StartUnixNanos: int64(d.ReadUint64()),
 		}
 	}
 	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
@@ -60,9 +62,9 @@ func (s *Store) ReadClockRecord() clock.Record {
 // WriteClockRecord overwrites the clock record with one unsynced write.
 func (s *Store) WriteClockRecord(r clock.Record) error {
 	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt),
-		codec.PackFlags(r.State == clock.Accepted), codec.PackFlags(false, r.State != clock.Unused)|slotTimeFlag,
-		uint64(r.SlotTime.Slot), uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil),
-		uint64(r.SlotTime.StartUnixNanos), uint64(r.DateOffset))
+		codec.PackFlags(r.State == clock.Accepted), codec.PackFlags(false, r.State != clock.Unused), 0,
+		uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil), 0, uint64(r.DateOffset),
+		uint64(r.SlotTime.GenesisUnixSeconds), uint64(r.SlotTime.Slot), uint64(r.SlotTime.StartUnixNanos))
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -37,7 +38,7 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	}
 	for _, written := range []clock.Record{
 		used, rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, State: clock.Accepted},
-		{ID: 3, SlotTime: clock.NewSlotTime(352, time.Unix(1_600_004_224, 5))},
+		{ID: 3, SlotTime: record.SlotTime{GenesisUnixSeconds: 1_600_000_000, Slot: 352, StartUnixNanos: 1_600_004_224e9}},
 	} {
 		require.NoError(t, n.WriteClockRecord(written))
 		assertRecord(written)

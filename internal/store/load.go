@@ -52,6 +52,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	s.saver.manifest.syncedSets = m.Sets
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.LaggingBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
 	start.HasRefutedClaim = m.HasRefutedClaim
+	start.SlotTime = m.SlotTime
 	if start.Spec == nil {
 		start.LastFiring, err = s.catalog.findLastFiring()
 		if err != nil {

@@ -55,6 +55,7 @@ type manifest struct {
 
 	StalledBranches []stored.LaggingBranch `json:"stalled_branches,omitempty"`
 	HasRefutedClaim bool                   `json:"refuted_claim,omitempty"`
+	SlotTime        record.SlotTime        `json:"slot_time,omitzero"`
 }
 
 // manifestLookup dates the lookup results of one list.

@@ -76,6 +76,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	}
 	m.MaxDrift = state.MaxDrift
 	m.HasRefutedClaim = state.HasRefutedClaim
+	m.SlotTime = state.SlotTime
 	var sets []stored.Set
 	for _, set := range state.Sets {
 		var setErr error

@@ -85,7 +85,10 @@ func (f *Firer) submitBackgroundWork() {
 		f.commits.requestCommit()
 	}
 	if !b.isBusy {
-		f.effects.Background = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}
+		slot := f.getFirstRetainedSlot()
+		f.effects.Background = &record.Operation{
+			Kind: record.MaintainStore, PruneBefore: slot, RetainedSince: f.spec.SlotStart(slot),
+		}
 		b.isBusy = true
 	}
 }

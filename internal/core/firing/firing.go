@@ -52,7 +52,7 @@ type Duties struct {
 	// HasViewConflict is true if an upstream has left the root.
 	HasViewConflict bool
 	// HasEvidenceConflict is true if the root would lose the vote by evidence that is not confirmed yet. Its duties do
-	// not fire. The same holds while the upstreams' heads contradict the time of the slot.
+	// not fire.
 	HasEvidenceConflict bool
 	// HasForkConflict is true if the type exists only under a fork that the vote has neither adopted nor refuted.
 	HasForkConflict bool

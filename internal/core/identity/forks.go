@@ -88,41 +88,6 @@ func (t *Tracker) findConflictingGloasEpoch(getVote voteGetter) duty.Epoch {
 	return earliest
 }
 
-// HasScheduleConflict reports whether the current slot can have another time than in the spec in use. Nothing may fire
-// then, because it can be outside its slot.
-func (t *Tracker) HasScheduleConflict() bool { return t.hasScheduleConflict }
-
-// findScheduleConflict reports whether a voter's heads prove another slot duration from an epoch on, while no upstream
-// with the duration in use has a block of that epoch or later.
-func (t *Tracker) findScheduleConflict(getVote voteGetter, now *clock.Reading) bool {
-	for upstream := range t.nodes {
-		n := &t.nodes[upstream]
-		if getVote(upstream) == nil || !n.hasCurrentHead(now) {
-			continue
-		}
-		epoch := findFirstDifference(n.spec, t.reported)
-		hasDurationInUse := func(spec *duty.ChainSpec) bool { return findFirstDifference(spec, t.reported) > epoch }
-		if n.spec.EpochOf(n.head.slot) >= epoch && !t.hasBlockSince(epoch, hasDurationInUse) {
-			return true
-		}
-	}
-	return false
-}
-
-// findFirstDifference returns the first epoch in which two specs of one chain have different slot durations, or
-// FarFutureEpoch.
-func findFirstDifference(a, b *duty.ChainSpec) duty.Epoch {
-	first := duty.FarFutureEpoch
-	for _, schedule := range [...]*duty.SlotSchedule{&a.SlotSchedule, &b.SlotSchedule} {
-		for _, change := range schedule.ListStartedChanges(duty.FarFutureEpoch) {
-			if a.GetSlotDuration(change.Epoch) != b.GetSlotDuration(change.Epoch) {
-				first = min(first, change.Epoch)
-			}
-		}
-	}
-	return first
-}
-
 // hasBlockSince reports whether an upstream of this chain whose spec passes filter has shown a head of epoch or later.
 func (t *Tracker) hasBlockSince(epoch duty.Epoch, filter func(*duty.ChainSpec) bool) bool {
 	return slices.ContainsFunc(t.nodes, func(n node) bool {

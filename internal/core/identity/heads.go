@@ -153,6 +153,12 @@ func excludesLongerSlots(h head, spec *duty.ChainSpec, now *clock.Reading) bool 
 	return !isPast(h, &longer, now)
 }
 
+// hasArrivedOnTime reports whether, under spec, the head was current when it arrived.
+func hasArrivedOnTime(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
+	arrival := now.Estimate.Add(-now.Counter.Sub(h.arrivedAt))
+	return isPast(h, spec, now) && spec.SlotAt(arrival.Add(-selectionTimeout)) <= h.slot+maxHeadAgeSlots
+}
+
 // isCurrent reports whether, under spec, the head is of the last slots. An unknown head counts as the genesis block,
 // because upstreams can refuse the request before genesis.
 func isCurrent(h head, spec *duty.ChainSpec, now *clock.Reading) bool {

@@ -15,6 +15,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // specLifetimeEpochs is the age at which a spec is read again. A load balancer can hide an upgrade completely.
@@ -32,8 +33,10 @@ type Config struct {
 	IsStoredSpecConfirmed bool
 	// IsStoreBound is true if a commit has reported a chain, and HasStoredProposers if a set of proposers is stored.
 	IsStoreBound, HasStoredProposers bool
-	// LastSlotTime is that of the clock's record, which outlasts the store.
-	LastSlotTime clock.SlotTime
+	// LastSlotTime is the previous process's last result of UpdateSlotTime.
+	LastSlotTime record.SlotTime
+	// HasHistoryLoss is true if the store may lack a firing.
+	HasHistoryLoss bool
 	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
 	StoredHeadSlot duty.Slot
 	// LastFiring is stored.Start.LastFiring.
@@ -82,6 +85,9 @@ type Tracker struct {
 	// epoch is the epoch of the last UpdateParameters, which also sets possibleGloasEpoch and hasScheduleConflict.
 	epoch, possibleGloasEpoch duty.Epoch
 	hasScheduleConflict       bool
+	// slotTime is the last result of UpdateSlotTime. mayLackFirings is true while it is from before a history loss.
+	slotTime       record.SlotTime
+	mayLackFirings bool
 	// selectionDeadline is when the wait for a majority ends, and deadline when SelectChain next stops waiting.
 	selectionDeadline, deadline clock.Instant
 	err                         error
@@ -108,7 +114,7 @@ type node struct {
 func New(config Config, startedAt clock.Instant) *Tracker {
 	t := &Tracker{
 		config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout),
-		possibleGloasEpoch: duty.FarFutureEpoch,
+		possibleGloasEpoch: duty.FarFutureEpoch, slotTime: config.LastSlotTime, mayLackFirings: config.HasHistoryLoss,
 	}
 	if config.StoredSpec != nil {
 		t.err = t.adoptSpec(config.StoredSpec)

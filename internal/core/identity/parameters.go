@@ -17,13 +17,9 @@ import (
 // neither gives the current slot another time, nor removes a fork that has had a block.
 func (t *Tracker) UpdateParameters(now *clock.Reading, epoch duty.Epoch, hasVote func(upstream int) bool) {
 	t.epoch, t.possibleGloasEpoch = epoch, duty.FarFutureEpoch
-	t.hasScheduleConflict = false
 	hasConflict := t.reported != nil && slices.ContainsFunc(t.nodes, func(n node) bool {
 		return n.spec != nil && *n.spec != *t.reported
 	})
-	if !hasConflict {
-		return
-	}
 	getLastSpec := func(upstream int) *duty.ChainSpec {
 		if t.GetState(upstream) == Foreign {
 			return nil
@@ -36,11 +32,13 @@ func (t *Tracker) UpdateParameters(now *clock.Reading, epoch duty.Epoch, hasVote
 		}
 		return getLastSpec(upstream)
 	}
-	configured := t.voteOnParameters(t.reported, getLastSpec)
-	if voted := *t.voteOnParameters(t.reported, getVote); t.canRemoveForks(&voted, getVote, now) {
-		t.adoptParameters(voted, configured, now)
+	if hasConflict {
+		configured := t.voteOnParameters(t.reported, getLastSpec)
+		if voted := *t.voteOnParameters(t.reported, getVote); t.canRemoveForks(&voted, getVote, now) {
+			t.adoptParameters(voted, configured, now)
+		}
+		t.possibleGloasEpoch = min(configured.GloasForkEpoch, t.findConflictingGloasEpoch(getVote))
 	}
-	t.possibleGloasEpoch = min(configured.GloasForkEpoch, t.findConflictingGloasEpoch(getVote))
 	t.hasScheduleConflict = t.findScheduleConflict(getVote, now)
 }
 

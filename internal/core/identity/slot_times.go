@@ -5,6 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // hasProofOfSlotTimes reports whether a head proves the slot times of spec. It must be current under spec, on one
@@ -22,21 +23,48 @@ func (t *Tracker) hasProofOfSlotTimes(spec, proven *duty.ChainSpec, now *clock.R
 
 // findKnownSlotTime returns a slot's start that does not rest on the upstreams' specs, or the zero value. The genesis of
 // a named network determines one even if the configuration does not name it.
-func (t *Tracker) findKnownSlotTime() clock.SlotTime {
-	if t.config.LastSlotTime.Slot != 0 {
-		return t.config.LastSlotTime
+func (t *Tracker) findKnownSlotTime() record.SlotTime {
+	if t.hasSlotTime() {
+		return t.slotTime
 	}
 	for name := range namedNetworks {
 		if network, _ := ParseNetwork(name); network.getGenesis().matches(t.spec) {
-			return clock.NewSlotTime(1, t.spec.GenesisTime.Add(network.SlotDuration))
+			return record.NewSlotTime(&duty.ChainSpec{GenesisTime: t.spec.GenesisTime, SlotDuration: network.SlotDuration}, 1)
 		}
 	}
-	return clock.SlotTime{}
+	return record.SlotTime{}
+}
+
+// hasSlotTime reports whether slotTime is of the genesis in use.
+func (t *Tracker) hasSlotTime() bool {
+	return t.slotTime.Slot != 0 && t.slotTime.GenesisUnixSeconds == t.spec.GenesisTime.Unix()
+}
+
+// UpdateSlotTime returns the slot time for the clock's record. It requires a spec. Duties fire early under a change of
+// the slot duration that has not taken place, so after a change it is the end of each epoch, and never moves back.
+func (t *Tracker) UpdateSlotTime(now *clock.Reading) record.SlotTime {
+	canFire := now.Confirmed && t.isBound && t.isSlotDurationProven
+	if !canFire || t.precedesSlotTime(now) {
+		return t.slotTime
+	}
+	if !t.hasSlotTime() || !continuesSlotTime(t.spec, t.slotTime, now) || hasChangedSlotDuration(t.spec, now) {
+		t.slotTime = record.NewSlotTime(t.spec, t.spec.FirstSlot(t.spec.EpochOf(t.spec.SlotAt(now.Latest))+1))
+		t.mayLackFirings = false
+	}
+	return t.slotTime
+}
+
+// precedesSlotTime reports whether the current slot can have fired early, under the shorter slots of slotTime. The
+// heads stop such a lead within an epoch, so a greater one is that of slots whose duties no upstream has served.
+func (t *Tracker) precedesSlotTime(now *clock.Reading) bool {
+	known, slot := t.slotTime, t.spec.SlotAt(now.Latest)
+	isPostponed := t.hasSlotTime() && t.spec.SlotStart(known.Slot).UnixNano() > known.StartUnixNanos
+	return isPostponed && slot < known.Slot && known.Slot <= slot+t.spec.FirstSlot(2)
 }
 
 // continuesSlotTime reports whether spec has the known start, and no change of the slot duration since.
-func continuesSlotTime(spec *duty.ChainSpec, known clock.SlotTime, now *clock.Reading) bool {
-	hasStart := clock.NewSlotTime(known.Slot, spec.SlotStart(known.Slot)) == known
+func continuesSlotTime(spec *duty.ChainSpec, known record.SlotTime, now *clock.Reading) bool {
+	hasStart := record.NewSlotTime(spec, known.Slot) == known
 	return hasStart && countChangesBefore(spec, spec.SlotAt(now.Latest)+1) <= countChangesBefore(spec, known.Slot)
 }
 
@@ -47,4 +75,58 @@ func countChangesBefore(spec *duty.ChainSpec, slot duty.Slot) int {
 
 func hasChangedSlotDuration(spec *duty.ChainSpec, now *clock.Reading) bool {
 	return countChangesBefore(spec, spec.SlotAt(now.Latest)+1) > 0
+}
+
+// HasScheduleConflict reports whether the current slot can have another time than in the spec in use, or can have had
+// one before a history loss. Neither a slot nor a duty may be published then.
+func (t *Tracker) HasScheduleConflict(now *clock.Reading) bool {
+	return t.hasScheduleConflict || t.mayLackFirings && t.spec != nil && t.precedesSlotTime(now)
+}
+
+// findScheduleConflict reports whether the heads prefer the schedule of a voter with a current head, or the one in use
+// without its last change.
+func (t *Tracker) findScheduleConflict(getVote voteGetter, now *clock.Reading) bool {
+	if now.Ambiguous {
+		return false
+	}
+	for upstream := range t.nodes {
+		n := &t.nodes[upstream]
+		hasOtherSchedule := n.hasCurrentHead(now) && n.spec.SlotSchedule != t.spec.SlotSchedule
+		if hasOtherSchedule && getVote(upstream) != nil && t.doHeadsPrefer(n.spec, now) {
+			return true
+		}
+	}
+	changeCount := countChangesBefore(t.spec, t.spec.SlotAt(now.Latest)+1)
+	if changeCount == 0 {
+		return false
+	}
+	former := *t.spec
+	clear(former.SlotSchedule[changeCount:])
+	return t.doHeadsPrefer(&former, now)
+}
+
+// doHeadsPrefer reports whether a head has arrived on time under other since that spec differs from the one in use,
+// while no upstream with the slot duration in use has such a head under it.
+func (t *Tracker) doHeadsPrefer(other *duty.ChainSpec, now *clock.Reading) bool {
+	epoch := findFirstDifference(other, t.spec)
+	supports := func(n node, spec *duty.ChainSpec) bool {
+		return n.hasGenesisOf(spec) && spec.EpochOf(n.head.slot) >= epoch && hasArrivedOnTime(n.head, spec, now)
+	}
+	supportsSpecInUse := func(n node) bool { return supports(n, t.spec) && findFirstDifference(n.spec, t.spec) > epoch }
+	return slices.ContainsFunc(t.nodes, func(n node) bool { return supports(n, other) }) &&
+		!slices.ContainsFunc(t.nodes, supportsSpecInUse)
+}
+
+// findFirstDifference returns the first epoch in which two specs of one chain have different slot durations, or
+// FarFutureEpoch.
+func findFirstDifference(a, b *duty.ChainSpec) duty.Epoch {
+	first := duty.FarFutureEpoch
+	for _, schedule := range [...]*duty.SlotSchedule{&a.SlotSchedule, &b.SlotSchedule} {
+		for _, change := range schedule.ListStartedChanges(duty.FarFutureEpoch) {
+			if a.GetSlotDuration(change.Epoch) != b.GetSlotDuration(change.Epoch) {
+				first = min(first, change.Epoch)
+			}
+		}
+	}
+	return first
 }

@@ -18,6 +18,8 @@ type State struct {
 	// HeadSlot is the slot of a head in the epoch of the newest head that was seen.
 	HeadSlot duty.Slot
 	Sets     []Set
+	// SlotTime is that of the clock's record while Spec is unproven, because a reboot deletes that record.
+	SlotTime record.SlotTime
 	// List is written if it differs from the last one. It is the store's list only once a commit names it.
 	List List
 	// LookupTimestamp is loaded only with the List that it was saved with.
