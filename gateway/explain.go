@@ -22,15 +22,21 @@ const (
 	explainTimeout = 12 * time.Second
 	// lastExplanationTimeout is how long the third replica can take after the second, because it can be hung.
 	lastExplanationTimeout = 500 * time.Millisecond
+	// maxExplanationCount bounds the concurrent explanations. One of all validators counts as over half of them.
+	maxExplanationCount = 8
 )
 
 // Explain is Scheduler.Explain for a gateway. The firings and deliveries are the gateway's own. Each duty also has its
 // firing on each replica, and the chain's outcome on which most replicas agree.
 func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.ExplainOptions) (duty.Explanation, error) {
-	if err := g.listQueries.Acquire(ctx, 1); err != nil {
+	weight := int64(1)
+	if options.Validator == nil && len(options.Clusters) == 0 {
+		weight = maxExplanationCount/2 + 1
+	}
+	if err := g.explanations.Acquire(ctx, weight); err != nil {
 		return duty.Explanation{}, err
 	}
-	defer g.listQueries.Release(1)
+	defer g.explanations.Release(weight)
 	report, err := g.log.ReadSlot(ctx, slot)
 	if err != nil {
 		return duty.Explanation{}, err

@@ -64,6 +64,7 @@ type Gateway struct {
 	requestMutex sync.RWMutex
 	// setQueries and listQueries bound the requests for all validators.
 	setQueries, listQueries *semaphore.Weighted
+	explanations            *semaphore.Weighted
 	listWork                lowpriority.Queue
 	explainWork             explain.Queue
 }
@@ -82,6 +83,7 @@ func New(config Config) (*Gateway, error) {
 	g.liveSlot.Store(&liveSlot{replaced: make(chan struct{})})
 	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
 	g.listQueries = semaphore.NewWeighted(1)
+	g.explanations = semaphore.NewWeighted(maxExplanationCount)
 	g.listWork = lowpriority.NewQueue(1, 0)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {

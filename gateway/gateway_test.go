@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -310,5 +311,38 @@ func TestHungReplicaDelaysAnExplanationOnlyBriefly(t *testing.T) {
 		if duration := time.Since(start); duration >= time.Second || len(explanation.Duties) != 1 {
 			t.Errorf("the explanation is %+v after %s, expected one duty within 1 s", explanation, duration)
 		}
+	})
+}
+
+func TestSlowExplanationDelaysNoListAndNoOtherClustersExplanation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{hungHosts: "abc"}
+		g, _ := startGateway(t, f)
+		go func() { _, _ = g.Explain(t.Context(), slot, duty.ExplainOptions{}) }() // It ends with the test.
+		synctest.Wait()
+		f.update(func() { f.hungHosts = "" })
+		start := time.Now()
+		_, _ = g.ListValidators(t.Context(), "") // The fake sends no list.
+		_, err := g.Explain(t.Context(), slot, duty.ExplainOptions{Clusters: []string{"a"}})
+		require.NoError(t, err)
+		if elapsed := time.Since(start); elapsed > 0 {
+			t.Errorf("the requests waited %s, expected no wait", elapsed)
+		}
+	})
+}
+
+// Only host a's stream has an event while the status requests time out.
+func TestSilentStreamIsReplacedOnceAFailedStatusRequestSucceedsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{}
+		startGateway(t, f)
+		f.update(func() { f.isStatusHung = true })
+		time.Sleep(2 * time.Second)
+		f.sendVote("a")
+		f.update(func() { f.isStatusHung = false })
+		time.Sleep(1500 * time.Millisecond)
+		f.update(func() {
+			harness.AssertContains(t, fmt.Sprint(slices.Sorted(slices.Values(f.streamQueries[3:]))), "[b 100 c 100]")
+		})
 	})
 }

@@ -17,6 +17,8 @@ import (
 
 var errNoReplicaID = errors.New("it sends no " + duty.ReplicaIDHeader + ", expected a node of release 0.4.0 or later")
 
+var errSilentStream = errors.New("it was silent while a status request failed")
+
 // replica is one URL of Config.Replicas.
 type replica struct {
 	index                   int
@@ -25,6 +27,27 @@ type replica struct {
 	// pipeline sends the queries for one validator, with the text of requestTemplate.
 	pipeline        *pipeline.Client
 	requestTemplate atomic.Pointer[requestTemplate]
+	// stream is nil until the first event stream has opened.
+	stream atomic.Pointer[openStream]
+}
+
+type openStream struct {
+	cancel     context.CancelCauseFunc
+	eventCount atomic.Uint64
+}
+
+// watchStream returns a function that closes the present stream, unless that has had an event since this call.
+func (r *replica) watchStream() (closeIfSilent func()) {
+	stream := r.stream.Load()
+	if stream == nil {
+		return func() {}
+	}
+	eventCount := stream.eventCount.Load()
+	return func() {
+		if stream.eventCount.Load() == eventCount {
+			stream.cancel(errSilentStream)
+		}
+	}
 }
 
 func (g *Gateway) setToken(target *replica, token string) error {
@@ -47,8 +70,13 @@ func startResponseTimer(cancel context.CancelCauseFunc) *timeout.Timer {
 }
 
 // pollStatus reports the replica's status until Run stops. It polls faster while the replica cannot vote.
+//
+// What has failed a request, such as lost NAT state, can have silenced the stream too. So a silent stream is replaced as
+// soon as a new connection works.
 func (g *Gateway) pollStatus(target *replica) {
+	var closeSuspectStream func()
 	for g.lifetime.Err() == nil {
+		closeIfSilent := target.watchStream()
 		ctx, cancel := context.WithCancelCause(g.lifetime)
 		timer := startResponseTimer(cancel)
 		sentAt := time.Now()
@@ -62,6 +90,10 @@ func (g *Gateway) pollStatus(target *replica) {
 		report.Duration = time.Since(sentAt)
 		if err != nil {
 			report = replicas.StatusReport{Index: target.index, Error: err.Error()}
+			closeSuspectStream = closeIfSilent
+		} else if closeSuspectStream != nil {
+			closeSuspectStream()
+			closeSuspectStream = nil
 		}
 		g.sendInput(report)
 		if err == nil && status.Ready {
@@ -81,7 +113,9 @@ func (g *Gateway) followStream(target *replica) {
 	for g.lifetime.Err() == nil {
 		err := g.forwardEvents(target)
 		g.sendInput(replicas.Disconnected{Index: target.index, Error: "event stream: " + err.Error()})
-		g.sleep(replicas.RetryDelay)
+		if !errors.Is(err, errSilentStream) {
+			g.sleep(replicas.RetryDelay)
+		}
 	}
 }
 
@@ -100,6 +134,8 @@ func (g *Gateway) forwardEvents(target *replica) error {
 	if connection.GetReplicaID() == "" {
 		return errNoReplicaID
 	}
+	stream := &openStream{cancel: cancel}
+	target.stream.Store(stream)
 	g.sendInput(replicas.Connected{Index: target.index, ID: connection.GetReplicaID()})
 	if replay, ok := replicas.GetAttestationOptions(g.status.Load().Chain, *options.FromSlot); ok {
 		g.startRequests([]replicas.Voter{{Index: target.index}}, func(replicas.Voter) {
@@ -109,6 +145,7 @@ func (g *Gateway) forwardEvents(target *replica) error {
 	for {
 		switch event, err := connection.ReadEvent(); {
 		case err == nil:
+			stream.eventCount.Add(1)
 			g.sendInput(replicas.Received{Index: target.index, Event: event})
 		case !errors.Is(err, duty.ErrStoreRead):
 			return err

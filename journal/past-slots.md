@@ -32,7 +32,14 @@ The simulator now has round trips of 1 to 25 ms in three of four seeds, and a hi
 | Wait for the order only if a subscriber has resumed in that slot, and request four slots at once | All of those passed. |
 | Do not await a replica whose stream has no slot event after two status requests | Four seeds lost `expired` events. A stream has none until the replica's clock reaches the requested slot. It now lags only once that event is overdue. |
 | A live duty limits only the previous slot | Three seeds delayed or lost live duties: a new gateway waited 3 s for a stalled link in an older, undecided slot. The limit now applies to each slot that such a subscriber waits for. A range that has ended is not limited. |
-| Half of the window, and at least 40 ms | With 80 ms left, a history from 25 ms away was cut off. It now gets 60 ms. |
+| Half of the window, and at least 40 ms | With 80 ms left, a history from 25 ms away was cut off. It now gets 60 ms. So does a distant replica with a slow clock. |
+| 60 ms in each older slot | Seven undecided slots added up to a live duty's window. A replica that has sent no status 500 ms after the start now gets none. |
+
+| 1,000 seeds of 200 slots from 75,000,001 | Failed at the gateway | Failed in a node |
+|-|-|-|
+| Release 0.4.0, without distance | 0 | 5 |
+| The same with distance | 27 | 5 |
+| These rules, before the last row above | 1 | 5 |
 
 **An undecided slot is not cached for later subscribers.** Those that are already open share it. A cursor holds the replay queue while it waits,
 so without that, 10,000 resuming streams would each wait for the same timeout in turn. I did not measure that.
@@ -46,6 +53,7 @@ model's designs "never repeats" are that counterexample.
 
 The last slot of a range was exempt, so that an EventSource, which reconnects after each response, would reach status 204. Repeating unless the cursor
 is the slot's last event would not do: that is the very event that overtakes. A range now ends with an ID that no event has.
+It first preceded the comment `: end`, where the parser of `test/history` would have taken it for a repeat of the last event. It now follows it.
 
 ## Changed tests
 

@@ -2,8 +2,10 @@ package replicas
 
 import (
 	"maps"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // A replica fires one attestation per validator and epoch. One that has attested on a fork cannot vote for those
@@ -38,6 +40,43 @@ func (m *Machine) recordAttestation(added *report) {
 
 func (m *Machine) removeAttestationsBefore(epoch duty.Epoch) {
 	maps.DeleteFunc(m.attesters, func(key slotRoot, _ replicaSet) bool { return m.spec.EpochOf(key.slot) < epoch })
+	m.firedAttestations = slices.DeleteFunc(m.firedAttestations, func(fired firedAttestation) bool {
+		return m.spec.EpochOf(fired.slot) < epoch
+	})
+}
+
+type firedAttestation struct {
+	slotRoot
+	validators []duty.ValidatorIndex
+}
+
+func (m *Machine) recordFiredAttestations(records []record.Record) {
+	for _, fired := range records {
+		if header := &fired.Header; header.Type == duty.Attester {
+			m.firedAttestations = append(m.firedAttestations,
+				firedAttestation{slotRoot{header.Slot, header.DependentRoot}, fired.Rows.Validators})
+		}
+	}
+}
+
+// markSpentAttestations keeps this process from firing a second attestation in an epoch, for which a wiped replica with
+// a wrong clock can vote. Under one root a validator has one slot, so an epoch without a reorg needs no comparison.
+func (m *Machine) markSpentAttestations(counted *tally, vote *report) {
+	for _, fired := range m.firedAttestations {
+		if fired.root == vote.DependentRoot || m.spec.EpochOf(fired.slot) != m.spec.EpochOf(vote.Slot) {
+			continue
+		}
+		remaining := fired.validators
+		for _, validator := range vote.Validators {
+			for len(remaining) > 0 && remaining[0] < validator {
+				remaining = remaining[1:]
+			}
+			if len(remaining) > 0 && remaining[0] == validator {
+				counted.spent = append(counted.spent, validator)
+			}
+		}
+	}
+	slices.Sort(counted.spent)
 }
 
 // hasAttestedOnFork reports whether r alone has attested in a slot of this epoch, under a root that it has since left.

@@ -179,3 +179,15 @@ func TestStartingGatewayTakesNoSlotFromOneReplicasSchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningGatewayFollowsTheDutyOffsetsOfTwoReplicas(t *testing.T) {
+	runWithForkFixture(t, nil, func(f *forkFixture) {
+		f.spec.Offsets[duty.Attester] = time.Second
+		for index, expected := range []time.Duration{0, time.Second} {
+			f.reportSpec(index + 1)
+			if offset := f.machine.GetStatus(time.Now()).Chain.Offsets[duty.Attester]; offset != expected {
+				t.Errorf("the offset is %s after %d reports, expected %s", offset, index+1, expected)
+			}
+		}
+	})
+}

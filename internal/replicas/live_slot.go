@@ -18,6 +18,8 @@ type LiveSlot struct {
 	sameChain, reachable, lagging replicaSet
 	// silent holds the replicas without a status, once this process has known the chain for shortHistoryTimeout.
 	silent replicaSet
+	// distant holds the replicas that cannot answer a request on a new connection within LastHistoryTimeout.
+	distant replicaSet
 }
 
 // GetLiveSlot returns a value that compares equal until a result of Rebuild.GetWait can change.
@@ -37,6 +39,9 @@ func (m *Machine) GetLiveSlot() LiveSlot {
 		}
 		if sender.status == nil && m.now.Wall.Sub(time.Unix(0, int64(m.processGeneration))) > shortHistoryTimeout {
 			live.silent.add(index)
+		}
+		if 2*sender.roundTrip >= LastHistoryTimeout {
+			live.distant.add(index)
 		}
 		if sender.isLagging() {
 			live.lagging.add(index)

@@ -1,7 +1,6 @@
 package replicas
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -37,6 +36,8 @@ type Machine struct {
 	slots map[duty.Slot]*slotState
 	// attesters holds the replicas that have attested in each slot of the current epoch, under each root.
 	attesters map[slotRoot]replicaSet
+	// firedAttestations holds this process's firings of that type in the current epoch.
+	firedAttestations []firedAttestation
 	// head is the last block that two replicas have announced as their head at the same time.
 	head duty.Block
 	// listVersions counts, by type and parity of the epoch, the notices that a replica repeats when its list changes.
@@ -107,68 +108,6 @@ func (m *Machine) hasPublishedSlot() bool { return m.nextSlot > m.firstSlot }
 // getCurrentSlot returns the last published slot, or the first one before that.
 func (m *Machine) getCurrentSlot() duty.Slot { return max(m.nextSlot, m.firstSlot+1) - 1 }
 
-func (r StatusReport) apply(m *Machine) {
-	m.effects.HasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
-	m.replicas[r.Index].setStatus(r, &m.now)
-	if m.spec != nil { // A replica with a right clock sends a slot's event at most 2 × MaxDrift after its start.
-		m.replicas[r.Index].countLaggingPoll(m.spec.SlotAt(m.now.Earliest.Add(-2 * m.config.MaxDrift)))
-	}
-	m.hasChangedNotices = true
-	var chains []Answer[*duty.ChainSpec]
-	for index := range m.replicas {
-		if polled := &m.replicas[index]; polled.status != nil && polled.status.Chain != nil {
-			chains = append(chains, Answer[*duty.ChainSpec]{Voter{index, polled.statusID}, polled.status.Chain})
-		}
-	}
-	if m.spec != nil {
-		m.followForks(chains)
-	} else if spec, isAgreed := findFirstSpec(chains, m.now.Latest); isAgreed {
-		m.spec = spec
-		m.effects.Chain = spec
-		m.processGeneration = uint64(m.now.Wall.UnixNano())
-		m.firstSlot = spec.SlotAt(m.now.Latest)
-		m.nextSlot = m.firstSlot
-	}
-}
-
-// findFirstSpec returns a spec on which two replicas agree. If they differ only in a future fork, it is the one whose
-// slots advance more slowly, because a gateway can skip slots but cannot return to one.
-func findFirstSpec(chains []Answer[*duty.ChainSpec], now time.Time) (*duty.ChainSpec, bool) {
-	spec, isAgreed := findAgreement(chains, func(a, b *duty.ChainSpec) bool {
-		return isSameChain(a, b) && hasSameForks(a, b)
-	})
-	if isAgreed {
-		return spec, true
-	}
-	distantTime := now.AddDate(100, 0, 0)
-	slices.SortStableFunc(chains, func(a, b Answer[*duty.ChainSpec]) int {
-		return cmp.Compare(a.Value.SlotAt(distantTime), b.Value.SlotAt(distantTime))
-	})
-	return findAgreement(chains, func(a, b *duty.ChainSpec) bool { return isSameChain(a, b) && a.HasSameSlots(b, now) })
-}
-
-// followForks adopts the spec of two replicas of the chain in use, which changes when a fork is scheduled or begins.
-func (m *Machine) followForks(chains []Answer[*duty.ChainSpec]) {
-	spec, isAgreed := findAgreement(chains, func(a, b *duty.ChainSpec) bool {
-		return isSameChain(a, m.spec) && isSameChain(b, m.spec) && hasSameForks(a, b)
-	})
-	if isAgreed && !hasSameForks(spec, m.spec) {
-		m.spec = spec
-		m.effects.Chain = spec
-	}
-}
-
-func hasSameForks(a, b *duty.ChainSpec) bool {
-	hasSameSlots := a.SlotSchedule == b.SlotSchedule && a.SlotDuration == b.SlotDuration
-	hasSameEpochs := a.AltairForkEpoch == b.AltairForkEpoch && a.FuluForkEpoch == b.FuluForkEpoch
-	return hasSameSlots && hasSameEpochs && a.GloasForkEpoch == b.GloasForkEpoch
-}
-
-func isSameChain(a, b *duty.ChainSpec) bool {
-	hasSameGenesis := a.GenesisTime.Equal(b.GenesisTime) && a.GenesisValidatorsRoot == b.GenesisValidatorsRoot
-	return hasSameGenesis && a.GetSlotDuration(0) == b.GetSlotDuration(0) && a.SlotsPerEpoch == b.SlotsPerEpoch
-}
-
 func (c Connected) apply(m *Machine) {
 	m.effects.HasRegainedReplica = true
 	slot := m.getCurrentSlot()
@@ -222,7 +161,11 @@ func (m *Machine) addReport(sender *replica, added *report) {
 	} else if counted.hasReport(added) {
 		return
 	}
+	if added.Type == duty.Attester && added.isVote() {
+		m.markSpentAttestations(counted, added)
+	}
 	fired, lag := counted.addReport(added)
+	m.recordFiredAttestations(fired)
 	state.unpublished = append(state.unpublished, fired...)
 	if added.isVote() {
 		sender.voteCount += uint64(len(added.Validators))

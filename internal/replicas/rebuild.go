@@ -130,7 +130,7 @@ func (r *Rebuild) getLiveDutyWait(live LiveSlot, wall time.Time, pending replica
 		timeout = max(timeout, live.deadline.Sub(r.blockedAt)/2)
 	case pending&^live.silent == 0: // Each slot of the replay would add its timeout.
 		timeout = 0
-	case isPreviousSlot:
+	case isPreviousSlot && pending&live.distant == 0:
 		timeout = LastHistoryTimeout
 	}
 	return r.blockedAt.Add(timeout).Sub(wall)

@@ -13,7 +13,8 @@ import (
 //   - Two replicas have sent their own event of the slot, and the previous window has closed on this clock. One of the
 //     two has a right clock, so the slot has started in true time. If the third can still complete a duty of the
 //     previous slot, its events get reportTimeout to arrive.
-//   - It has started on this clock, which a step has seen at least reportTimeout ago.
+//   - It has started on this clock, which a step has seen at least reportTimeout ago. No slot can be published twice, so
+//     this does not apply while the clocks of two replicas are far behind it.
 
 // reportTimeout is the time for reading the misses of a replica whose clock is 2 × MaxDrift behind, or the events that
 // arrived during a pause of this process. It is less than duty.LateThreshold, so the slot's event is on time.
@@ -51,12 +52,44 @@ func (m *Machine) findStartedSlot() (slot duty.Slot, hasStarted bool) {
 			return slot, false
 		}
 	}
+	if m.isClockContradicted() {
+		return slot, false
+	}
 	if m.overdue.slot != slot || m.now.Wall.Before(m.overdue.seenAt) {
 		m.overdue = overdueSlot{slot, m.now.Wall}
 	}
 	hasTimedOut := m.now.Wall.Sub(m.overdue.seenAt) >= reportTimeout
 	isCountComplete := m.isAnnounced(slot) && (slot > m.nextSlot || !m.canLackSecondVote()) // A skip causes a rebuild.
 	return slot, hasTimedOut || isCountComplete || !m.hasPublishedSlot()
+}
+
+// maxStatusAge exceeds the time from one status to the next, or to its request's failure.
+const maxStatusAge = PollInterval + 2*ResponseTimeout
+
+// isAheadOfReplicas reports whether the last statuses of two replicas show that slot has not started. One of them has
+// a right clock. latest is the later of their clocks.
+func (m *Machine) isAheadOfReplicas(slot duty.Slot) (latest time.Time, isAhead bool) {
+	var behind []Answer[bool]
+	for index := range m.replicas {
+		polled := &m.replicas[index]
+		if polled.status == nil || !polled.status.Clock.Confirmed {
+			continue
+		}
+		if polled.status.Clock.Latest.Add(maxStatusAge).Before(m.spec.SlotStart(slot)) {
+			behind = append(behind, Answer[bool]{Voter: Voter{index, polled.statusID}})
+			if polled.status.Clock.Latest.After(latest) {
+				latest = polled.status.Clock.Latest
+			}
+		}
+	}
+	_, isAhead = findAgreement(behind, isIdentical)
+	return latest, isAhead
+}
+
+// isClockContradicted is also true after a long pause, until the replicas' next statuses or events arrive.
+func (m *Machine) isClockContradicted() bool {
+	_, isAhead := m.isAheadOfReplicas(m.spec.SlotAt(m.now.Earliest))
+	return isAhead && !m.isAnnounced(m.spec.SlotAt(m.now.Earliest))
 }
 
 // canLackSecondVote reports whether an open stream is still in the current slot, in which another replica has cast a
@@ -81,6 +114,8 @@ func (m *Machine) canLackSecondVote() bool {
 // getWakeTime is called after findStartedSlot.
 func (m *Machine) getWakeTime() time.Time {
 	switch start := m.spec.SlotStart(m.nextSlot); {
+	case m.isClockContradicted():
+		return m.now.Wall.Add(RetryDelay)
 	case !m.now.Earliest.Before(start), !m.now.Latest.Before(start) && m.isAnnounced(m.spec.SlotAt(m.now.Latest)):
 		return m.overdue.seenAt.Add(reportTimeout)
 	case m.now.Latest.Before(start) && m.isAnnounced(m.nextSlot):

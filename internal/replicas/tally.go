@@ -87,6 +87,8 @@ type tally struct {
 	agreed []duty.ValidatorIndex
 	// agreedVoters holds, by dependent root, the replicas that have cast the votes for those.
 	agreedVoters map[duty.Root]replicaSet
+	// spent is sorted, and holds validators whose attestation has fired in an earlier slot of the epoch.
+	spent []duty.ValidatorIndex
 }
 
 // hasReport reports whether the replica has sent the duty event before, as it does after each reconnection.
@@ -118,7 +120,10 @@ func (t *tally) addReport(added *report) (fired []record.Record, lag time.Durati
 // appendAgreed appends a record of the rowIndices of second that no earlier record has had. It is expired unless both
 // votes are fired.
 func (t *tally) appendAgreed(records []record.Record, first, second *report, rowIndices []int) []record.Record {
-	rowIndices = slices.DeleteFunc(rowIndices, func(rowIndex int) bool { return t.isAgreed(second.Validators[rowIndex]) })
+	rowIndices = slices.DeleteFunc(rowIndices, func(rowIndex int) bool {
+		_, isSpent := slices.BinarySearch(t.spent, second.Validators[rowIndex])
+		return isSpent || t.isAgreed(second.Validators[rowIndex])
+	})
 	if len(rowIndices) == 0 {
 		return records
 	}

@@ -85,7 +85,9 @@ func (l *link) pollStatus() {
 		l.lastReceivedAt = l.now
 		server.updateNotices()
 		status, delay := server.getStatus(), replicas.RetryDelay
-		l.stepMachine(replicas.StatusReport{Index: server.index, ID: server.getVoter().ID, Status: status})
+		l.stepMachine(replicas.StatusReport{
+			Index: server.index, ID: server.getVoter().ID, Status: status, Duration: l.getRoundTrip(),
+		})
 		if status.Ready {
 			delay = replicas.PollInterval
 		}

@@ -1,0 +1,98 @@
+package replicas_test
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/replicas"
+	"bifrost.internal/dutyd/test/knownbug"
+)
+
+// countFirings returns the number of fired events that the cursors have not read yet.
+func countFirings(t *testing.T, cursors ...*eventlog.Cursor) (count int) {
+	for _, cursor := range cursors {
+		for _, event := range readEvents(t, cursor) {
+			if event.Status == duty.Fired {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func expectOneFiring(t *testing.T, count int) {
+	t.Helper()
+	if count != 1 {
+		t.Errorf("the duty was delivered as fired %d times, expected once", count)
+	}
+}
+
+// Replica 0 has attested for validator 1 in slot together with replica 1. It is then wiped, and follows replica 2.
+func voteAgainAfterAWipe(f *fixture) {
+	f.step(replicas.Connected{Index: 0, ID: "wiped"})
+	f.advanceTo(slot+1, 4*time.Second)
+	f.receive(0, withSlot(withRoot(newVote(1), 2), slot+1))
+	f.receive(2, withSlot(withRoot(newVote(1), 2), slot+1))
+}
+
+func TestProcessFiresOneAttestationPerEpochThoughAReplicaVotesTwice(t *testing.T) {
+	f := newFixture(t)
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	count := countFirings(t, f.cursor)
+	voteAgainAfterAWipe(f)
+	expectOneFiring(t, count+countFirings(t, f.cursor))
+	f.receive(0, withSlot(withRoot(newVote(2), 2), slot+1))
+	f.receive(2, withSlot(withRoot(newVote(2), 2), slot+1))
+	f.expectEvents("attester fired [2]")
+}
+
+func TestRestartedGatewayFiresNoSecondAttestationThoughAReplicaVotesTwice(t *testing.T) {
+	knownbug.ExpectFailure(t, "replica-votes-twice", "as fired 2 times")
+	first, second := newFixture(t), startFixture(t, slot+1)
+	first.receive(0, newVote(1))
+	first.receive(1, newVote(1))
+	second.step(replicas.Replayed{Index: 1, Event: newVote(1)})
+	voteAgainAfterAWipe(second)
+	expectOneFiring(t, countFirings(t, first.cursor, second.cursor))
+}
+
+func TestSignerOfANodeGetsNoSecondIDAtAGateway(t *testing.T) {
+	knownbug.ExpectFailure(t, "signer-switches-to-a-gateway", "as fired 2 times")
+	f, performed := newFixture(t), newVote(1)
+	f.receive(0, performed)
+	f.receive(1, performed)
+	expectOneFiring(t, 1+countFirings(t, f.subscribe(duty.SubscribeOptions{Cursor: performed.ID})))
+}
+
+func TestOnlyOneOfTwoSignersGetsADuty(t *testing.T) {
+	knownbug.ExpectFailure(t, "two-signers-at-a-gateway", "as fired 2 times")
+	f := newFixture(t)
+	second := f.subscribe(duty.SubscribeOptions{})
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	expectOneFiring(t, countFirings(t, f.cursor, second))
+}
+
+func TestCursorInTheSlotInProgressRepeatsNothing(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway-cursor-repeats-a-slot", "as fired 2 times")
+	f := newFixture(t)
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	cursor := f.expectEvents("attester fired [1]")[0].ID
+	expectOneFiring(t, 1+countFirings(t, f.subscribe(duty.SubscribeOptions{Cursor: cursor})))
+}
+
+// Replicas 0 and 1 have voted, and replica 0 has then been wiped.
+func TestFiredDutyReplaysAsExpiredWithoutItsSecondVoter(t *testing.T) {
+	knownbug.ExpectFailure(t, "replay-lacks-a-voter", "attester unconfirmed no_quorum")
+	f := startFixture(t, slot+1)
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonNoRecord), newHistory(1, duty.ReasonDeadline, newVote(1)),
+		newHistory(2, duty.ReasonDeadline, withStatus(newVote(1), duty.Missed, duty.ReasonDowntime)),
+	}
+	cursor := f.subscribe(duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)})
+	expectEvents(t, cursor, "101 missed deadline", "attester expired [1]")
+}

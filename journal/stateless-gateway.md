@@ -1,0 +1,43 @@
+# What a gateway without a store cannot do
+
+Five limits of [replicas](replicas.md) are repeats or lost reports. This page has the attempt to remove each.
+`internal/replicas/limits_test.go` shows what remains. No second model has checked these arguments.
+
+## A replica votes twice
+
+Replica 1 attests under root X together with replica 2. It is wiped, its wrong clock ends its fence early, and it attests again under root Y, with replica 3.
+
+| Attempt | Result |
+|-|-|
+| A process remembers the attestations that it has fired | It fires only the first. **Built.** |
+| A new process replays the epoch, and blocks a validator with two earlier votes | The wipe has deleted one of them. |
+| It blocks a validator with one earlier vote | That is also the input when replica 2 alone has attested on a fork, a fault that must cost nothing. It is the rule "first writer wins", which [lost 19,428 of 40,000 attestations](replicas.md#options). |
+| It ignores a replica whose ID is younger than the epoch | An ID's time is from the same wrong clock. It would also silence three new replicas after `init`. |
+
+So a restarted gateway needs a store for this. It takes two faults of one replica, a split of the other two, and the restart, all in one epoch.
+
+## A signer switches between a node and a gateway
+
+A node's ID names a batch, and a gateway's a validator. [One ID per batch](gateway-events.md) lost duties at a gateway, and equal IDs would not cover an
+attestation that a reorg has moved.
+
+The gateway could recognise a node's cursor, and send the rest of that epoch as `expired`. But the signer's cursor is a gateway's after its first event. At the
+next reconnection it is the same request as that of a signer that has never read a node, for which the slot in progress must repeat as `fired`. A signer
+that starts without a cursor is never recognised. So the rule would cost each switch an epoch of attestations, and still not make it safe. I did not build it.
+
+## Two signers
+
+Two signers send the same requests as a signer and a monitor, or as a signer that reconnects while its dead connection is still open. Each of those must get
+every duty. Only the signers know which has performed one, so they must share their IDs. A node has the same limit.
+
+## A cursor repeats its slot
+
+[Past slots](past-slots.md#repeats-after-a-cursor) has the two histories that give one cursor. Without the repeat, the model finds a duty without any event.
+
+## A replay lacks a voter
+
+The input is one vote, one miss and one replica without records. Whether the third had voted is on no disk, so `unconfirmed` is the only right answer.
+
+A slot is `no_record` if two replicas do not send it in time. I tried waiting for stalled replicas without that timeout. None of 250 seeds failed at the gateway,
+but the checker requires no catching up without two replicas. A signer that resumes would get no slot and no miss for the whole outage, and never if two hosts
+are lost. I kept the timeout: the answer says that the slot is unknown, and is not cached for a later replay.
