@@ -53,7 +53,8 @@ model's designs "never repeats" are that counterexample.
 
 The last slot of a range was exempt, so that an EventSource, which reconnects after each response, would reach status 204. Repeating unless the cursor
 is the slot's last event would not do: that is the very event that overtakes. A range now ends with an ID that no event has.
-It first preceded the comment `: end`, where the parser of `test/history` would have taken it for a repeat of the last event. It now follows it.
+The parser of `test/history` took an ID without data for an event, and now follows the standard. Sending the ID after the comment `: end` would spare such
+parsers, but broke the benchmark, which relies on the documented last line.
 
 ## Changed tests
 

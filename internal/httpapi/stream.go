@@ -192,7 +192,7 @@ func (s *stream) writeEnd() error {
 	s.cursor.Close()
 	text := endComment
 	if id := s.cursor.GetEndID(); !id.IsZero() { // An EventSource keeps an ID without data, and dispatches no event.
-		text += "id: " + id.String() + "\n\n"
+		text = "id: " + id.String() + "\n\n" + endComment
 	}
 	last := newTextChunk(text)
 	last.isLast = true

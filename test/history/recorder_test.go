@@ -184,10 +184,10 @@ func (s *subscriber) readConnection(ctx context.Context, connection int) bool {
 			payload = value
 		case string(line) == "event: slot\n":
 			time.Sleep(s.pause)
-		case len(line) == 1 && id != nil:
+		case len(line) == 1 && payload != nil:
 			s.Events = append(s.Events, event{ReceivedAt: time.Now(), Connection: connection})
 			s.payloads = append(s.payloads, payload)
-			s.cursor, id = string(id), nil
+			s.cursor, payload = string(id), nil
 		}
 	}
 }
