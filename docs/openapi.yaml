@@ -210,7 +210,7 @@ paths:
       operationId: checkAcceptance
       summary: >-
         On the new node, check before the release that it would fire the validators of a draft receipt, whose slots are
-        ignored. It changes nothing, and takes about as long as the acceptance. A refusal yields 409.
+        ignored. It adds no validator, and takes about as long as the acceptance. A refusal yields 409.
       requestBody:
         required: true
         content:

@@ -12,7 +12,7 @@ type HandoverNode interface {
 	// IssueHandoverTicket returns the unused ticket of key, which names the move, or a new one. A restart invalidates
 	// it.
 	IssueHandoverTicket(ctx context.Context, key string) (HandoverTicket, error)
-	// CheckAcceptance does the work of AcceptValidators for the Ticket and the Validators of draft, and changes nothing.
+	// CheckAcceptance does the work of AcceptValidators for the Ticket and the Validators of draft, but adds none.
 	// It returns an error if the node would refuse them, or would fire fewer of their duties than the old node.
 	CheckAcceptance(ctx context.Context, draft HandoverReceipt) error
 	// ReleaseValidators stops firing the selected validators after a slot's last duty, and returns once that is stored.

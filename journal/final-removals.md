@@ -47,10 +47,19 @@ that two older mutants then had no trace, so only the new case has it.
 
 ## What no rule can prevent
 
-In each of these, the node that fires has the same input as in a case where it must fire.
+In each of these, a node has the same input as in a case that needs the opposite action.
 
 | Case | Why |
 |-|-|
 | A standby of the old node still lists the moved validators | It has its own data directory and takes no part in the move. Its start equals a failover without a move. |
 | The new node's list is edited and applied before the command | That equals a plain addition. The command detects it afterwards, and refuses. |
 | A third node gets the validators by hand while a release is pending | That equals a plain addition there, and an ordinary second run at the two others. The release's expiry bounds it to one epoch. An expiry of 30 s would bound it further, but make a second run after a killed command useless. |
+| The command is killed between the release and the acceptance | The old node has the same input as after a finished move, so it cannot resume. The new node has none. |
+| The new node restarts before its list names the validators | Storing the acceptance repeats after a restore: [the model](handover.md#what-keeps-the-old-node-stopped) rejects it. |
+
+I tried to let the old node refuse a reload that takes validators back while their receipt is valid. It cannot know
+whether that receipt has been used, so it also refused correct returns: four of the random chains of moves failed. It
+would protect only an operator who checks the new node again after the refusal. I removed it.
+
+A reorg of the dependent root after a move costs attestations because the receipt names one root. A receipt that lists
+the attested validators instead [repeats in the model](handover.md#what-the-receipt-says).

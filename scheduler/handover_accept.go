@@ -44,6 +44,7 @@ func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceip
 				status.Store.FencedUntil.UTC().Format(time.RFC3339))
 		}
 	}
+	s.beaconClients.AssignClusters(draft.Validators)
 	_, added := splitValidators(&draft)
 	_, err = s.actor.GetSnapshot().Registry.ReplaceValidators(append(s.listEntries(selection.Names{}, false), added...))
 	return err
@@ -78,7 +79,11 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	if _, err := s.replaceValidators(reload); err != nil {
 		return acceptance, err
 	}
-	s.handovers.acceptedAt = time.Now()
+	for _, validator := range receipt.Validators {
+		if validator.Index != nil && !validator.PublicKey.IsZero() {
+			s.handovers.acceptedIndices[validator.PublicKey] = *validator.Index
+		}
+	}
 	source := s.tryLoadNames()
 	s.updateUnlistedCount(source, receipt.Validators)
 	unlisted := slices.DeleteFunc(slices.Clone(receipt.Validators), source.Contains)

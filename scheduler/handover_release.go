@@ -12,18 +12,8 @@ import (
 	"bifrost.internal/dutyd/internal/handover/selection"
 )
 
-const (
-	maxListWait      = time.Hour
-	listPollInterval = time.Second
-	// idleTimeoutSlots bounds the wait for the end of a slot's duties, and for the removal's commit.
-	idleTimeoutSlots = 4
-)
-
-var (
-	errStillListed   = errors.New("its validator list still names")
-	errUnreadable    = errors.New("its validator list cannot be read")
-	errLookupPending = errors.New("the lookup of added validators has not finished")
-)
+// idleTimeoutSlots bounds the wait for the end of a slot's duties, and for the removal's commit.
+const idleTimeoutSlots = 4
 
 var errNoIdleInstant = fmt.Errorf("no instant without outstanding duties came in %d slots; "+
 	"the node's store, clock or duties are failing, "+
@@ -68,76 +58,6 @@ func (s *Scheduler) ReleaseValidators(ctx context.Context, request duty.ReleaseR
 	return receipt, nil
 }
 
-// waitForRelease repeats ensureRelease while the list names the selection or cannot be read, or a lookup is pending.
-// It suspends loads, so that no reload removes the validators in the middle of a slot.
-func (s *Scheduler) waitForRelease(
-	ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec,
-) (*finishedRelease, bool, error) {
-	wait := time.Duration(request.WaitSeconds) * time.Second
-	if wait > maxListWait {
-		return nil, false, fmt.Errorf("the wait for the list is %s, expected at most %s", wait, maxListWait)
-	}
-	defer s.suspendLoads()()
-	if wait > 0 {
-		s.handovers.unfinished.Store(&unfinishedRelease{*request, time.Now().Add(wait + maxListWait)})
-	}
-	for start := time.Now(); ; {
-		release, isRepeated, err := s.ensureRelease(ctx, request, spec)
-		waitsForList := (errors.Is(err, errStillListed) || errors.Is(err, errUnreadable)) && time.Since(start) < wait
-		waitsForLookup := errors.Is(err, errLookupPending) && time.Since(start) < wait+idleTimeoutSlots*spec.SlotDuration
-		if !waitsForList && !waitsForLookup {
-			return release, isRepeated, err
-		}
-		select {
-		case <-time.After(listPollInterval):
-		case <-ctx.Done():
-			return nil, false, ctx.Err()
-		case <-s.stopped:
-			return nil, false, ErrStopped
-		}
-	}
-}
-
-// finishRelease must be called before a poll applies validators, under loadMutex. If that list lacks the selection of a
-// request that has ended while it waited for the list, the removal becomes its release, so that it can be repeated.
-func (s *Scheduler) finishRelease(validators []duty.Validator) {
-	unfinished := s.handovers.unfinished.Load()
-	if unfinished == nil || time.Now().After(unfinished.expiresAt) {
-		return
-	}
-	selected, err := s.selectValidators(unfinished.request.Selection)
-	if err != nil || len(selection.NewNames(validators).ListContained(selected)) > 0 {
-		return
-	}
-	s.handovers.unfinished.Store(nil)
-	spec, err := s.checkHandoverTicket(unfinished.request.Ticket)
-	if err == nil {
-		_, _, err = s.ensureRelease(context.Background(), &unfinished.request, spec)
-	}
-	if err != nil {
-		s.config.Logger.Warn("a poll removes the validators of an interrupted handover without a release")
-	}
-}
-
-// suspendLoads holds loadMutex until each of the overlapping callers has called resumeLoads.
-func (s *Scheduler) suspendLoads() (resumeLoads func()) {
-	h := &s.handovers
-	h.suspensionMutex.Lock()
-	defer h.suspensionMutex.Unlock()
-	if h.suspensionCount == 0 {
-		s.loadMutex.Lock()
-	}
-	h.suspensionCount++
-	return func() {
-		h.suspensionMutex.Lock()
-		defer h.suspensionMutex.Unlock()
-		h.suspensionCount--
-		if h.suspensionCount == 0 {
-			s.loadMutex.Unlock()
-		}
-	}
-}
-
 // ensureRelease returns the release of the request's ticket, and performs it unless an earlier call has.
 func (s *Scheduler) ensureRelease(
 	ctx context.Context, request *duty.ReleaseRequest, spec *duty.ChainSpec,
@@ -159,6 +79,9 @@ func (s *Scheduler) ensureRelease(
 		return nil, false, err
 	}
 	source, err := s.loadListWithout(selected)
+	if err == nil && request.WaitSeconds > 0 {
+		source, err = s.confirmEdit(ctx, selected)
+	}
 	if err != nil {
 		return nil, false, err
 	}
@@ -185,8 +108,8 @@ func (s *Scheduler) ensureRelease(
 // answers only its own ticket and selection, for one epoch's duration, and while that selection has no validator in use.
 func (s *Scheduler) findPendingRelease(request *duty.ReleaseRequest, spec *duty.ChainSpec) (*finishedRelease, error) {
 	h, now := &s.handovers, s.actor.ReadClock()
-	// The new node's clock can be 2 × MaxDrift behind, so it can still accept a receipt of that slot.
-	oldestValidSlot := spec.SlotAt(now.Earliest.Add(-2 * s.config.MaxDrift))
+	// The new node compares a receipt with its upper bound on the time, which is never below this node's lower bound.
+	oldestValidSlot := spec.SlotAt(now.Earliest)
 	h.releases = slices.DeleteFunc(h.releases, func(r *finishedRelease) bool {
 		return r.lastFirstSlot < oldestValidSlot && r.isExpired(spec, now.Latest)
 	})
@@ -236,21 +159,6 @@ func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorSt
 		)
 	}
 	return selected, nil
-}
-
-// loadListWithout returns the names of the list that a start would load, unless that has one of validators. The stored
-// names of released validators do not replace this check, because a restored backup would not have them.
-func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (selection.Names, error) {
-	list, _, err := s.config.LoadValidators([32]byte{})
-	if err != nil {
-		return selection.Names{}, fmt.Errorf("%w: %w", errUnreadable, err)
-	}
-	source := selection.NewNames(list)
-	if listed := source.ListContained(validators); len(listed) > 0 {
-		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed,
-			selection.DescribeValidators(listed))
-	}
-	return source, err
 }
 
 func (s *Scheduler) removeValidators(

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,22 +20,19 @@ const (
 	// maxHandoverCount bounds the tickets and the releases that a process remembers. Forgetting one is safe.
 	maxHandoverCount     = 64
 	maxHandoverKeyLength = 128
-	// acceptedLookupTimeout is below the 30 s for which "dutyd reload" waits.
-	acceptedLookupTimeout = 20 * time.Second
-	lookupPollInterval    = 10 * time.Millisecond
 )
 
 // handoverState is not stored, because a restored copy could answer for validators that have moved on since.
 type handoverState struct {
-	// mutex guards tickets, and Scheduler.mutex guards releases, accepted and acceptedAt.
+	// mutex guards tickets, and Scheduler.mutex guards releases, accepted and acceptedIndices.
 	mutex    sync.Mutex
 	tickets  []*issuedTicket
 	releases []*finishedRelease
 	// accepted holds the validators that handovers have added since the last reload, unless a poll has found them
 	// listed.
 	accepted []duty.ValidatorStatus
-	// acceptedAt is the time of the last acceptance, or zero.
-	acceptedAt time.Time
+	// acceptedIndices has the index by which each validator was accepted, until a list change finds its lookup done.
+	acceptedIndices map[duty.PublicKey]duty.ValidatorIndex
 	// unfinished is nil, or the last request that has waited for the list and has no release.
 	unfinished atomic.Pointer[unfinishedRelease]
 	// releaseSemaphore admits one release at a time.
@@ -148,14 +146,21 @@ func (h *handoverState) applyListChange(changes duty.ValidatorChanges) {
 	}
 }
 
-// waitForAcceptedLookup must be called before a reload. Until their lookup, accepted validators are known only by one
-// name, so a list that has the other would add them again, with the fence of an addition.
-func (s *Scheduler) waitForAcceptedLookup() {
-	for time.Since(s.handovers.acceptedAt) < acceptedLookupTimeout && s.actor.GetSnapshot().Registry.IsLookupPending() {
-		select {
-		case <-time.After(lookupPollInterval):
-		case <-s.stopped:
-			return
+// renameAccepted replaces the public keys of accepted validators in reload by their indices, until their lookup. The
+// list in use has only those, so the keys would be added again, with the fence of an addition.
+func (s *Scheduler) renameAccepted(reload *actor.Reload) {
+	h, registry := &s.handovers, s.actor.GetSnapshot().Registry
+	maps.DeleteFunc(h.acceptedIndices, func(_ duty.PublicKey, index duty.ValidatorIndex) bool {
+		return !registry.IsUnconfirmed(duty.Validator{Index: index})
+	})
+	if len(h.acceptedIndices) == 0 {
+		return
+	}
+	reload.Validators = slices.Clone(reload.Validators)
+	for position, validator := range reload.Validators {
+		if index, isAccepted := h.acceptedIndices[validator.PublicKey]; isAccepted {
+			reload.Validators[position] = duty.Validator{Index: index, Cluster: validator.Cluster}
+			reload.SourceDigest = [32]byte{}
 		}
 	}
 }

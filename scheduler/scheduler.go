@@ -91,6 +91,7 @@ func New(config Config) (*Scheduler, error) {
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	s.handovers.releaseSemaphore = make(chan struct{}, 1)
+	s.handovers.acceptedIndices = map[duty.PublicKey]duty.ValidatorIndex{}
 	var err error
 	s.upstreams, err = newUpstreamPool(config)
 	if err != nil {

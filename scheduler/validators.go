@@ -60,9 +60,7 @@ func (s *Scheduler) replaceValidators(reload actor.Reload) (duty.ValidatorChange
 	if !s.hasStarted {
 		return s.actor.SetInitialValidators(reload.Validators)
 	}
-	if reload.Origin != actor.OriginAcceptance {
-		s.waitForAcceptedLookup()
-	}
+	s.renameAccepted(&reload)
 	type result struct {
 		changes duty.ValidatorChanges
 		err     error

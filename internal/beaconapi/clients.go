@@ -21,6 +21,8 @@ const (
 	clientLearningEpochs = 2
 	// maxClientCount bounds the table, at the number of connections that the daemon accepts.
 	maxClientCount = 4096
+	// maxUnlistedCount bounds the requested validators that the table keeps for a handover, at about 25 MiB.
+	maxUnlistedCount = 500_000
 )
 
 // ClientTable describes the validator clients as subscribers, so that "dutyd quorum" counts them as signers. The
@@ -29,6 +31,15 @@ type ClientTable struct {
 	createdAt time.Time
 	mutex     sync.Mutex
 	byHost    map[string]*clientActivity
+	// unlisted holds the last epoch for which a client has requested the attester duty of a validator that the node does
+	// not list, and so has no cluster ID. unlistedEpoch is the epoch of its last pruning.
+	unlisted      map[unlistedRequest]duty.Epoch
+	unlistedEpoch duty.Epoch
+}
+
+type unlistedRequest struct {
+	client *clientActivity
+	index  duty.ValidatorIndex
 }
 
 type clientActivity struct {
@@ -43,7 +54,11 @@ type clientActivity struct {
 
 // NewClientTable returns an empty table.
 func NewClientTable() *ClientTable {
-	return &ClientTable{createdAt: time.Now(), byHost: map[string]*clientActivity{}}
+	return &ClientTable{
+		createdAt: time.Now(),
+		byHost:    map[string]*clientActivity{},
+		unlisted:  map[unlistedRequest]duty.Epoch{},
+	}
 }
 
 func getHost(request *http.Request) string {
@@ -75,7 +90,7 @@ func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequ
 	}
 }
 
-// recordAttesters takes up to 150 ns per index. For a batch or more, it follows the response, at a lower priority.
+// recordAttesters takes up to 300 ns per index. For a batch or more, it follows the response, at a lower priority.
 func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
 	view, host := h.Node.GetView(), getHost(request)
 	if query.dutyType != duty.Attester || query.epoch > view.GetEpoch()+1 {
@@ -84,6 +99,7 @@ func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
 	registry, seen := view.Registry, map[duty.ClusterKey]struct{}{}
 	if len(query.indices) < dutyset.BatchLength {
 		h.Clients.addClusters(host, registry.AppendClusterIDs(nil, query.indices, seen), query.epoch)
+		h.Clients.addUnlisted(host, registry, query.indices, query.epoch)
 		return
 	}
 	go func() {
@@ -92,6 +108,7 @@ func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
 			h.work.RunTask(func() {
 				ids = registry.AppendClusterIDs(ids[:0], batch, seen)
 				h.Clients.addClusters(host, ids, query.epoch)
+				h.Clients.addUnlisted(host, registry, batch, query.epoch)
 			})
 		}
 	}()
@@ -105,13 +122,55 @@ func (t *ClientTable) addClusters(host string, ids []string, epoch duty.Epoch) {
 		return
 	}
 	for _, id := range ids {
-		last, isKnown := client.lastEpochs[id]
-		if !isKnown {
-			client.filter = nil
-			id = strings.Clone(id) // A substring would retain the IDs of a replaced list.
+		client.addCluster(id, epoch)
+	}
+}
+
+func (c *clientActivity) addCluster(id string, epoch duty.Epoch) {
+	last, isKnown := c.lastEpochs[id]
+	if !isKnown {
+		c.filter = nil
+		id = strings.Clone(id) // A substring would retain the IDs of a replaced list.
+	}
+	if !isKnown || epoch > last {
+		c.lastEpochs[id] = epoch
+	}
+}
+
+func (t *ClientTable) addUnlisted(
+	host string, registry *dutyset.Registry, indices []duty.ValidatorIndex, epoch duty.Epoch,
+) {
+	indices = slices.DeleteFunc(slices.Clone(indices), func(index duty.ValidatorIndex) bool {
+		_, isListed := registry.FindCluster(index)
+		return isListed
+	})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if epoch > t.unlistedEpoch { // A request is for the next epoch at the latest.
+		t.unlistedEpoch = epoch
+		maps.DeleteFunc(t.unlisted, func(_ unlistedRequest, last duty.Epoch) bool { return last+1 < epoch })
+	}
+	client := t.byHost[host]
+	for _, index := range indices {
+		if request := (unlistedRequest{client, index}); client != nil && len(t.unlisted) < maxUnlistedCount {
+			t.unlisted[request] = max(t.unlisted[request], epoch)
 		}
-		if !isKnown || epoch > last {
-			client.lastEpochs[id] = epoch
+	}
+}
+
+// AssignClusters counts the earlier requests for validators, which a handover is about to add, for their clusters.
+func (t *ClientTable) AssignClusters(validators []duty.ValidatorStatus) {
+	clusterIDs := make(map[duty.ValidatorIndex]string, len(validators))
+	for _, validator := range validators {
+		if validator.Index != nil {
+			clusterIDs[*validator.Index] = validator.Cluster
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for request, epoch := range t.unlisted {
+		if id, isAdded := clusterIDs[request.index]; isAdded {
+			request.client.addCluster(id, epoch)
 		}
 	}
 }

@@ -61,3 +61,26 @@ func TestClientIsASubscriberOfTheClustersThatItRequests(t *testing.T) {
 		f.expectClients("[]")
 	})
 }
+
+func TestHandoverCountsAClientForTheValidatorsThatItHasRequested(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil)
+		listed := f.config.Validators[:4]
+		f.config.Validators = nil
+		f.config.LoadValidators = func([32]byte) ([]duty.Validator, [32]byte, error) { return listed, [32]byte{}, nil }
+		f.startAndResolveDuties()
+		const epoch = startEpoch + 3
+		f.sleepUntil(f.getChain().GetFirstSlot(epoch)+16, 0)
+		f.expectResponse(f.sendRequest(getAttesterPath(epoch), `["9"]`), http.StatusOK, "")
+		ticket, err := f.scheduler.IssueHandoverTicket(t.Context(), "move")
+		require.NoError(t, err)
+		require.NoError(t, f.scheduler.CheckAcceptance(t.Context(), duty.HandoverReceipt{
+			Ticket: ticket,
+			Validators: []duty.ValidatorStatus{
+				{Index: new(duty.ValidatorIndex(9)), Cluster: "requested"},
+				{Index: new(duty.ValidatorIndex(10)), Cluster: "other"},
+			},
+		}))
+		f.expectClients("[[requested]]")
+	})
+}

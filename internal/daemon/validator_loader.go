@@ -44,6 +44,8 @@ type validatorLoader struct {
 	digestInUse atomic.Pointer[validatorfile.Digest]
 	// isUnconfirmed is true from a start that fires nothing for lack of a list, until one has been applied.
 	isUnconfirmed atomic.Bool
+	// pendingDigest is nil, or that of a read since the start which the next poll applies if it reads the same.
+	pendingDigest atomic.Pointer[validatorfile.Digest]
 }
 
 // newValidatorLoader starts to hash the list, so that this overlaps with loading the store. At 1,000,000 public keys
@@ -117,6 +119,11 @@ func (l *validatorLoader) loadAtStart(
 	if err = cmp.Or(err, checkCompleteness(source, len(validators), storedCount, isCurrent)); err != nil {
 		l.isUnconfirmed.Store(!isCurrent)
 		l.poller.reportOutcome(err)
+		return nil, digest, scheduler.ErrListUnavailable
+	}
+	if canBeLoading(source, len(validators), storedCount) {
+		l.isUnconfirmed.Store(!isCurrent)
+		l.pendingDigest.Store(&digest)
 		return nil, digest, scheduler.ErrListUnavailable
 	}
 	return validators, digest, nil

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 // written, a directory in mid-swap, or a signer that is loading its keys.
 const maxDebounceDelay = time.Second
 
-// unconfirmedPollInterval limits the poll interval while nothing fires for lack of a list.
+// unconfirmedPollInterval limits the poll interval until the list of the start is settled.
 const unconfirmedPollInterval = time.Second
 
 // polledScheduler is the part of scheduler.Scheduler that a poll needs.
@@ -26,24 +27,28 @@ type polledScheduler interface {
 
 // getPollDelay returns the time until the next poll, given the configured interval.
 func (l *validatorLoader) getPollDelay(interval time.Duration) time.Duration {
-	if l.isUnconfirmed.Load() {
+	if l.isUnconfirmed.Load() || l.pendingDigest.Load() != nil {
 		return min(interval, unconfirmedPollInterval)
 	}
 	return interval
 }
 
-// pollList applies the list if it has changed, and appears to be complete. While nothing fires for lack of a list, it
-// reads once, as the start has.
+// pollList applies the list if it has changed, and appears to be complete. Until the list of the start is settled, the
+// previous poll serves as the first of its two reads.
 func (l *validatorLoader) pollList(ctx context.Context, target polledScheduler) error {
-	isConfirmed := !l.isUnconfirmed.Load()
 	var firstDigest validatorfile.Digest
-	if source := l.source.Load(); isConfirmed {
+	pendingDigest := l.pendingDigest.Swap(nil)
+	isStarting := pendingDigest != nil || l.isUnconfirmed.Load()
+	if pendingDigest != nil {
+		firstDigest = *pendingDigest
+	}
+	if source := l.source.Load(); !isStarting {
 		firstDigest = source.readDigest(ctx, l.release)
 		if inUse := l.digestInUse.Load(); inUse != nil && *inUse == firstDigest {
 			return nil
 		}
 		select {
-		case <-time.After(min(source.getPollInterval(), maxDebounceDelay)):
+		case <-time.After(min(cmp.Or(source.getPollInterval(), maxDebounceDelay), maxDebounceDelay)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -57,11 +62,14 @@ func (l *validatorLoader) pollList(ctx context.Context, target polledScheduler) 
 		if err != nil {
 			return nil, digest, err
 		}
-		isFiring := isConfirmed || !l.isUnconfirmed.Load()
-		if err := checkCompleteness(source, len(validators), target.GetStatus().Validators.Total, isFiring); err != nil {
+		isFiring, countInUse := !l.isUnconfirmed.Load(), target.GetStatus().Validators.Total
+		if err := checkCompleteness(source, len(validators), countInUse, isFiring); err != nil {
 			return nil, digest, err
 		}
-		if isFiring && digest != firstDigest {
+		if digest != firstDigest && (isFiring || canBeLoading(source, len(validators), countInUse)) {
+			if isStarting {
+				l.pendingDigest.Store(&digest)
+			}
 			return nil, digest, errors.New("the list has changed between two reads")
 		}
 		isAccepted = true
@@ -90,4 +98,10 @@ func checkCompleteness(source *ValidatorSource, count, countInUse int, isFiring 
 			count, countInUse)
 	}
 	return nil
+}
+
+// canBeLoading reports whether a list needs a second read even at a start, because it can be that of a signer which is
+// loading its keys. The omitted validators would return with the fence of an addition.
+func canBeLoading(source *ValidatorSource, count, countInUse int) bool {
+	return source.isURL() && count < countInUse
 }

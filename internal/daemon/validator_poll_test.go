@@ -246,9 +246,18 @@ func TestStartAfterADowntimeTakesWhatTheURLLists(t *testing.T) {
 	var body atomic.Pointer[string]
 	source := ValidatorSource{ValidatorsPath: harness.ServeHandler(t,
 		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, *body.Load()) }))}
-	body.Store(new("1\n"))
-	if f, err := startWithStoredList(t, source, [32]byte{}, true, false); err != nil || len(f.validators) != 1 {
-		t.Errorf("the start has %d validators and error %v, expected the one of 5 that is listed", len(f.validators), err)
+	for _, isCurrent := range []bool{false, true} {
+		body.Store(new("1\n2\n3\n")) // The signer is loading its keys.
+		f, err := startWithStoredList(t, source, [32]byte{}, true, isCurrent)
+		if delay := f.loader.getPollDelay(
+			time.Minute,
+		); !errors.Is(err, scheduler.ErrListUnavailable) ||
+			delay != time.Second {
+			t.Fatalf("the start returns %v and polls after %s, expected the stored list and 1s", err, delay)
+		}
+		body.Store(new("1\n2\n3\n4\n"))
+		f.expectPoll(5, "changed between two reads")
+		f.expectPoll(4, "")
 	}
 
 	body.Store(new("[]"))
@@ -258,6 +267,7 @@ func TestStartAfterADowntimeTakesWhatTheURLLists(t *testing.T) {
 	}
 	f.expectPoll(5, "no validator")
 	body.Store(new("1\n"))
+	f.expectPoll(5, "changed between two reads")
 	f.expectPoll(1, "")
 	if delay := f.loader.getPollDelay(time.Minute); delay != time.Minute {
 		t.Errorf("the next poll is after %s, expected 1m", delay)

@@ -60,6 +60,10 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 			return fmt.Errorf("it is not ready: %s", strings.Join(to.NotReadyReasons, "; "))
 		}
 	}
+	// A node without validators is ready whatever its upstreams do.
+	if !slices.ContainsFunc(to.Upstreams, canServeDuties) {
+		return errors.New("none of its beacon nodes can serve the duties")
+	}
 	if oldRoot, newRoot := getAttesterRoot(from, from.Epoch), getAttesterRoot(
 		to,
 		from.Epoch,
@@ -71,11 +75,22 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 	return nil
 }
 
-// getAttesterRoot returns zero if the node has no duties of epoch, as one without validators.
+// canServeDuties is true for a frozen upstream too, because a halted chain freezes those of both nodes.
+func canServeDuties(upstream duty.UpstreamStatus) bool {
+	return upstream.State == duty.UpstreamVoting || upstream.State == duty.UpstreamFrozen
+}
+
+// getAttesterRoot returns the root of the node's duties of epoch. Without validators it has none, and would fetch them
+// under the root of its winning upstreams. The result is zero if that is unknown too.
 func getAttesterRoot(status *duty.NodeStatus, epoch duty.Epoch) duty.Root {
 	for _, resolved := range status.Epochs {
-		if resolved.Epoch == epoch && resolved.Type == duty.Attester {
+		if resolved.Epoch == epoch && resolved.Type == duty.Attester && !resolved.DependentRoot.IsZero() {
 			return resolved.DependentRoot
+		}
+	}
+	for _, upstream := range status.Upstreams {
+		if status.Epoch == epoch && upstream.OnWinningBranch && !upstream.DependentRoot.IsZero() {
+			return upstream.DependentRoot
 		}
 	}
 	return duty.Root{}
@@ -120,5 +135,10 @@ func (t *transfer) checkTransfer(ctx context.Context, from *nodeState, selected 
 			len(selected), duration.Round(time.Millisecond), limit,
 			max(int(float64(len(selected))*limit.Seconds()/duration.Seconds()/2), minTimedCount-1))
 	}
-	return nil
+	// Only the draft has told the new node the clusters of the validators that its Beacon API's clients request.
+	status, err := t.To.GetStatus(ctx)
+	if err == nil {
+		err = checkSigners(&from.status, &status, selected)
+	}
+	return wrapError("new node", err)
 }

@@ -23,6 +23,7 @@ func newStatus(replicaID string) duty.NodeStatus {
 		},
 		Epochs:      []duty.EpochStatus{{Type: duty.Attester, DependentRoot: duty.Root{1}}},
 		Subscribers: []duty.SubscriberStatus{{Name: "signer"}},
+		Upstreams:   []duty.UpstreamStatus{{State: duty.UpstreamVoting}},
 	}
 }
 
@@ -53,6 +54,12 @@ func TestChecksNameWhatIsWrongWithTheNewNode(t *testing.T) {
 		{"disable aggregator", func(s *duty.NodeStatus) { s.DisabledTypes = []duty.Type{duty.Aggregator} }},
 		{"it is not ready", func(s *duty.NodeStatus) { s.ReadyTypes = s.ReadyTypes[1:] }},
 		{"the dependent root", func(s *duty.NodeStatus) { s.Epochs[0].DependentRoot[0]++ }},
+		{"the dependent root", func(s *duty.NodeStatus) {
+			s.Epochs[0].DependentRoot = duty.Root{} // A node without validators has no duties.
+			s.Upstreams = []duty.UpstreamStatus{{DependentRoot: duty.Root{1}}, {DependentRoot: duty.Root{2}}}
+			s.Upstreams[1].OnWinningBranch, s.Upstreams[1].State = true, duty.UpstreamVoting
+		}},
+		{"can serve the duties", func(s *duty.NodeStatus) { s.Upstreams[0].State = duty.UpstreamUnreachable }},
 		{"no signer", func(s *duty.NodeStatus) { s.Subscribers[0].Name = duty.ObserverPrefix + "watch" }},
 		{"no signer", func(s *duty.NodeStatus) {
 			s.Subscribers[0].Filter = &duty.SubscriberFilter{Clusters: []string{"beta"}}

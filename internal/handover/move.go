@@ -3,7 +3,6 @@
 package handover
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -78,8 +77,7 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 		return Result{}, fmt.Errorf("both nodes fire %s: remove them from one node's list, and reload it now",
 			selection.DescribeValidators(shared))
 	}
-	if err := cmp.Or(checkNewNode(&from.status, &to.status),
-		checkSigners(&from.status, &to.status, selected)); err != nil {
+	if err := checkNewNode(&from.status, &to.status); err != nil {
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
 	key, _ := json.Marshal([]any{from.status.ReplicaID, m.Selection}) // These types always encode.

@@ -206,3 +206,53 @@ func TestMoveWhoseReceiptWouldBeLateOrRefusedChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitDoesNotTakeAnIncompleteListForTheEdit(t *testing.T) {
+	for name, test := range map[string]struct {
+		listedCount int
+		duration    time.Duration
+	}{"file that is being written": {200, 500 * time.Millisecond}, "signer that is loading": {5, 20 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
+				a := f.nodes[0]
+				setSource := func(validators []duty.Validator) {
+					a.stateMutex.Lock()
+					defer a.stateMutex.Unlock()
+					a.source = validators
+				}
+				complete := a.source
+				time.AfterFunc(1900*time.Millisecond, func() { setSource(complete[:test.listedCount]) })
+				time.AfterFunc(1900*time.Millisecond+test.duration, func() { setSource(complete) })
+				move := handover.Move{From: a, To: f.nodes[1], Wait: time.Minute}
+				move.Selection.Clusters = []string{"cluster-7"}
+				_, err := move.Run(t.Context())
+				assertErrorContains(t, err, "still names")
+			})
+		})
+	}
+}
+
+func TestStep4DoesNotDependOnTheLookup(t *testing.T) {
+	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+		a, b := f.nodes[0], f.nodes[1]
+		b.intercept = func(step string) error {
+			if step != "before accept" {
+				return nil
+			}
+			now := f.beacon.Now()
+			return f.beacon.AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff, Start: now, End: now + 30*time.Second})
+		}
+		a.removeFromSource("cluster-1")
+		_, err := runCommand(a, b, "cluster-1")
+		require.NoError(t, err)
+		for index := range duty.ValidatorIndex(clusterSize) {
+			publicKey := beacontest.GetPublicKey(clusterSize + index)
+			b.source = append(b.source, duty.Validator{PublicKey: publicKey, Cluster: "cluster-1"})
+		}
+		b.reloadList()
+		f.sleepUntil(startSlot+10, 0)
+		b.reloadList()
+		f.sleepUntil(nextEpochSlot+1, 0)
+		f.assertComplete(startSlot + 9)
+	})
+}

@@ -123,6 +123,7 @@ func TestErrorNamesFileAndLine(t *testing.T) {
 		"empty":                {"", "list:1:", "file is empty"},
 		"word after a row":     {"1\r\n\r\nseven\r\n", "list:3:", "column 1: expected a decimal validator index"},
 		"only prose":           {"\nnot a validator\n", "list:2:", "column 1: expected a decimal validator index"},
+		"n/a in the first row": {"n/a,alpha\n2,beta\n", "list:1:", "expected a decimal"},
 		"too many title lines": {strings.Repeat("title\n", 6) + "1\n", "list:6:", "no validator or header"},
 		"mistyped first index": {"12x\n1\n", "list:1:", "column 1: expected a decimal validator index"},
 		"letter before digits": {"l23\n1\n", "list:1:", "column 1: expected a decimal validator index"},

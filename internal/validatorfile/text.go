@@ -17,6 +17,9 @@ const maxTitleLines = 5
 // spreadsheetError matches a cell such as #N/A, #REF! or #NAME?, which is not a comment.
 var spreadsheetError = regexp.MustCompile(`^#(N/A\b|[A-Z/0]+[!?])`)
 
+// missingValue matches what tools write for a failed lookup, which is not a title.
+var missingValue = regexp.MustCompile(`(?i)^(n/?a|nan|null|nil|none|undefined|unknown|not found|error|tbd|-|\?)$`)
+
 // rowNumber matches a first cell such as #7.
 var rowNumber = regexp.MustCompile(`^#\d+$`)
 
@@ -39,7 +42,7 @@ type textParser struct {
 	// header holds the fields of the newest header.
 	header []string
 	// rowLikeTitles maps the second field of a title to its error, which applies if that field is a cluster ID.
-	// The key of a title with an empty first field is "".
+	// The key of a title with an empty or missing first field is "".
 	rowLikeTitles map[string]error
 	// titleErr says why the first title line is not a validator.
 	titleErr error
@@ -211,7 +214,7 @@ func (p *textParser) parseHeading(text, line string, hasCommentPrefix bool, rowE
 	p.layout.hasUnnamedCluster = len(fields) > 1
 	rowErr = p.list.locateError(p.line, rowErr)
 	p.titleErr = cmp.Or(p.titleErr, rowErr)
-	if fields[0] == "" {
+	if fields[0] == "" || missingValue.MatchString(fields[0]) {
 		p.rowLikeTitles[""] = rowErr
 	} else if len(fields) == 2 {
 		p.rowLikeTitles[fields[1]] = rowErr

@@ -12,6 +12,7 @@ func listHandoverMutants() []handoverMutant {
 	const (
 		firing     = "internal/core/firing/handover.go"
 		release    = "scheduler/handover_release.go"
+		wait       = "scheduler/handover_wait.go"
 		accept     = "scheduler/handover_accept.go"
 		reorgTest  = "TestNoAttestationRepeatsAcrossAReorg"
 		repeatTest = "TestRepeatedAnswerCoversWhatAThirdNodeHasFired"
@@ -20,7 +21,7 @@ func listHandoverMutants() []handoverMutant {
 	return []handoverMutant{
 		{
 			"reload precedes the lookup", "TestMoveOfASelectionByPublicKey", "have not fired",
-			replacement{"scheduler/validators.go", "s.waitForAcceptedLookup()", ""},
+			replacement{"scheduler/validators.go", "s.renameAccepted(&reload)", ""},
 		},
 		{
 			"receipt omits the records",
@@ -78,7 +79,7 @@ func listHandoverMutants() []handoverMutant {
 			"old list can name the validators",
 			"TestRefusedMoveChangesNothing",
 			"expected one with \"still names",
-			replacement{release, "len(listed) > 0", "false"},
+			replacement{wait, "len(listed) > 0", "false"},
 		},
 		{
 			"new node's lock blocks the moved validators",
@@ -132,7 +133,7 @@ func listHandoverMutants() []handoverMutant {
 		},
 		{
 			"failed read ends the wait", "TestWaitOutlastsOutagesOfTheListAndOfTheNewNode", "cannot be read",
-			replacement{release, " || errors.Is(err, errUnreadable)", ""},
+			replacement{wait, " || errors.Is(err, errUnreadable)", ""},
 		},
 		{
 			"poll ignores a killed command", "TestPollReleasesTheValidatorsOfAKilledCommand", "no release is pending",
