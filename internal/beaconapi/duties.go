@@ -79,7 +79,8 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 		}
 		if forwarded == nil {
 			forwarded = make(chan attempt, 1)
-			c.isInterim = isListed && query.epoch-view.GetEpoch() <= 1
+			// All clients share one request for an epoch's proposers, which must not queue behind their other requests.
+			c.isInterim = isListed && query.epoch-view.GetEpoch() <= 1 && query.dutyType != duty.Proposer
 			go func() { forwarded <- h.forwardDuties(forwardContext, c, query) }()
 		}
 		select {

@@ -270,3 +270,19 @@ func TestInvalidDutyRequestsAreRefused(t *testing.T) {
 		f.expectUpstreamAnswer(getAttesterPath(1<<59+startEpoch), `["1"]`)
 	})
 }
+
+func TestInterimRequestsDoNotDelayTheProposers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil)
+		f.upstreams[0].overridePath(getAttesterPath(startEpoch+1), hangRequest)
+		f.startAndResolveDuties()
+		for index := range 8 {
+			go f.sendRequest(getAttesterPath(startEpoch+1), formatIndices(index, index+1))
+		}
+		synctest.Wait()
+		path := fmt.Sprint("/eth/v1/validator/duties/proposer/", startEpoch+1)
+		if duration := f.expectUpstreamAnswer(path, ""); duration > time.Second {
+			t.Errorf("the proposers took %s", duration)
+		}
+	})
+}

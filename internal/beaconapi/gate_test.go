@@ -366,3 +366,17 @@ func TestGatePublishesOneSignatureForASlashableDuty(t *testing.T) {
 			"application/octet-stream"), http.StatusOK, "beacon0.test")
 	})
 }
+
+func TestExplainShowsSyncMessagesThatPassedTheGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const slot = startSlot + 2
+		body := encodeJSON(`[{"validator_index":"%d","slot":"%d",%s}]`)(f.listAssigned(duty.SyncMessage, slot)[0], slot)
+		f.expectResponse(f.sendRequest("/eth/v1/beacon/pool/sync_committees", body), http.StatusOK, "beacon0.test")
+		if !slices.ContainsFunc(f.explainSlot(slot).Duties, func(outcome duty.Outcome) bool {
+			return outcome.Type == duty.SyncMessage && outcome.Delivery.Status == duty.Released
+		}) {
+			t.Error("no sync message is released")
+		}
+	})
+}

@@ -121,6 +121,7 @@ func (h *handler) partitionMessages(
 		}
 	}
 	view = h.Node.GetView()
+	passedSlots := map[duty.Slot]bool{}
 	for index, m := range messages {
 		_, hasFired := slices.BinarySearch(firedBySlot[m.slot], m.validator)
 		switch {
@@ -134,6 +135,9 @@ func (h *handler) partitionMessages(
 			acceptedIndices = append(acceptedIndices, index)
 			if dutyType == duty.Attester {
 				h.Deliveries.RecordGateAttestation(m.slot, m.validator)
+			} else if dutyType == duty.SyncMessage && !passedSlots[m.slot] { // No gated request precedes it.
+				passedSlots[m.slot] = true
+				h.recordRequest(c, dutyType, m.slot, duty.Released)
 			}
 		}
 		if (index+1)%elementsPerYield == 0 {
