@@ -100,11 +100,11 @@ func TestExplainNamesAnOrphanedBlockAndAnOfflineSigner(t *testing.T) {
 	for _, expected := range []string{
 		"Fulu present proposer released included", "Fulu present proposer released orphaned",
 		"Fulu present attester in_time included", "Fulu absent attester released never_seen",
-		"Fulu present sync_message not_delivered included", "Fulu present sync_message not_delivered orphaned",
+		"Fulu present sync_message released included", "Fulu present sync_message released orphaned",
 		"Fulu absent proposer not_delivered never_seen",
-		"Fulu absent sync_message not_delivered never_seen", "Fulu present aggregator released unknown",
+		"Fulu absent sync_message released never_seen", "Fulu present aggregator released unknown",
 		"Gloas present proposer released included", "Gloas present attester in_time included",
-		"Gloas absent attester released pending", "Gloas present sync_message not_delivered included",
+		"Gloas absent attester released pending", "Gloas present sync_message released included",
 		"Gloas present payload_attester released included", "Gloas absent payload_attester released never_seen",
 	} {
 		if counts[expected] == 0 {
