@@ -141,7 +141,8 @@ come two such transfers, the lookup and the fetch, and about 1.25 slots remain u
 |-|-|-|
 | 40,000 validators at 5 Mbit/s | Neither node had them. | Refused after 17 s; "at most 3546 at a time" |
 | 1,100,000 with long cluster IDs | Neither node had them. | Refused after 14 s |
-| 500,000 of 1,000,000, 2 s slots | Lost slots | Refused, no duty lost |
+| 200,000, 280,000 or 500,000 of 1,000,000, 2 s slots | 500,000 lost slots. | Refused, and no duty lost |
+| 5,000, 50,000 or 120,000 of those | | Moved, and no duty lost |
 
 My first form of the draft was a flag on the acceptance. A route of its own keeps "accept" for the one request that
 changes the node, which proxies and logs can then tell apart.

@@ -105,9 +105,13 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 func (a *Actor) readSource(
 	start *stored.Start,
 ) (validators []duty.Validator, digest [32]byte, usesStoredList bool, err error) {
-	a.released.fence, err = a.store.LoadReleased()
+	released, damage, err := a.store.LoadReleased()
 	if err != nil {
 		return nil, digest, false, err
+	}
+	a.released.fence = released
+	if damage != nil {
+		a.config.Logger.Warn("an outdated list can add validators that a handover has moved away", "error", damage)
 	}
 	listed, digest, err := a.config.LoadValidators(start.List.SourceDigest)
 	if errors.Is(err, ErrListUnavailable) {

@@ -51,6 +51,8 @@ func verifyStore(directory *dataDirectory) error {
 	for _, file := range slices.Sorted(maps.Keys(c.assignments.files)) {
 		errs = append(errs, c.verifyAssignments(file))
 	}
+	_, damage, err := directory.readReleased()
+	errs = append(errs, damage, err)
 	return errors.Join(removeRepeatedErrors(slices.Concat(errs, reader.clusterListErrs))...)
 }
 
