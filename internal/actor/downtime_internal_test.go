@@ -98,7 +98,7 @@ func TestInterruptedProposalIsObservedByTheNextProcess(t *testing.T) {
 	}
 }
 
-func TestDiskFaultAcrossTwoStopsIsOneGap(t *testing.T) {
+func TestDiskFaultAcrossTwoStopsKeepsItsMisses(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 7
 	h.runUntil(slotDuration - tick/2)
@@ -110,9 +110,9 @@ func TestDiskFaultAcrossTwoStopsIsOneGap(t *testing.T) {
 	h.fileSystem.SetHook(nil)
 	h.advanceTo(5*slotDuration + tick)
 	h.runUntil(7 * slotDuration)
-	const missed = " missed downtime [1]"
+	const missed = " missed store_error voided [1]"
 	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+missed, "2"+missed, "3"+missed,
-		"4"+missed)
+		"4 missed downtime [1]")
 }
 
 func TestDiskFaultThatAlsoBlocksTheMarkerIsAGap(t *testing.T) {
@@ -300,7 +300,7 @@ func TestFailingWritesOfTheDutySetsAreAStoreError(t *testing.T) {
 	}
 }
 
-func TestMissesOfADiskFaultAreObservedOnceAfterARestart(t *testing.T) {
+func TestMissesOfADiskFaultAreNotObservedAgainAfterARestart(t *testing.T) {
 	for _, faultStart := range []time.Duration{slotDuration, slotDuration + 3*tick/2} {
 		h := newHost(t, enableProposals)
 		h.script.attesterSlot = 1
@@ -310,12 +310,9 @@ func TestMissesOfADiskFaultAreObservedOnceAfterARestart(t *testing.T) {
 		h.stopProcess()
 		h.fileSystem.SetHook(nil)
 		h.runUntil(4 * slotDuration)
-		expected := []string{"1 missed downtime [1]", "1 missed downtime [1 2]"}
-		if faultStart > slotDuration {
-			expected = expected[1:]
+		if observed := h.describeRecords(h.downtime); len(observed) > 0 {
+			t.Errorf("ObserveEarlierEvents received %q, expected none of the misses that were published", observed)
 		}
-		if observed := h.describeRecords(h.downtime); !slices.Equal(observed, expected) {
-			t.Errorf("ObserveEarlierEvents received %q, expected %q", observed, expected)
-		}
+		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 2, h.listEvents(duty.Attester)...)
 	}
 }

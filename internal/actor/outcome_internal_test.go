@@ -28,17 +28,17 @@ func (h *host) fillDataDisk() {
 }
 
 // The disk fills between the commit of the proposal of slot 1 and its delivery. With a lead, only an outcome that the
-// disk refuses could show the delivery.
+// disk refuses shows the delivery.
 func TestFiringOnAFullDiskKeepsItsRecordAcrossARestart(t *testing.T) {
 	for name, stop := range map[string]func(*host){"stop": (*host).stopProcess, "kill": (*host).killProcess} {
 		t.Run(name, func(t *testing.T) {
-			runFiringOnAFullDisk(newHost(t, enableProposals), stop, "1 fired [1]")
-			runFiringOnAFullDisk(newHost(t, enableProposals, enableCommitLead), stop, "1 unconfirmed [1]")
+			runFiringOnAFullDisk(newHost(t, enableProposals), stop)
+			runFiringOnAFullDisk(newHost(t, enableProposals, enableCommitLead), stop)
 		})
 	}
 }
 
-func runFiringOnAFullDisk(h *host, stop func(*host), expected string) {
+func runFiringOnAFullDisk(h *host, stop func(*host)) {
 	h.script.attesterSlot = 1
 	h.interceptCommit = func(task Task) bool {
 		result := task.Run()
@@ -59,7 +59,7 @@ func runFiringOnAFullDisk(h *host, stop func(*host), expected string) {
 	h.fileSystem.SetHook(nil)
 	h.runUntil(6 * slotDuration)
 	h.restartProcess()
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2, "0 fired [1]", expected)
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 fired [1]")
 }
 
 func TestMoveWithinTheCommitLeadFiresInTheNewCluster(t *testing.T) {
@@ -368,8 +368,8 @@ func runRestartOnAFullDisk(t *testing.T, stop func(*host)) {
 	}
 	h.fileSystem.SetHook(nil)
 	h.runUntil(7 * slotDuration)
-	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]",
-		"2 missed downtime [1]")
+	h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed store_error voided [1]",
+		"2 missed store_error voided [1]")
 }
 
 // deleteSets deletes the duty sets among files from the data directory.
@@ -592,6 +592,7 @@ func TestSlotWhoseMissesAStalledDiskHasDroppedIsIncomplete(t *testing.T) {
 	h.script.attesterSlot = 0
 	h.runUntil(2 * slotDuration)
 	h.isBlocked[CommitQueue], h.isBlocked[BackgroundQueue] = true, true
+	h.runUntil(4 * slotDuration)
 	h.now = 4200 * slotDuration
 	h.wakeProcess()
 	h.isBlocked[CommitQueue], h.isBlocked[BackgroundQueue] = false, false

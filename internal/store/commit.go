@@ -97,6 +97,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 	records, outcomes := commit.Records, s.saveClusterLists(s.catalog.pending.mergeWith(commit.Outcomes))
 	s.syncInheritedLogs()
 	if err := s.ensureActiveLog(); err != nil {
+		s.saveRuntimeOutcomes(outcomes)
 		return err
 	}
 	metadata, encoded := s.encodeCommit(commit, records, outcomes)
@@ -115,6 +116,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 		err = s.syncLog(s.active)
 	}
 	if err != nil {
+		s.saveRuntimeOutcomes(outcomes)
 		return errors.Join(err, s.closeFailedLog(err))
 	}
 	replacesImport := commit.List != 0 && s.state.ListOrigin != stored.ListLoaded

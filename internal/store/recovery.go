@@ -95,7 +95,7 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	for index := range r.state.Locks {
 		r.state.Locks[index].IsConfirmed = r.state.Locks[index].IsConfirmed && !r.hasGap
 	}
-	if outcomes, storeID := migration.DecodeOutcomes(outcomesContent); storeID == r.state.StoreID {
+	if outcomes, storeID := frame.DecodeOutcomes(outcomesContent); storeID == r.state.StoreID {
 		c.pending.records = outcomes
 	}
 	r.hasOutcomesFile = c.directory.isOwned(migration.OutcomesName)

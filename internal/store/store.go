@@ -52,9 +52,11 @@ type Store struct {
 	hasOtherWriter bool
 	// unsyncedLogs holds the logs of earlier processes whose last frame may not be durable.
 	unsyncedLogs []unsyncedLog
-	// hasOutcomeFiles is true while a file of format 2 holds outcomes. outcomeFiles are those of the runtime directory.
-	hasOutcomeFiles bool
-	outcomeFiles    [2]*runtimeFile
+	// hasOutcomeFiles is true while a file outside the logs holds outcomes. outcomeFiles are those of the runtime
+	// directory, and runtimeOutcomeCount counts the outcomes that this process has last written there.
+	hasOutcomeFiles     bool
+	outcomeFiles        [2]*runtimeFile
+	runtimeOutcomeCount int
 
 	// Only Load, SaveState and adoptDirectory access saver and orphanedSetsLength.
 	saver              stateSaver

@@ -1,14 +1,9 @@
 package store
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
-	"math"
-	"slices"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/migration"
@@ -62,43 +57,4 @@ func (d *dataDirectory) readOutcomesFile() (content []byte, err error) {
 		return nil
 	})
 	return content, ignoreMissing(err)
-}
-
-func listRuntimeOutcomeFiles(baseFile runtimeFile) [2]*runtimeFile {
-	return [...]*runtimeFile{
-		baseFile.appendExtension(migration.FiredOutcomesExtension),
-		baseFile.appendExtension(migration.MissesExtension),
-	}
-}
-
-// importRuntimeOutcomes adds the outcomes in the runtime files of format 2 to the next commit.
-func (s *Store) importRuntimeOutcomes() error {
-	// Release 0.2.0 leaves the file of misses, and reports its slot under other IDs.
-	reportedUntil := cmp.Or(s.state.UnreportedSince, s.state.Earliest)
-	isReported := func(r record.Record) bool {
-		return r.Header.Status != duty.Fired && !r.Header.SlotEnd.After(reportedUntil)
-	}
-	for _, file := range s.outcomeFiles {
-		content, err := file.readContent(math.MaxInt64)
-		if ignoreMissing(err) != nil {
-			return fmt.Errorf("read the outcomes in the runtime directory: %w", err)
-		}
-		s.hasOutcomeFiles = s.hasOutcomeFiles || err == nil
-		if outcomes, storeID := migration.DecodeOutcomes(content); storeID == s.state.StoreID {
-			s.catalog.pending.adoptRecords(slices.DeleteFunc(outcomes, isReported))
-		}
-	}
-	return nil
-}
-
-// removeOutcomeFiles is called after a commit, which has their outcomes. After an error the next commit tries again.
-func (s *Store) removeOutcomeFiles() {
-	if !s.hasOutcomeFiles {
-		return
-	}
-	err := s.directory.removeFile(migration.OutcomesName)
-	for _, file := range s.outcomeFiles {
-		err = errors.Join(err, ignoreMissing(file.fileSystem.RemoveFile(file.path)))
-	}
-	s.hasOutcomeFiles = err != nil
 }

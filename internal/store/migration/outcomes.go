@@ -1,83 +1,10 @@
-// Package migration decodes what only earlier releases wrote: the blocks and files of format 1, and the unsynced
+// Package migration decodes what only earlier releases wrote: the blocks and files of format 1, and it names the
 // outcome files of format 2. It is frozen: the stores in ../testdata must always open whole.
 package migration
 
-import (
-	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/store/codec"
-	"bifrost.internal/dutyd/internal/store/frame"
-)
-
 // Format 2 kept the outcomes that waited for a commit in a file of the data directory. While that refused them, it
-// kept firings and misses in two runtime files.
+// kept firings in a runtime file. frame.DecodeOutcomes reads both.
 const (
 	OutcomesName           = "outcomes"
 	FiredOutcomesExtension = ".outcomes"
-	MissesExtension        = ".misses"
 )
-
-// DecodeOutcomes returns the outcomes in such a file up to its first torn frame, and the ID of their store.
-func DecodeOutcomes(content []byte) (outcomes []record.Record, storeID uint64) {
-	for offset := int64(0); ; {
-		header, err := frame.DecodeHeader(sliceBlock(content, offset, frame.HeaderSize), offset)
-		if err != nil || offset > 0 && header.FileID != storeID {
-			return outcomes, storeID
-		}
-		records, err := decodeFrame(content, &header)
-		if err != nil {
-			return outcomes, storeID
-		}
-		outcomes = append(outcomes, records...)
-		storeID, offset = header.FileID, header.GetEndOffset()
-	}
-}
-
-// sliceBlock returns nil, which no decoder accepts, if the range is outside content.
-func sliceBlock(content []byte, offset, length int64) []byte {
-	if offset < 0 || length < 0 || length > int64(len(content))-offset {
-		return nil
-	}
-	return content[offset:][:length]
-}
-
-func decodeFrame(content []byte, header *frame.Header) (records []record.Record, err error) {
-	metadata, err := frame.DecodeMetadata(sliceBlock(content, header.Offset+frame.HeaderSize,
-		int64(header.MetadataLength)))
-	for _, event := range metadata.Events {
-		var rows *record.Rows
-		if event.Rows != (frame.RowsLocation{}) && err == nil {
-			rows, err = decodeInlineRows(content, event.Rows)
-		}
-		records = append(records, event.NewRecord(rows))
-	}
-	return records, err
-}
-
-// decodeInlineRows decodes rows that refer to no key table.
-func decodeInlineRows(content []byte, location frame.RowsLocation) (*record.Rows, error) {
-	validators, rowCount, err := frame.DecodeValidators(sliceBlock(content, location.Offset, location.ValidatorLength))
-	if err != nil {
-		return nil, err
-	}
-	detailBlock := sliceBlock(content, location.Offset+location.ValidatorLength, location.DetailLength)
-	details, err := frame.DecodeDetails(detailBlock, rowCount)
-	if err != nil {
-		return nil, err
-	}
-	rows := &record.Rows{Validators: make([]duty.ValidatorIndex, rowCount)}
-	codec.UnpackColumn(&validators, 0, rows.Validators)
-	for rowIndex, validator := range rows.Validators {
-		cluster, publicKey, isInline := details.FindInlineName(rowIndex)
-		if !isInline {
-			return nil, codec.ErrCorrupt
-		}
-		rows.Clusters = append(rows.Clusters, cluster)
-		if details.HasDefinitions {
-			definition := duty.Definition{PublicKey: publicKey, ValidatorIndex: validator}
-			details.FillDefinition(&definition, rowIndex)
-			rows.Definitions = append(rows.Definitions, definition)
-		}
-	}
-	return rows, nil
-}
