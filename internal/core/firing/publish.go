@@ -153,6 +153,8 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		return false
 	case f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown:
 		return false
+	case p.isRecovered && f.schedule.GetRegistry().IsLookupPending() && f.hasUnlistedValidator(&p.Record):
+		return false
 	case p.isRecovered || p.IsAhead:
 	case p.reservedAt >= f.storage.pauseEndedAt && !f.hasVoteReopened(p):
 		// It has waited for the vote before its sync. During the sync, the clock can have stepped back.

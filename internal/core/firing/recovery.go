@@ -107,7 +107,12 @@ func (f *Firer) canDeliverAgain(r *record.Record) bool {
 	if f.fencer.getHistoryLossEnd().After(r.Header.SlotStart) || r.Header.Slot > f.history.firstSlot {
 		return false
 	}
-	return !slices.ContainsFunc(r.Rows.Validators, func(index duty.ValidatorIndex) bool {
+	return !f.hasUnlistedValidator(r)
+}
+
+// hasUnlistedValidator is also true for a validator that no lookup has confirmed yet.
+func (f *Firer) hasUnlistedValidator(r *record.Record) bool {
+	return slices.ContainsFunc(r.Rows.Validators, func(index duty.ValidatorIndex) bool {
 		_, isListed := f.schedule.GetRegistry().FindIndex(duty.Validator{Index: index})
 		return !isListed
 	})

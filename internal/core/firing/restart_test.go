@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // The process starts in slot 0, after a stop before the epoch. The validator's duties are in slot 2.
@@ -66,4 +68,19 @@ func TestRecoveredFiringIsDeliveredAgainOnlyWithACompleteHistory(t *testing.T) {
 		f.runUntil(7 * second)
 		f.assertEvents([]string{"attester 0 fired at 4s", expected})
 	}
+}
+
+func TestRecoveredFiringWaitsForTheLookupOfItsValidators(t *testing.T) {
+	f := newFixture(t, 0, 0)
+	f.startProcess(f.newStart(f.now), 0)
+	f.runUntil(5 * second)
+	confirmed := f.registry
+	unconfirmed, err := dutyset.NewRegistry([]duty.Validator{{Index: testValidator}})
+	require.NoError(t, err)
+	f.registry = unconfirmed
+	f.startProcess(f.newStart(f.now), 0)
+	f.runUntil(6 * second)
+	f.registry = confirmed
+	f.runUntil(7 * second)
+	f.assertEvents([]string{"attester 0 fired at 4s", "attester 0 fired at 6s"})
 }
