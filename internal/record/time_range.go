@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -25,8 +26,8 @@ func (r TimeRange) LimitEnd(end time.Time) TimeRange {
 }
 
 // AddTimeRange returns the union of ranges and added, sorted and disjoint, without modifying ranges. Beyond
-// maxTimeRangeCount it omits the oldest ranges. The earliest Start always stays, if necessary in an empty range.
-// An empty range stays too, because it separates the gaps of two processes.
+// maxTimeRangeCount it omits the shortest ranges, the oldest first, so that a crash loop displaces only its own. The
+// first and the last range always stay. An empty range is added too, because it separates the gaps of two processes.
 func AddTimeRange(ranges []TimeRange, added TimeRange) []TimeRange {
 	if added.End.Before(added.Start) {
 		added.Start = added.End
@@ -41,9 +42,11 @@ func AddTimeRange(ranges []TimeRange, added TimeRange) []TimeRange {
 			last.End = next.End
 		}
 	}
-	if excess := len(union) - maxTimeRangeCount; excess > 0 {
-		union[0].End = union[0].Start
-		union = slices.Delete(union, 1, 1+excess)
+	for len(union) > maxTimeRangeCount {
+		shortest := slices.MinFunc(union[1:len(union)-1], func(a, b TimeRange) int {
+			return cmp.Compare(a.End.Sub(a.Start), b.End.Sub(b.Start))
+		})
+		union = slices.DeleteFunc(union, shortest.Equal)
 	}
 	return union
 }

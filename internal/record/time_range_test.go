@@ -23,13 +23,14 @@ func TestAddTimeRangeMergesAndKeepsTheEarliestStart(t *testing.T) {
 	}
 }
 
-func TestAddTimeRangeOmitsTheOldestRanges(t *testing.T) {
-	var ranges []TimeRange
+func TestAddTimeRangeOmitsTheShortestRanges(t *testing.T) {
+	long := []TimeRange{newTimeRange(-900, -899), newTimeRange(-800, -500), newTimeRange(-400, -100)}
+	ranges := long
 	for index := range int64(1000) {
 		ranges = AddTimeRange(ranges, newTimeRange(2*index, 2*index+1))
 	}
-	if len(ranges) != maxTimeRangeCount || !ranges[0].Equal(newTimeRange(0, 0)) ||
+	if len(ranges) != maxTimeRangeCount || !slices.EqualFunc(ranges[:len(long)], long, TimeRange.Equal) ||
 		!ranges[len(ranges)-1].Equal(newTimeRange(1998, 1999)) {
-		t.Errorf("ranges %v, expected %d from the empty first one to the newest", ranges, maxTimeRangeCount)
+		t.Errorf("ranges %v, expected %d from %v to the newest", ranges, maxTimeRangeCount, long)
 	}
 }
