@@ -53,7 +53,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	if !IsFiringStep(effects) {
 		a.saveClockRecord(effects)
 		a.saveState(effects.Reading.Elapsed)
-		a.resolveGap(effects.Reading.Elapsed)
+		a.resolveGap(effects.Reading.Elapsed, effects.PastRoot)
 	}
 	a.releaseSubscribers()
 	a.driver.ObserveStep(input, effects)

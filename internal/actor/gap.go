@@ -20,6 +20,8 @@ type coverageState struct {
 	completeSince time.Time
 	// unreportedSince is the value for the next commit, and committedUntil that of the last one.
 	unreportedSince, committedUntil time.Time
+	// settingsSince is the completeSince whose gap has its settings in the store.
+	settingsSince time.Time
 }
 
 // gapState tracks the gap before this process until its assignments are stored.
@@ -88,23 +90,27 @@ func (a *Actor) setCoverage(commit *record.Commit) {
 	if c.completeSince.IsZero() {
 		return
 	}
+	status := a.machine.GetFiringStatus()
 	if commit.CompleteSince.After(c.completeSince) {
-		if c.committedUntil.After(c.completeSince) {
-			ended := record.TimeRange{Start: c.completeSince, End: c.committedUntil}
+		if status.DroppedSince.After(c.completeSince) {
+			ended := record.TimeRange{Start: c.completeSince, End: status.DroppedSince}
 			c.earlierRanges = record.AddTimeRange(c.earlierRanges, ended)
 		}
 		a.beginCompleteRange(commit.CompleteSince)
 	}
+	// The commit has the outcomes of every slot that the cursor has closed.
+	c.unreportedSince = a.GetSnapshot().Spec.SlotStart(status.Slot)
 	commit.CompleteRanges = c.earlierRanges
 	commit.CompleteSince = c.completeSince
 	commit.UnreportedSince = c.unreportedSince
 }
 
 // resolveGap stores the assignments that have become canonical, and reports the gap once they are complete.
-func (a *Actor) resolveGap(now clock.Instant) {
+func (a *Actor) resolveGap(now clock.Instant, pastRoot miss.PastRoot) {
+	a.saveGapSettings()
 	g := &a.gap
 	if g.resolver != nil && !a.coverage.completeSince.IsZero() {
-		sources, isDone := g.resolver.Resolve(a.machine.GetVerifiedSet)
+		sources, isDone := g.resolver.Resolve(a.machine.GetVerifiedSet, pastRoot)
 		a.addAssignments(sources)
 		// The machine verifies no root of an ended epoch.
 		spec := a.GetSnapshot().Spec
@@ -116,6 +122,27 @@ func (a *Actor) resolveGap(now clock.Instant) {
 		g.reportAt = 0
 		a.reportGap()
 	}
+}
+
+// saveGapSettings stores the settings with which this process derives the misses of its newest gap, once a commit has
+// that gap. Every later reader then derives the same events.
+func (a *Actor) saveGapSettings() {
+	c := &a.coverage
+	if c.settingsSince.Equal(c.completeSince) || c.committedUntil.Before(c.completeSince) {
+		return
+	}
+	c.settingsSince = c.completeSince
+	archive := a.archive.current.Load()
+	endSlot := archive.Spec.SlotAt(c.completeSince)
+	if gap, isInGap := archive.FindGap(endSlot - 1); isInGap {
+		a.store.AddAssignment(miss.NewSettingsAssignment(archive.Timing, gap))
+		a.saveAssignments()
+	}
+}
+
+// saveAssignments ignores a failed write, because the maintenance repeats it and logs its error.
+func (a *Actor) saveAssignments() {
+	a.tryRunTask(StateQueue, 2, func() { _ = a.store.SaveAssignments() })
 }
 
 func (a *Actor) addAssignments(sources []miss.Source) {
@@ -132,8 +159,7 @@ func (a *Actor) addAssignments(sources []miss.Source) {
 			a.gap.taskCount--
 			a.log.DropCachedSlots()
 			a.releaseSubscribers()
-			// The maintenance repeats a failed write, and logs its error.
-			a.tryRunTask(StateQueue, 2, func() { _ = a.store.SaveAssignments() })
+			a.saveAssignments()
 			return nil
 		}
 	})

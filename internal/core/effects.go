@@ -6,6 +6,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/firing"
+	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record/stored"
@@ -53,6 +54,8 @@ type Effects struct {
 	CloseStreams []int
 	// WakeAfter is the delay after which the next step is needed.
 	WakeAfter time.Duration
+	// PastRoot decides whether the stored sets of the epoch before the start are canonical.
+	PastRoot miss.PastRoot
 	// Fatal is set if the configuration cannot work on the upstreams' chain. The caller then cancels.
 	Fatal error
 }

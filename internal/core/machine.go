@@ -100,6 +100,7 @@ type Machine struct {
 	upstreams      []upstreamState
 	bufferedInputs []bufferedInput
 	rootLink       rootLink
+	pastRoot       pastRootSearch
 	tasks          taskList
 	justification  justification
 	// syncVoteDeadline is when a vote on a sync committee next stops waiting for a response.
@@ -120,6 +121,7 @@ func New(config Config) *Machine {
 		Chain: config.Start.Chain, HistoryLoss: config.Start.HistoryLoss,
 		LastEarliest: config.Start.LastEarliest, LastFiring: config.Start.LastFiring,
 	}
+	m.pastRoot = newPastRootSearch(&config.Start)
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
@@ -233,6 +235,8 @@ func (m *Machine) reconcileState() {
 	m.applyVoteToRootlessData()
 	m.schedule.ApplyRootsInUse(m.now.Elapsed)
 	m.updateJustification()
+	m.searchPastRoot()
+	m.effects.PastRoot = m.pastRoot.result
 	m.processDueWork()
 	m.maintainStreams()
 	m.dispatcher.Dispatch(m.now.Elapsed, m.listTasks(), &m.effects.Changes)

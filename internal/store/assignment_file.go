@@ -2,11 +2,13 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/miss"
@@ -184,7 +186,16 @@ func (c *catalog) truncateAssignments(file assignmentFile, lastSlot duty.Slot) e
 
 // encodeAssignment returns one block: the root, HistorySlot, the unresolved clusters and all clusters as sorted
 // sequences, and for each slot a sequence of validators and a column of indices into those clusters.
+// The block of a gap's settings has max-drift, then the two offsets of each type.
 func encodeAssignment(assignment *miss.Assignment) []byte {
+	if settings := &assignment.Settings; assignment.Endpoint == miss.SettingsEndpoint {
+		buffer := binary.AppendVarint(nil, int64(settings.MaxDrift))
+		for dutyType := range duty.TypeCount {
+			buffer = binary.AppendVarint(buffer, int64(settings.Offsets[dutyType]))
+			buffer = binary.AppendVarint(buffer, int64(settings.GloasOffsets[dutyType]))
+		}
+		return codec.AppendChecksum(buffer, 0)
+	}
 	var clusters []record.ClusterKey
 	for _, rows := range assignment.Rows {
 		if rows != nil {
@@ -210,6 +221,14 @@ func encodeAssignment(assignment *miss.Assignment) []byte {
 
 func decodeAssignment(key miss.Key, block []byte) (*miss.Assignment, error) {
 	d, assignment := codec.NewBlockDecoder(block), &miss.Assignment{Key: key}
+	if settings := &assignment.Settings; key.Endpoint == miss.SettingsEndpoint {
+		settings.MaxDrift = time.Duration(d.ReadVarint())
+		for dutyType := range duty.TypeCount {
+			settings.Offsets[dutyType] = time.Duration(d.ReadVarint())
+			settings.GloasOffsets[dutyType] = time.Duration(d.ReadVarint())
+		}
+		return assignment, d.CheckComplete()
+	}
 	d.ReadBytes(assignment.Root[:])
 	assignment.HistorySlot = duty.Slot(d.ReadUvarint())
 	assignment.UnresolvedClusters = codec.ReadDeltas[record.ClusterKey](d)

@@ -22,8 +22,8 @@ type assignmentIndex struct {
 	files map[assignmentFile]int64
 	// unsaved is in the order of addition.
 	unsaved []*miss.Assignment
-	// recent holds each endpoint's assignment that was read last.
-	recent [dutyset.EndpointCount]*miss.Assignment
+	// recent holds each endpoint's assignment that was read last, and then that of the settings.
+	recent [dutyset.EndpointCount + 1]*miss.Assignment
 }
 
 // assignmentQuery selects the assignment of one slot of a gap.
@@ -107,7 +107,7 @@ func (c *catalog) loadAssignment(endpoint dutyset.Endpoint, slot duty.Slot, gap 
 	}
 	assignment, err := c.readAssignment(query)
 	if assignment != nil {
-		c.assignments.runLocked(func() { c.assignments.recent[endpoint] = assignment })
+		c.assignments.runLocked(func() { c.assignments.recent[min(endpoint, dutyset.EndpointCount)] = assignment })
 	}
 	return assignment, err
 }

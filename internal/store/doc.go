@@ -43,10 +43,11 @@
 //
 // The gaps are the holes between the complete ranges of the last commit. N.assignments holds the assignments of the
 // gaps that end in the 256 slots before slot N. Each is a block with its first slot, its end slot, the end slot of its
-// gap, its endpoint and a length as u64, and then the block of encodeAssignment. A cluster list is one block with a
-// count and the differences of the sorted keys. A reader treats an assignment or a list as unknown if it is damaged or
-// missing, and reports that. Commits store the durable length of each N.assignments. The empty file N.pruned tells a
-// pruned file from a lost one: pruning has deleted only files whose slots precede N.
+// gap, its endpoint and a length as u64, and then the block of encodeAssignment. Endpoint 255 has the settings of a
+// gap. A cluster list is one block with a count and the differences of the sorted keys. A reader treats an assignment
+// or a list as unknown if it is damaged or missing, and reports that. Commits store the durable length of each
+// N.assignments. The empty file N.pruned tells a pruned file from a lost one: pruning has deleted only files whose
+// slots precede N.
 //
 // # The marker
 //
@@ -57,6 +58,7 @@
 // The clock record beside it ends in ".clock".
 // While a removal of validators is not committed, a file that ends in ".removed" holds the body of a fence entry
 // that names them, and a checksum. If that cannot be written, the marker is emptied to one byte.
+// While commits fail, a file that ends in ".misses" holds their outcomes as one frame without key tables.
 // The length of a sparse file that ends in ".withdrawn" names the sets whose root a reorg has replaced since the last
 // manifest.
 //

@@ -50,8 +50,11 @@ func (a *Archive) deriveMisses(slot duty.Slot, records []record.Record) (misses 
 	if !isInGap {
 		return nil, nil
 	}
-	gapSlot := miss.GapSlot{Timing: a.Timing, Slot: slot, Records: records, FirstCoveredSlot: a.FirstSlot}
-	var corruptionErr error
+	settings, corruptionErr := a.catalog.loadAssignment(miss.SettingsEndpoint, slot, gap)
+	if ignoreCorruption(corruptionErr) != nil {
+		return nil, corruptionErr
+	}
+	gapSlot := miss.GapSlot{Timing: a.ApplySettings(settings), Slot: slot, Records: records, FirstCoveredSlot: a.FirstSlot}
 	for endpoint := range dutyset.EndpointCount {
 		gapSlot.Assignments[endpoint], err = a.catalog.loadAssignment(endpoint, slot, gap)
 		if ignoreCorruption(err) != nil {

@@ -6,12 +6,14 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/record"
 )
 
 const (
-	// maxQueuedOutcomes and maxQueuedRows bound the memory and the backlog while the disk fails. Beyond
-	// maxQueuedRows an outcome is stored without its validators, and beyond maxQueuedOutcomes not at all.
+	// maxQueuedOutcomes and maxQueuedRows bound the memory and the backlog while the disk fails or stalls.
+	// Beyond maxQueuedRows an outcome is stored without its validators, and beyond maxQueuedOutcomes not at all. On a
+	// working disk, the known duty sets and maxCatchUpSlots bound the outcomes of a pause.
 	maxQueuedOutcomes = 4096
 	maxQueuedRows     = 1 << 18
 	// maxQueuedClusters does the same for Record.UnresolvedClusters, at 16 MiB.
@@ -26,29 +28,44 @@ type outcomeQueue struct {
 	rowCount, clusterCount int
 	// committingCount is the length of the prefix of records that the commit in flight has.
 	committingCount int
-	// droppedUntil is the end of the last slot that was skipped, or has an outcome that was not queued.
-	droppedUntil time.Time
+	// droppedUntil is the end of the last slot that was skipped, or has an outcome that was not queued. droppedSince is
+	// the start of the first such slot after submittedUntil, which is the droppedUntil of an earlier commit.
+	droppedSince, droppedUntil, submittedUntil time.Time
+	// isBounded is true if the disk failed or stalled when the last slot closed.
+	isBounded bool
 }
 
 func (q *outcomeQueue) addOutcome(outcome record.Record) {
 	// A fired outcome retains its rows, because all rows of the committed record would otherwise count as fired. Such
 	// an outcome follows a successful commit, so these rows do not accumulate while the disk fails.
-	if q.rowCount >= maxQueuedRows && outcome.Header.Status != duty.Fired {
+	isRequired := !q.isBounded || outcome.Header.Status == duty.Fired
+	if header := &outcome.Header; q.rowCount >= maxQueuedRows && !isRequired && outcome.Rows != nil {
 		outcome.Rows = nil
+		if miss.IsDerivedID(header.ID) && !header.Voided { // The live event's ID stands for its validators too.
+			header.ID = miss.NewID(header, true)
+		}
 	}
 	if q.clusterCount >= maxQueuedClusters {
 		outcome.UnresolvedClusters = nil
 	}
-	if len(q.records) < maxQueuedOutcomes || outcome.Header.Status == duty.Fired {
+	if len(q.records) < maxQueuedOutcomes || isRequired {
 		q.records, q.rowCount = append(q.records, outcome), q.rowCount+outcome.Rows.Len()
 		q.clusterCount += len(outcome.UnresolvedClusters)
 	} else {
-		q.droppedUntil = outcome.Header.SlotEnd
+		q.dropSlots(outcome.Header.SlotStart, outcome.Header.SlotEnd)
 	}
+}
+
+func (q *outcomeQueue) dropSlots(start, end time.Time) {
+	if q.droppedUntil.Equal(q.submittedUntil) {
+		q.droppedSince = start
+	}
+	q.droppedUntil = end
 }
 
 func (q *outcomeQueue) startCommit() []record.Record {
 	q.committingCount = len(q.records)
+	q.submittedUntil = q.droppedUntil
 	return slices.Clip(q.records)
 }
 
@@ -61,6 +78,13 @@ func (q *outcomeQueue) finishCommit(err error) {
 		q.records = append([]record.Record(nil), q.records[q.committingCount:]...) // The commit keeps the old array.
 	}
 	q.committingCount = 0
+}
+
+// hasDiskFault reports whether the last operation has failed, or the present one has lasted a slot since the last pause.
+func (f *Firer) hasDiskFault() bool {
+	s := &f.storage
+	isStalled := s.inFlight != nil && f.now.Elapsed.Sub(max(s.submittedAt, s.pauseEndedAt)) > f.spec.SlotDuration
+	return s.lastError != nil || isStalled
 }
 
 // backgroundState tracks the store's background queue, which runs one operation at a time and never delays a commit.

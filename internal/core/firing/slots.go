@@ -138,6 +138,7 @@ func (f *Firer) closeSlot() {
 		reason = duty.ReasonStoreError
 	}
 	f.storage.hasMissedDeadline = f.waitsForSlowSync()
+	f.storage.outcomes.isBounded = f.hasDiskFault()
 	publishedCount := len(f.effects.Publish)
 	f.abortRecordsAtDeadline(reason)
 	if s := &f.storage; s.inFlight != nil && s.hasBlockedWrite && f.now.Elapsed.Sub(s.submittedAt) > duty.LateThreshold {
@@ -145,6 +146,10 @@ func (f *Firer) closeSlot() {
 	}
 	slot := f.cursor.slot
 	f.publishMisses(reason)
+	// The next epoch's state has no sets of this one, so after a kill no process could tell that the slot is complete.
+	if miss.IsLastSlotOfEpoch(f.spec, slot) {
+		f.commits.requestCommit()
+	}
 	miss.SortByID(f.effects.Publish[publishedCount:])
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
@@ -171,7 +176,8 @@ func (f *Firer) skipUnknownEpochs() {
 			return
 		}
 	}
-	f.cursor.slot, f.storage.outcomes.droppedUntil = endSlot, f.spec.SlotStart(endSlot)
+	f.storage.outcomes.dropSlots(f.spec.SlotStart(f.cursor.slot), f.spec.SlotStart(endSlot))
+	f.cursor.slot = endSlot
 }
 
 // retainDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time

@@ -41,6 +41,8 @@ type Status struct {
 	// IsClosingPausedSlots is true after a pause, until the slots that have ended in it are reported. Nothing fires
 	// meanwhile.
 	IsClosingPausedSlots bool
+	// DroppedSince is the start of the slots without outcomes that end at the CompleteSince of the last commit.
+	DroppedSince time.Time
 	// Uptime is the time since the first step.
 	Uptime time.Duration
 }
@@ -69,6 +71,7 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.Slot = f.cursor.slot
+	status.DroppedSince = f.storage.outcomes.droppedSince
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	status.IsClosingPausedSlots = f.canAdvanceCursor() && f.cursor.resumeAt != 0 && f.getDeadlineDelay(f.cursor.slot) <= 0
 	isSubmitted := func(p pendingRecord) bool { return p.Header.Status == duty.Fired && !p.isRecovered }

@@ -34,6 +34,8 @@ type Assignment struct {
 	Rows []*record.Rows
 	// UnresolvedClusters is sorted, and holds the clusters that can have further duties.
 	UnresolvedClusters []record.ClusterKey
+	// Settings is the only content if the endpoint is SettingsEndpoint.
+	Settings Settings
 }
 
 // Source holds what an assignment is built from.

@@ -13,8 +13,15 @@ import (
 // VerifiedSets returns the set in use of an endpoint and epoch if the upstreams confirm its root, and otherwise nil.
 type VerifiedSets func(dutyset.Endpoint, duty.Epoch) *dutyset.Set
 
+// PastRoot is the canonical root of the last boundary that the process has no vote on. Root is zero if it is unknown.
+type PastRoot struct {
+	Boundary  duty.Epoch
+	Root      duty.Root
+	IsPending bool
+}
+
 // Resolver selects the canonical sets of the gap before a start, from the stored sets and those that the process
-// verifies for its own duties. It causes no request.
+// verifies for its own duties.
 type Resolver struct {
 	spec     *duty.ChainSpec
 	registry *dutyset.Registry
@@ -25,6 +32,7 @@ type Resolver struct {
 	// pending holds the keys without a set. endEpoch is that of the process's first slot.
 	pending  []Key
 	endEpoch duty.Epoch
+	pastRoot PastRoot
 }
 
 // NewResolver returns nil if the store lacks records, or the list that was in use at the stop.
@@ -77,8 +85,8 @@ func newKey(spec *duty.ChainSpec, gap Gap, endpoint dutyset.Endpoint, epoch duty
 }
 
 // Resolve returns the sources whose set has become known to be canonical. isDone is true once no other can follow.
-func (r *Resolver) Resolve(getVerifiedSet VerifiedSets) (sources []Source, isDone bool) {
-	isDone = true
+func (r *Resolver) Resolve(getVerifiedSet VerifiedSets, pastRoot PastRoot) (sources []Source, isDone bool) {
+	isDone, r.pastRoot = true, pastRoot
 	r.pending = slices.DeleteFunc(r.pending, func(key Key) bool {
 		epoch := dutytable.GetSetEpoch(r.spec, key.Endpoint, key.FirstSlot)
 		source := Source{Key: key, Registry: r.registry, Fences: r.fences, IsLookupRecent: r.isLookupRecent(epoch)}
@@ -89,7 +97,7 @@ func (r *Resolver) Resolve(getVerifiedSet VerifiedSets) (sources []Source, isDon
 			return true
 		}
 		// The root of the first epoch's attestations decides about the stored sets of earlier epochs.
-		if epoch >= r.endEpoch || getVerifiedSet(dutyset.AttesterEndpoint, r.endEpoch) == nil {
+		if epoch >= r.endEpoch || pastRoot.IsPending || getVerifiedSet(dutyset.AttesterEndpoint, r.endEpoch) == nil {
 			isDone = false
 		}
 		return false
@@ -123,7 +131,7 @@ func (r *Resolver) findCanonicalSet(
 }
 
 // isCanonical is true for a sync committee that a vote has confirmed, and if a stored root at or after the boundary of
-// set is verified.
+// set is verified, or is the past root.
 func (r *Resolver) isCanonical(set stored.Set, getVerifiedSet VerifiedSets) bool {
 	dependency := dutytable.GetDependency(r.spec, set.Endpoint, set.Epoch)
 	if dependency.IsRootless {
@@ -133,6 +141,9 @@ func (r *Resolver) isCanonical(set stored.Set, getVerifiedSet VerifiedSets) bool
 		other := dutytable.GetDependency(r.spec, later.Endpoint, later.Epoch)
 		if other.IsRootless || other.Boundary < dependency.Boundary {
 			return false
+		}
+		if other.Boundary == r.pastRoot.Boundary && !r.pastRoot.Root.IsZero() {
+			return later.Root == r.pastRoot.Root
 		}
 		verified := getVerifiedSet(later.Endpoint, later.Epoch)
 		return verified != nil && verified.DependentRoot == later.Root
