@@ -265,9 +265,14 @@ func TestProposalsOfAnOutageAcrossAnEpochStartAreCountedAndThoseOfItsLastEpochNa
 			}
 			f.startScheduler()
 			f.sleepUntil(endSlot+40, 0)
+			// A retry follows up to 3 s after a failure, which can be after the deadline of endSlot.
+			resolvedSlot := endSlot
+			if f.listDutyEvents(duty.Proposer, endSlot)[0].Reason == duty.ReasonUnresolved {
+				resolvedSlot++
+			}
 			harness.AssertContains(t, recorder.readMetrics(),
-				fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", endSlot-startSlot))
-			for slot := boundarySlot; slot < endSlot; slot++ {
+				fmt.Sprintf("dutyd_proposer_unknown_slots_total %d\n", resolvedSlot-startSlot))
+			for slot := boundarySlot; slot < resolvedSlot; slot++ {
 				line := fmt.Sprintf(`"proposal missed" slot=%d validator=%d `,
 					slot, f.listAssigned(duty.Proposer, slot, f.getElapsed())[0])
 				if count := strings.Count(recorder.readLogs(), line); count != 1 {
