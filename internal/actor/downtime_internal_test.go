@@ -258,7 +258,11 @@ func TestValidatorThatIsAddedAfterADeadlineHasNoMissInThatSlot(t *testing.T) {
 
 func TestSecondStartReportsTheDowntimeWithTheListOfTheStop(t *testing.T) {
 	for _, removes := range []bool{false, true} {
-		for expected, isStored := range map[string]bool{"2 missed downtime [1 2]": true, "2 missed no_record": false} {
+		for _, isStored := range []bool{true, false} {
+			expected := "2 missed downtime [1 2]"
+			if removes && !isStored { // No process has the list of the stop any more.
+				expected = "2 missed no_record"
+			}
 			h := newHost(t)
 			h.script.attesterSlot = 2
 			h.runUntil(slotDuration)

@@ -1,6 +1,8 @@
 package actor
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,8 @@ type gapState struct {
 	storedState stored.State
 	// resolver is nil once no further assignment can become known.
 	resolver *miss.Resolver
+	// list was in use at the stop. It is zero if the gap cannot get assignments.
+	list record.ListID
 	// reportAt is when the gap's misses are counted at the latest. It is zero while no report is pending.
 	reportAt clock.Instant
 	// taskCount counts the tasks that build assignments.
@@ -44,6 +48,15 @@ func (a *Actor) loadCoverage(start *stored.Start) {
 	a.coverage.committedUntil = start.UnreportedSince
 	a.gap.resolver = miss.NewResolver(start)
 	a.gap.storedState = start.State
+	if a.gap.resolver == nil {
+		return
+	}
+	a.gap.list = start.ListID
+	if start.Spec != nil && len(start.Sets) > 0 && start.ListID != 0 {
+		oldest := slices.MinFunc(start.Sets, func(a, b stored.Set) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		keys, gaps := a.store.LoadAssignmentKeys(start.Spec.FirstSlot(oldest.Epoch), start.ListID)
+		a.gap.resolver.AddEarlierGaps(gaps, keys)
+	}
 }
 
 // beginCoverage runs in the step in which the machine selects its first slot. The next commit then stores the gap.
@@ -58,10 +71,10 @@ func (a *Actor) beginCoverage(now clock.Instant) {
 		g.FirstSlot = min(spec.SlotAt(c.committedUntil), status.Slot)
 		g.reportAt = now.Add(spec.SlotDuration)
 	}
-	if g.FirstSlot == g.EndSlot {
+	if g.resolver != nil && !g.resolver.SetGap(spec, g.Gap) {
 		g.resolver = nil
-	} else if g.resolver != nil {
-		g.resolver.SetGap(spec, g.Gap)
+	}
+	if g.resolver != nil && g.FirstSlot < g.EndSlot {
 		g.blocksSubscribers = true
 		a.log.HoldSlots(g.FirstSlot, g.EndSlot)
 	}
@@ -134,10 +147,16 @@ func (a *Actor) saveGapSettings() {
 	c.settingsSince = c.completeSince
 	archive := a.archive.current.Load()
 	endSlot := archive.Spec.SlotAt(c.completeSince)
-	if gap, isInGap := archive.FindGap(endSlot - 1); isInGap {
-		a.store.AddAssignment(miss.NewSettingsAssignment(archive.Timing, gap))
-		a.saveAssignments()
+	gap, isInGap := archive.FindGap(endSlot - 1)
+	if !isInGap {
+		return
 	}
+	var list record.ListID
+	if gap == a.gap.Gap {
+		list = a.gap.list
+	}
+	a.store.AddAssignment(miss.NewSettingsAssignment(archive.Timing, gap, list))
+	a.saveAssignments()
 }
 
 // saveAssignments ignores a failed write, because the maintenance repeats it and logs its error.

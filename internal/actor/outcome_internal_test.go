@@ -581,7 +581,7 @@ func TestCompleteRangesSurviveRebootsAndAnUnfinishedReport(t *testing.T) {
 	h.runUntil(46 * slotDuration)
 	for slotIndex, expected := range map[int]duty.Reason{
 		2: duty.ReasonDeadline, 5: duty.ReasonNoRecord, 9: duty.ReasonDeadline, 13: duty.ReasonNoRecord,
-		25: duty.ReasonNoRecord, 35: duty.ReasonNoRecord,
+		25: duty.ReasonDeadline, 35: duty.ReasonNoRecord,
 	} {
 		h.assertSlotReason(h.getSlot(slotIndex), expected)
 	}

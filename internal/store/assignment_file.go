@@ -186,10 +186,10 @@ func (c *catalog) truncateAssignments(file assignmentFile, lastSlot duty.Slot) e
 
 // encodeAssignment returns one block: the root, HistorySlot, the unresolved clusters and all clusters as sorted
 // sequences, and for each slot a sequence of validators and a column of indices into those clusters.
-// The block of a gap's settings has max-drift, then the two offsets of each type.
+// The block of a gap's settings has the list's ID as u64, max-drift, and then the two offsets of each type.
 func encodeAssignment(assignment *miss.Assignment) []byte {
 	if settings := &assignment.Settings; assignment.Endpoint == miss.SettingsEndpoint {
-		buffer := binary.AppendVarint(nil, int64(settings.MaxDrift))
+		buffer := binary.AppendVarint(codec.AppendUint64s(nil, uint64(settings.List)), int64(settings.MaxDrift))
 		for dutyType := range duty.TypeCount {
 			buffer = binary.AppendVarint(buffer, int64(settings.Offsets[dutyType]))
 			buffer = binary.AppendVarint(buffer, int64(settings.GloasOffsets[dutyType]))
@@ -222,6 +222,7 @@ func encodeAssignment(assignment *miss.Assignment) []byte {
 func decodeAssignment(key miss.Key, block []byte) (*miss.Assignment, error) {
 	d, assignment := codec.NewBlockDecoder(block), &miss.Assignment{Key: key}
 	if settings := &assignment.Settings; key.Endpoint == miss.SettingsEndpoint {
+		settings.List = record.ListID(d.ReadUint64())
 		settings.MaxDrift = time.Duration(d.ReadVarint())
 		for dutyType := range duty.TypeCount {
 			settings.Offsets[dutyType] = time.Duration(d.ReadVarint())

@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // assignmentIndex lists the assignments of a data directory. It is safe for concurrent use.
@@ -110,6 +111,34 @@ func (c *catalog) loadAssignment(endpoint dutyset.Endpoint, slot duty.Slot, gap 
 		c.assignments.runLocked(func() { c.assignments.recent[min(endpoint, dutyset.EndpointCount)] = assignment })
 	}
 	return assignment, err
+}
+
+// LoadAssignmentKeys returns the keys of the assignments of the gaps that end after firstSlot, and those of these gaps
+// that began with list. It skips what it cannot read, which a replay reports. It must precede the writers.
+func (s *Store) LoadAssignmentKeys(firstSlot duty.Slot, list record.ListID) (keys []miss.Key, gaps []miss.Gap) {
+	for _, file := range slices.Sorted(maps.Keys(s.catalog.assignments.files)) {
+		if duty.Slot(file) <= firstSlot {
+			continue
+		}
+		_ = s.catalog.readAssignmentFile(file, func(reader *fileReader, durableLength int64) error {
+			entries, _, err := reader.scanAssignments(durableLength)
+			for _, entry := range entries {
+				if entry.GapEndSlot <= firstSlot || err != nil {
+					continue
+				}
+				keys = append(keys, entry.Key)
+				if entry.Endpoint != miss.SettingsEndpoint {
+					continue
+				}
+				settings, err := decodeAssignment(entry.Key, reader.readBytes(entry.offset, entry.length))
+				if err == nil && settings.Settings.List == list {
+					gaps = append(gaps, miss.Gap{FirstSlot: entry.FirstSlot, EndSlot: entry.EndSlot})
+				}
+			}
+			return err
+		})
+	}
+	return keys, gaps
 }
 
 // AddAssignment makes assignment readable. It performs no I/O: SaveAssignments or Maintain writes it.

@@ -29,6 +29,8 @@ type Resolver struct {
 	storedSets      []stored.Set
 	fences          []record.Fence
 	lookupTimestamp stored.LookupTimestamp
+	earlierGaps     []Gap
+	savedKeys       []Key
 	// pending holds the keys without a set. endEpoch is that of the process's first slot.
 	pending  []Key
 	endEpoch duty.Epoch
@@ -47,8 +49,15 @@ func NewResolver(start *stored.Start) *Resolver {
 	}
 }
 
-// SetGap must be called before the other methods.
-func (r *Resolver) SetGap(spec *duty.ChainSpec, gap Gap) {
+// AddEarlierGaps adds gaps that began with the present list, and whose process may have ended before it had verified a
+// root. savedKeys names the assignments that exist.
+func (r *Resolver) AddEarlierGaps(gaps []Gap, savedKeys []Key) {
+	r.earlierGaps, r.savedKeys = gaps, savedKeys
+}
+
+// SetGap must be called before Resolve. gap is that before the start, and can be empty. It reports whether any
+// assignment is pending.
+func (r *Resolver) SetGap(spec *duty.ChainSpec, gap Gap) (hasPending bool) {
 	r.spec = spec
 	r.endEpoch = spec.EpochOf(gap.EndSlot)
 	epochs := []duty.Epoch{r.endEpoch}
@@ -57,11 +66,18 @@ func (r *Resolver) SetGap(spec *duty.ChainSpec, gap Gap) {
 	}
 	for _, epoch := range slices.Compact(slices.Sorted(slices.Values(epochs))) {
 		for endpoint := range dutyset.EndpointCount {
+			for _, earlier := range r.earlierGaps {
+				key := newKey(spec, earlier, endpoint, epoch)
+				if key.FirstSlot < key.EndSlot && earlier.EndSlot <= gap.FirstSlot && !slices.Contains(r.savedKeys, key) {
+					r.pending = append(r.pending, key)
+				}
+			}
 			if key := newKey(spec, gap, endpoint, epoch); key.FirstSlot < key.EndSlot {
 				r.pending = append(r.pending, key)
 			}
 		}
 	}
+	return len(r.pending) > 0
 }
 
 // newKey returns the slots of gap whose duties are in the set of endpoint and epoch. They can be none.
