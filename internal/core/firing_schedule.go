@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/quorum"
+	"bifrost.internal/dutyd/internal/core/schedule"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -41,10 +42,27 @@ func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Dut
 	return firing.Duties{
 		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set),
 		IsVerified:          entry.Reason == "",
-		HasViewConflict:     entry.Choice != nil && entry.Choice.State == quorum.ViewConflict,
 		HasEvidenceConflict: entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict,
+		HasViewConflict:     m.hasViewConflict(&entry),
 		HasForkConflict:     hasForkConflict(m.spec, endpoint, m.spec.EpochOf(slot), m.identity.GetPossibleGloasEpoch()),
 	}
+}
+
+// hasViewConflict reports whether an upstream has left the root of entry. A root whose vote has ended is left together
+// with the next boundary's root, unless the two are linked again.
+func (m firingSchedule) hasViewConflict(entry *schedule.Entry) bool {
+	if entry.Choice != nil {
+		return entry.Choice.State == quorum.ViewConflict
+	}
+	dependency := dutytable.GetDependency(m.spec, entry.Endpoint, entry.Epoch)
+	next := m.findVote(dependency.Boundary + 1)
+	if entry.Set == nil || dependency.IsRootless || next == nil {
+		return false
+	}
+	if next.choice.State == quorum.ViewConflict || next.choice.State == quorum.EvidenceConflict {
+		return true
+	}
+	return next.replacedAt != 0 && m.findAncestor(dependency.Boundary, next.choice.Root) != entry.Set.DependentRoot
 }
 
 // hasForkConflict reports whether the endpoint has no duties in epoch under spec, but has some if Gloas starts in
