@@ -17,6 +17,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Store engine](store-engine.md) | The store is a preallocated log, not bbolt. | A commit of 70 KB takes 0.8 ms, against 1.9; a bare sync takes 0.7 to 0.8. |
 | [Rollback marker](rollback-marker.md) | An unsynced file outside the store detects a restored backup. | A second sync would double each commit, and detect no more. |
 | [Damage](damage.md) | Every durable byte has a reference, and pruning records its limit. | A store that had lost 1,505 fired duties passed as a good backup. |
+| [Limits of records](limits-of-records.md) | Seven losses stay, and are known issues. | A kill before and after a delivery leave the same bytes. |
 | [Fired records](fired-records.md) | A synced record counts as fired. | Deciding it again after a kill gave one ID two firing times, up to 723 ms apart. |
 | [Epoch lock](epoch-lock.md) | A stored promise lets a node attest after a reboot. | Without it, one reboot beside a dead operator cost 34,263 duties their quorum. |
 | [Restart rules](restart-rules.md) | A restart keeps the epoch's attestations once an upstream confirms their root. | A restart of 5 s could lose 384 s of attestations. |

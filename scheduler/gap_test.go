@@ -28,15 +28,23 @@ func TestDowntimeOfThePreviousEpochIsNamedFromItsStoredSets(t *testing.T) {
 // Only 40 of the validators are managed, so a served slot usually has no proposal, and its first commit comes late.
 func TestStopBeforeASlotsFirstCommitAddsNoMissToThePreviousSlot(t *testing.T) {
 	for name, test := range map[string]struct {
-		stopSlot    duty.Slot
-		losesMarker bool
-	}{"an epoch's first slot": {boundarySlot, false}} {
+		stopSlot                   duty.Slot
+		writesNothing, losesMarker bool
+	}{
+		"a stop in an epoch's first slot":                 {stopSlot: boundarySlot},
+		"a stop without a write in an epoch's first slot": {stopSlot: boundarySlot, writesNothing: true},
+		"a reboot": {stopSlot: startSlot + 5, losesMarker: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 				f.config.Validators = listValidators(40)
 				f.startScheduler()
 				f.sleepUntil(test.stopSlot, 600*time.Millisecond)
+				if test.writesNothing {
+					f.setFaults(`{"disk_full": true}`)
+				}
 				f.stopScheduler()
+				f.setFaults(`{}`)
 				if test.losesMarker {
 					require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
 				}

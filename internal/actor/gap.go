@@ -22,6 +22,8 @@ type coverageState struct {
 	completeSince time.Time
 	// unreportedSince is the value for the next commit, and committedUntil that of the last one.
 	unreportedSince, committedUntil time.Time
+	// closedRange is that of the last saved state.
+	closedRange record.TimeRange
 	// settingsSince is the completeSince whose gap has its settings in the store.
 	settingsSince time.Time
 }
@@ -81,6 +83,7 @@ func (a *Actor) beginCoverage(now clock.Instant) {
 	c.unreportedSince = spec.SlotStart(status.Slot)
 	a.beginCompleteRange(c.unreportedSince)
 	a.log.SetFirstCompleteSlot(a.archive.current.Load().FirstSlot)
+	a.log.SetUnknownMisses(a.archive.listUnknownMisses)
 	a.observeEarlierProposals()
 }
 
@@ -116,6 +119,18 @@ func (a *Actor) setCoverage(commit *record.Commit) {
 	commit.CompleteRanges = c.earlierRanges
 	commit.CompleteSince = c.completeSince
 	commit.UnreportedSince = c.unreportedSince
+}
+
+// updateClosedRange returns stored.State.ClosedRange. It has at most one slot, because a commit follows in each.
+func (a *Actor) updateClosedRange() record.TimeRange {
+	c, status := &a.coverage, a.machine.GetFiringStatus()
+	if !status.HasCommitted || status.HasUnsavedOutcomes || c.committedUntil.Before(c.completeSince) {
+		return c.closedRange
+	}
+	if spec := a.GetSnapshot().Spec; spec.SlotAt(c.committedUntil)+1 == status.Slot {
+		c.closedRange = record.TimeRange{Start: c.committedUntil, End: spec.SlotStart(status.Slot)}
+	}
+	return c.closedRange
 }
 
 // resolveGap stores the assignments that have become canonical, and reports the gap once they are complete.
@@ -204,6 +219,11 @@ type archive struct {
 
 func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	return a.current.Load().ReadSlot(slot)
+}
+
+func (a *archive) listUnknownMisses(slot duty.Slot) []record.Record {
+	misses, _ := (&miss.GapSlot{Timing: a.current.Load().Timing, Slot: slot}).DeriveMisses()
+	return misses
 }
 
 func (a *archive) NeedsDisk(slot duty.Slot) bool { return a.current.Load().NeedsDisk(slot) }

@@ -67,3 +67,23 @@ func TestMissOfAGapKeepsItsTimesUnderOtherSettings(t *testing.T) {
 		t.Errorf("one miss has the due times %v", dueTimes)
 	}
 }
+
+func TestCursorInsideASlotOfAWipedStoreGetsItsUnknownMisses(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration + 3*tick/2)
+	proposalID := h.lastID
+	h.restoreBackup(nil)
+	h.advanceTo(3 * slotDuration)
+	h.runUntil(5 * slotDuration)
+	cursor, err := h.actor.GetLog().Subscribe(duty.SubscribeOptions{
+		Cursor: proposalID, Types: []duty.Type{duty.Attester},
+	})
+	require.NoError(t, err)
+	defer cursor.Close()
+	event, _, err := cursor.Poll()
+	if err != nil || event.Slot != proposalID.Slot || event.Reason != duty.ReasonNoRecord {
+		t.Errorf("after %s the stream has event %s with reason %q and error %v, expected no_record in that slot", proposalID,
+			event.ID, event.Reason, err)
+	}
+}

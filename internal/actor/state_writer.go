@@ -73,6 +73,7 @@ func (a *Actor) saveState(now clock.Instant) {
 	w.isDirty, w.isWriting = false, true
 	state, generation, registry := w.state, w.generation, w.state.List.Registry
 	state.MaxDrift = a.config.Machine.MaxDrift
+	state.ClosedRange = a.updateClosedRange()
 	a.runTask(StateQueue, func() continuation {
 		// A list with pending validators is looked up in every epoch, and is large. It is written only if that found
 		// something.

@@ -13,10 +13,6 @@ const (
 	// stalledReadTimeout is how long a read of the archive can hold its replay queue. A read that takes longer waits
 	// for the disk, and needs no processor.
 	stalledReadTimeout = 500 * time.Millisecond
-	// maxReadCount bounds the threads that the stalled reads of one replay queue and log occupy.
-	maxReadCount = 16
-	// readSemaphoreCount is the number of consecutive logs that have separate bounds.
-	readSemaphoreCount = 16
 	// ReadAheadSlotCount is the number of further slots that a gateway's cursor requests while it waits for one. Each
 	// takes two round trips to the replicas.
 	ReadAheadSlotCount = 3
@@ -34,9 +30,9 @@ type slotRead struct {
 	done   chan struct{}
 }
 
-// ensureRead returns the read of slot that is in progress, or starts one. It holds an element of semaphore while it
-// reads, and is abandoned if logClosed is closed before that.
-func (c *slotCache) ensureRead(slot duty.Slot, semaphore chan struct{}, logClosed <-chan struct{}) *slotRead {
+// ensureRead returns the read of slot that is in progress, or starts one. It fails if limiter refuses it, or if
+// logClosed is closed while it waits for limiter.
+func (c *slotCache) ensureRead(slot duty.Slot, limiter *readLimiter, logClosed <-chan struct{}) *slotRead {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if read := c.reads[slot]; read != nil {
@@ -45,15 +41,10 @@ func (c *slotCache) ensureRead(slot duty.Slot, semaphore chan struct{}, logClose
 	read := &slotRead{cache: c, slot: slot, deadline: time.Now().Add(stalledReadTimeout), done: make(chan struct{})}
 	c.reads[slot] = read
 	go func() {
-		select {
-		case semaphore <- struct{}{}:
-		case <-logClosed:
+		err := limiter.runRead(c.archive.GetLogNumber(slot), logClosed, func() { read.events = c.readSlot(slot) })
+		if err != nil {
+			read.events = slotEvents{slot: slot, err: err}
 		}
-		if isClosed(logClosed) {
-			return
-		}
-		read.events = c.readSlot(slot)
-		<-semaphore
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.reads, slot)
@@ -73,10 +64,9 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 		if cached, found := cache.findSlot(slot); found {
 			return cached, nil
 		}
-		semaphore := queue.readSemaphores[cache.archive.GetLogNumber(slot)%readSemaphoreCount]
-		b.pendingRead = cache.ensureRead(slot, semaphore, b.log.closed)
+		b.pendingRead = cache.ensureRead(slot, queue.limiter, b.log.closed)
 		if b.log.isPerValidator {
-			b.readAhead(slot, semaphore)
+			b.readAhead(slot, queue.limiter)
 		}
 	}
 	read := b.pendingRead
@@ -87,11 +77,11 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 	return read.events, nil
 }
 
-func (b *batch) readAhead(slot duty.Slot, semaphore chan struct{}) {
+func (b *batch) readAhead(slot duty.Slot, limiter *readLimiter) {
 	cache, lastSlot := &b.current.cache, min(slot+ReadAheadSlotCount, b.lastSlot, b.current.getOldestSlot()-1)
 	for next := slot + 1; next <= lastSlot; next++ {
 		if _, found := cache.findSlot(next); !found {
-			cache.ensureRead(next, semaphore, b.log.closed)
+			cache.ensureRead(next, limiter, b.log.closed)
 		}
 	}
 }

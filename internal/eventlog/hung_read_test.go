@@ -12,7 +12,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // A replay hangs in an old file. The subscribers that resume after a restart still need the duties of the slot in
@@ -159,23 +158,32 @@ func TestHungDiskOccupiesABoundedNumberOfThreads(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 		earlyCount := readCount.Load()
-		if time.Sleep(time.Minute); earlyCount != 1 || readCount.Load() != 16 {
-			t.Errorf("%d reads are in progress after 100 ms and %d after a minute, expected 1 and 16",
+		// The refused replays reach the last 8 slots, and share one read under the bound of the resuming subscribers.
+		if time.Sleep(time.Minute); earlyCount != 1 || readCount.Load() != 16+1 {
+			t.Errorf("%d reads are in progress after 100 ms and %d after a minute, expected 1 and 17",
 				earlyCount, readCount.Load())
 		}
 	})
 }
 
+// The reads of the slots 0 to 15 hang. No thread can be spared for a further slot of their log.
 func TestReplayBypassesManyHungSlots(t *testing.T) {
-	knownbug.ExpectFailure(t, "many-hung-reads-block-replays", "has received 0 events")
-	runReplayBesideHungSlots(t, 0)
+	for name, test := range map[string]struct {
+		slotsPerLog uint64
+		firstSlot   duty.Slot
+		expected    duty.Reason
+	}{
+		"the same log":       {0, 16, duty.ReasonStoreError},
+		"the next log":       {16, 16, duty.ReasonNoRecord},
+		"the 16th log later": {16, 256, duty.ReasonNoRecord},
+	} {
+		t.Run(name, func(t *testing.T) { runReplayBesideHungSlots(t, test.slotsPerLog, test.firstSlot, test.expected) })
+	}
 }
 
-func TestReplayBypassesAHungLog(t *testing.T) { runReplayBesideHungSlots(t, 16) }
-
-func runReplayBesideHungSlots(t *testing.T, slotsPerLog uint64) {
+func runReplayBesideHungSlots(t *testing.T, slotsPerLog uint64, firstSlot duty.Slot, expected duty.Reason) {
 	synctest.Test(t, func(t *testing.T) {
-		const hungSlotCount duty.Slot = 16
+		const hungSlotCount, headSlot duty.Slot = 16, 300
 		release := make(chan struct{})
 		node := eventlogtest.NewNode(1, &eventlogtest.Archive{SlotsPerLog: slotsPerLog,
 			BeforeRead: func(slot duty.Slot) error {
@@ -184,18 +192,24 @@ func runReplayBesideHungSlots(t *testing.T, slotsPerLog uint64) {
 				}
 				return nil
 			}})
-		node.PublishSlot(100)
+		node.PublishSlot(headSlot)
 		defer synctest.Wait()
 		defer close(release)
 		defer node.Log.Close()
-		var eventCount atomic.Int64
-		for slot := range hungSlotCount + 1 {
-			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, &eventCount,
+		for slot := range hungSlotCount {
+			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, new(atomic.Int64),
 				eventlog.ErrStopped)
 			time.Sleep(time.Second)
 		}
-		if count, expected := eventCount.Load(), int64(101-hungSlotCount); count != expected {
-			t.Errorf("the replay of readable slots has received %d events, expected %d", count, expected)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: &firstSlot})
+		for slot := firstSlot; slot <= headSlot; slot++ {
+			event, err := cursor.Next(ctx)
+			if err != nil || event.Slot != slot || slot < headSlot-8 && event.Reason != expected {
+				t.Fatalf("Next() = slot %d with reason %q, %v; expected slot %d with %q", event.Slot, event.Reason, err, slot,
+					expected)
+			}
 		}
 	})
 }

@@ -38,6 +38,9 @@ type Log struct {
 	// The first Publish uses these.
 	blockedStart, blockedEnd, firstCompleteSlot duty.Slot
 
+	// listUnknownMisses is nil unless SetUnknownMisses is called.
+	listUnknownMisses func(duty.Slot) []record.Record
+
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
 	notices  atomic.Pointer[noticeList]
@@ -123,6 +126,12 @@ func (l *Log) Publish(records []record.Record) {
 // SetFirstCompleteSlot declares that from slot on, a slot without records in the archive had no duties. It must precede
 // the first Publish.
 func (l *Log) SetFirstCompleteSlot(slot duty.Slot) { l.firstCompleteSlot = slot }
+
+// SetUnknownMisses supplies the events for a cursor that resumes inside a slot of which the archive knows nothing. That
+// cursor has passed the slot event, which would report the loss. It must precede the first Publish.
+func (l *Log) SetUnknownMisses(listMisses func(duty.Slot) []record.Record) {
+	l.listUnknownMisses = listMisses
+}
 
 // HoldSlots makes cursors wait at the archive's slots in [start, end) until ReleaseSlots, because their records can
 // still change and a cursor never returns to a slot. It must precede the first Publish.

@@ -148,12 +148,24 @@ func (b *batch) loadSlot(ctx context.Context) error {
 		if b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
 			b.events.err = errNotStored
 		}
+		if b.resumesInUnknownSlot() {
+			b.events.records = b.log.listUnknownMisses(slot)
+		}
 		if b.log.isPerValidator && b.events.err == nil {
 			b.position.rebuilt = new(b.events)
 		}
 	}
 	b.isLoaded = true
 	return nil
+}
+
+// resumesInUnknownSlot reports whether the requested cursor is inside the loaded slot, and the store knows none of that
+// slot's duties.
+func (b *batch) resumesInUnknownSlot() bool {
+	isResumed := b.requested.isRequested && b.requested.slot == b.events.slot && b.log.listUnknownMisses != nil
+	isUnknown := b.events.isPruned || b.events.slot < b.current.firstCompleteSlot
+	isEmpty := b.events.err == nil && len(b.events.records) == 0
+	return isResumed && isUnknown && isEmpty
 }
 
 // recordFailedRead is called after the report of b.events.err to the subscriber. Damage is permanent, so the cursor

@@ -35,9 +35,7 @@ type replayQueue struct {
 	// activeGroup is being served. It accepts only its own cursors, which return for the rest of its range while that
 	// is cached. So a large cluster causes no further read, and one range cannot starve the others.
 	activeGroup *list.List
-	// readSemaphores is indexed by the log. It has an element for each read in progress. There are several only if one
-	// is stalled or cancelled.
-	readSemaphores [readSemaphoreCount]chan struct{}
+	limiter     *readLimiter
 }
 
 // replayState is a cursor's part of the replay queue. The queue's mutex guards it.
@@ -52,11 +50,7 @@ type replayState struct {
 }
 
 func newReplayQueue(mutex *sync.Mutex) *replayQueue {
-	q := &replayQueue{mutex: mutex, groups: map[duty.Slot]*list.List{}}
-	for index := range q.readSemaphores {
-		q.readSemaphores[index] = make(chan struct{}, maxReadCount)
-	}
-	return q
+	return &replayQueue{mutex: mutex, groups: map[duty.Slot]*list.List{}, limiter: newReadLimiter()}
 }
 
 // selectReplayQueue also returns the last slot that a cursor at slot may read under one acquisition of the queue.

@@ -53,6 +53,10 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.LaggingBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
 	start.HasRefutedClaim = m.HasRefutedClaim
 	start.SlotTime = m.SlotTime
+	// After a history loss, the logs can lack a commit that the manifest has followed.
+	if start.HistoryLoss == "" && m.ClosedRange.Start.Equal(start.UnreportedSince) {
+		start.UnreportedSince = m.ClosedRange.End
+	}
 	if start.Spec == nil {
 		start.LastFiring, err = s.catalog.findLastFiring()
 		if err != nil {

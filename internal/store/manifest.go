@@ -44,12 +44,13 @@ type manifest struct {
 	sequence uint64
 	headSlot duty.Slot
 
-	Spec            *duty.ChainSpec `json:"spec"`
-	IsSpecConfirmed bool            `json:"spec_confirmed"`
-	KeyTables       []uint64        `json:"key_tables"`
-	Sets            []manifestSet   `json:"sets"`
-	Lookup          manifestLookup  `json:"lookup,omitzero"`
-	MaxDrift        time.Duration   `json:"max_drift,omitzero"`
+	Spec            *duty.ChainSpec  `json:"spec"`
+	IsSpecConfirmed bool             `json:"spec_confirmed"`
+	KeyTables       []uint64         `json:"key_tables"`
+	Sets            []manifestSet    `json:"sets"`
+	Lookup          manifestLookup   `json:"lookup,omitzero"`
+	MaxDrift        time.Duration    `json:"max_drift,omitzero"`
+	ClosedRange     record.TimeRange `json:"closed_range,omitzero"`
 	// InvertsParity is set if an orphaned-sets file that could not be cleared has the parity of sequence.
 	InvertsParity bool `json:"inverts_parity,omitempty"`
 

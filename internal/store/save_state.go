@@ -75,6 +75,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		StalledBranches: state.LaggingBranches,
 	}
 	m.MaxDrift = state.MaxDrift
+	m.ClosedRange = state.ClosedRange
 	m.HasRefutedClaim = state.HasRefutedClaim
 	m.SlotTime = state.SlotTime
 	var sets []stored.Set

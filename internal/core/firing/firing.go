@@ -222,7 +222,9 @@ func (f *Firer) Cancel() {
 	if f.cursor.state == cursorUnset || f.storage.needsRebind {
 		return
 	}
-	if f.history.isLoaded && f.hasUnsavedState() && !f.fencer.hasFenceWithoutTimes() {
+	// Without a commit since its end, the previous slot would be part of the next gap.
+	needsCommit := f.hasUnsavedState() || f.storage.lastSlot < f.cursor.slot
+	if f.history.isLoaded && needsCommit && !f.fencer.hasFenceWithoutTimes() {
 		f.effects.Store = f.newCommit() // The commit in flight can fail, so this one repeats its content.
 	}
 }

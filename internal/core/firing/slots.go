@@ -146,10 +146,6 @@ func (f *Firer) closeSlot() {
 	}
 	slot := f.cursor.slot
 	f.publishMisses(reason)
-	// The next epoch's state has no sets of this one, so after a kill no process could tell that the slot is complete.
-	if miss.IsLastSlotOfEpoch(f.spec, slot) {
-		f.commits.requestCommit()
-	}
 	miss.SortByID(f.effects.Publish[publishedCount:])
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed

@@ -43,6 +43,8 @@ type Status struct {
 	IsClosingPausedSlots bool
 	// DroppedSince is the start of the slots without outcomes that end at the CompleteSince of the last commit.
 	DroppedSince time.Time
+	// HasUnsavedOutcomes is true until a commit has the last miss or abort.
+	HasUnsavedOutcomes bool
 	// Uptime is the time since the first step.
 	Uptime time.Duration
 }
@@ -71,6 +73,7 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.Slot = f.cursor.slot
+	status.HasUnsavedOutcomes = len(f.storage.outcomes.records) > 0
 	status.DroppedSince = f.storage.outcomes.droppedSince
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	status.IsClosingPausedSlots = f.canAdvanceCursor() && f.cursor.resumeAt != 0 && f.getDeadlineDelay(f.cursor.slot) <= 0

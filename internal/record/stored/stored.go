@@ -29,6 +29,9 @@ type State struct {
 	HasRefutedClaim bool
 	// MaxDrift dates the derived misses for a reader of the store. It is not loaded.
 	MaxDrift time.Duration
+	// ClosedRange starts at a commit's UnreportedSince, and holds the slots that have ended since without an outcome to
+	// commit. Sets can lack their epoch, so a gap must not start in them. It is loaded into Start.UnreportedSince.
+	ClosedRange record.TimeRange
 }
 
 // LaggingBranch is a root that the vote has replaced, or that a lagging upstream has reported.
