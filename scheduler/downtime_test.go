@@ -483,7 +483,7 @@ func TestLongDowntimeReportsTheDutiesOfItsLastEpoch(t *testing.T) {
 	}
 }
 
-func TestSecondRestartBeforeFuluLeavesTheUnresolvedProposalsUnknown(t *testing.T) {
+func TestSecondRestartBeforeFuluNamesTheUnresolvedProposals(t *testing.T) {
 	runWithFixture(t, 1, func(c *beacontest.Config) {
 		c.Chain.FuluEpoch = duty.FarFutureEpoch
 	}, func(t *testing.T, f *fixture) {
@@ -502,10 +502,10 @@ func TestSecondRestartBeforeFuluLeavesTheUnresolvedProposalsUnknown(t *testing.T
 		}
 		f.startScheduler()
 		event, err := f.openSubscription(duty.SubscribeOptions{FromSlot: new(boundarySlot + 1)}).Next(t.Context())
-		if require.NoError(t, err); event.Reason != duty.ReasonNoRecord {
-			t.Errorf("the slot has the reason %q, expected %q", event.Reason, duty.ReasonNoRecord)
+		if require.NoError(t, err); event.Reason != duty.ReasonDeadline {
+			t.Errorf("the slot has the reason %q, expected %q", event.Reason, duty.ReasonDeadline)
 		}
-		f.assertStoredDuties(duty.Proposer, boundarySlot+1, true)
+		f.assertStoredDuties(duty.Proposer, boundarySlot+1, false)
 		f.assertStoredDuties(duty.Attester, boundarySlot+1, false)
 	})
 }

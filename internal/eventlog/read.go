@@ -162,7 +162,9 @@ func (b *batch) loadSlot(ctx context.Context) error {
 // resumesInUnknownSlot reports whether the requested cursor is inside the loaded slot, and the store knows none of that
 // slot's duties.
 func (b *batch) resumesInUnknownSlot() bool {
-	isResumed := b.requested.isRequested && b.requested.slot == b.events.slot && b.log.listUnknownMisses != nil
+	// A cursor of this process has had a slot event with the reason.
+	isOfOtherProcess := b.requested.isRequested && b.requested.lastID.Incarnation != b.current.processGeneration
+	isResumed := isOfOtherProcess && b.requested.slot == b.events.slot && b.log.listUnknownMisses != nil
 	isUnknown := b.events.isPruned || b.events.slot < b.current.firstCompleteSlot
 	isEmpty := b.events.err == nil && len(b.events.records) == 0
 	return isResumed && isUnknown && isEmpty

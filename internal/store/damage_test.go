@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
@@ -160,6 +161,23 @@ func TestLostAssignmentsStayReportedAfterTheNextOne(t *testing.T) {
 	assignment, err := n.catalog.loadAssignment(dutyset.ProposerEndpoint, 2, miss.Gap{EndSlot: 4})
 	require.NoError(t, err)
 	requireEqual(t, "new assignment", assignment, newProposerAssignment(4))
+}
+
+func TestLogsThatArePrunedDuringADiskFaultAreNoDamage(t *testing.T) {
+	files, _, _ := newStoreWithEachKindOfFile(t)
+	for _, failing := range []memfs.Operation{memfs.Read, memfs.OpenWriter, memfs.Sync} {
+		n := restoreNode(t, files)
+		require.NoError(t, n.Commit(newFenceCommit(damageTestSlotCount)))
+		logCount := n.countFiles(".log")
+		n.failOperationIn(testDataDir, failing, syscall.EIO)
+		_ = n.Maintain(17) // The next log cannot be prepared.
+		n.disk.SetHook(nil)
+		if n.countFiles(".log") >= logCount {
+			t.Fatalf("no log is pruned while operation %v fails", failing)
+		}
+		_, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
+		require.NoError(t, err)
+	}
 }
 
 func TestPrunedFilesAreNoDamageBeforeTheNextCommit(t *testing.T) {

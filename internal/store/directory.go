@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -47,6 +48,13 @@ func (d *dataDirectory) isOwned(name string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.ownedNames[name]
+}
+
+// listOwnedNames returns a sorted copy. It performs no I/O.
+func (d *dataDirectory) listOwnedNames() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Sorted(maps.Keys(d.ownedNames))
 }
 
 func (d *dataDirectory) setOwned(name string, isOwned bool) {

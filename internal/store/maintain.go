@@ -36,9 +36,11 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 			return err
 		}
 		s.checkSavedList()
-		_ = s.raisePruneLimit(pruneBefore) // It is repeated after pruning, which can free a full disk.
-		pruneErr := errors.Join(s.pruneSegments(pruneBefore), s.pruneClusterLists(pruneBefore),
-			s.maintainAssignments(pruneBefore), s.raisePruneLimit(pruneBefore))
+		pruneErr := s.raisePruneLimit(pruneBefore)
+		if pruneErr == nil {
+			pruneErr = errors.Join(s.pruneSegments(pruneBefore), s.pruneClusterLists(pruneBefore),
+				s.maintainAssignments(pruneBefore))
+		}
 		return errors.Join(pruneErr, s.trimAbandonedLogs(), s.removeImportedFiles(), s.RefreshMarker(0),
 			s.prepareNextLog(pruneBefore))
 	})

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 const (
@@ -23,55 +22,44 @@ func getPruneLimitName(limit duty.Slot) string {
 	return fmt.Sprintf(pruneLimitNameFormat, uint64(limit))
 }
 
-// listPruneLimits has more than one element only while the limit is being raised.
-func (d *dataDirectory) listPruneLimits() (limits []duty.Slot, err error) {
-	files, err := d.listFiles()
-	for _, file := range files {
+// parsePruneLimits returns the limits among names. There are two only while the limit is being raised.
+func parsePruneLimits(names []string) (limits []duty.Slot) {
+	for _, name := range names {
 		var limit uint64
-		_, scanErr := fmt.Sscanf(file.Name, pruneLimitNameFormat, &limit)
-		if scanErr == nil && getPruneLimitName(duty.Slot(limit)) == file.Name {
+		if _, err := fmt.Sscanf(name, pruneLimitNameFormat, &limit); err == nil && getPruneLimitName(duty.Slot(limit)) == name {
 			limits = append(limits, duty.Slot(limit))
 		}
 	}
-	return limits, err
+	return limits
 }
 
 // mayBePruned reports whether pruning explains the absence of a file whose slots all precede endSlot. Call it after
 // finding the file missing, because a running node raises the limit before it deletes. Any file can be pruned in a
-// store without a limit, as release 0.4.0 leaves it.
+// store without a limit, as release 0.4.0 or a disk fault leaves it.
 func (d *dataDirectory) mayBePruned(endSlot duty.Slot) bool {
-	limits, err := d.listPruneLimits()
-	for _, limit := range limits {
-		if endSlot <= limit {
-			return true
-		}
+	files, err := d.listFiles()
+	names := make([]string, len(files))
+	for index, file := range files {
+		names[index] = file.Name
 	}
-	return len(limits) == 0 && err == nil
+	limits := parsePruneLimits(names)
+	return err == nil && (len(limits) == 0 || endSlot <= slices.Max(limits))
 }
 
-// raisePruneLimit makes a limit of at least pruneBefore durable. Only Maintain calls it.
-func (s *Store) raisePruneLimit(pruneBefore duty.Slot) error {
+// raisePruneLimit makes a limit of at least pruneBefore durable. If the disk refuses that, it deletes the present limit,
+// which needs no space, and the next call tries again. Only Maintain calls it, and prunes only after a nil result.
+func (s *Store) raisePruneLimit(pruneBefore duty.Slot) (err error) {
 	limit := (min(pruneBefore, math.MaxInt64) + pruneLimitSlots - 1) / pruneLimitSlots * pruneLimitSlots
 	if s.pruneLimit != nil && *s.pruneLimit >= limit {
 		return nil
 	}
-	limits, err := s.directory.listPruneLimits()
-	if err != nil {
-		return err
+	limits := parsePruneLimits(s.directory.listOwnedNames())
+	limit = slices.Max(append(limits, limit))
+	isRaised := slices.Contains(limits, limit) ||
+		s.directory.writeFile(getPruneLimitName(limit), func(io.Writer) error { return nil }) == nil
+	if isRaised && s.directory.syncEntries() == nil {
+		s.pruneLimit = &limit
 	}
-	if len(limits) > 0 {
-		limit = max(limit, slices.Max(limits))
-	}
-	if !slices.Contains(limits, limit) {
-		err = s.directory.writeFile(getPruneLimitName(limit), func(io.Writer) error { return nil })
-	}
-	if vfs.IsDiskFull(err) { // The commits report that, and the next call tries again.
-		return nil
-	}
-	if err = errors.Join(err, s.directory.syncEntries()); err != nil {
-		return err
-	}
-	s.pruneLimit = &limit
 	for _, earlier := range limits {
 		if earlier < limit {
 			err = errors.Join(err, s.directory.removeFile(getPruneLimitName(earlier)))

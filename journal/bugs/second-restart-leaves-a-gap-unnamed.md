@@ -5,4 +5,4 @@
 - **Cause:** Each process resolved only its own gap, because the list of an earlier stop could have been another.
 - **Fix:** A gap's settings name the list that it began with. A start with that same list also resolves the earlier gaps in its stored epochs.
 - **Cost:** A start reads the assignment files of those epochs. After a change of the list, the earlier gap stays unknown.
-- **Test:** `TestSecondStartReportsTheDowntimeWithTheListOfTheStop` and `TestCompleteRangesSurviveRebootsAndAnUnfinishedReport` in `internal/actor`, which expected `no_record`.
+- **Test:** `TestSecondStartReportsTheDowntimeWithTheListOfTheStop` and `TestCompleteRangesSurviveRebootsAndAnUnfinishedReport` in `internal/actor`, and `TestSecondRestartBeforeFuluNamesTheUnresolvedProposals` in `scheduler`. They expected `no_record`.
