@@ -141,10 +141,13 @@ func TestReadThatOverlapsDropCachedSlotsIsNotCached(t *testing.T) {
 
 func TestHungDiskOccupiesABoundedNumberOfThreads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var readCount atomic.Int64
+		var readCount, oldReadCount atomic.Int64
 		release := make(chan struct{})
-		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
 			readCount.Add(1)
+			if slot < 1000-8 {
+				oldReadCount.Add(1)
+			}
 			<-release
 			return nil
 		}})
@@ -158,10 +161,10 @@ func TestHungDiskOccupiesABoundedNumberOfThreads(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 		earlyCount := readCount.Load()
-		// The refused replays reach the last 8 slots, and share one read under the bound of the resuming subscribers.
-		if time.Sleep(time.Minute); earlyCount != 1 || readCount.Load() != 16+1 {
-			t.Errorf("%d reads are in progress after 100 ms and %d after a minute, expected 1 and 17",
-				earlyCount, readCount.Load())
+		// A refused replay that passes the hung slots reaches the last 8, and reads in the resuming subscribers' queue.
+		if time.Sleep(time.Minute); earlyCount != 1 || oldReadCount.Load() != 16 || readCount.Load() > 16+1 {
+			t.Errorf("%d reads are in progress after 100 ms, and %d after a minute, %d of them of old slots; expected 1, "+
+				"at most 17, and 16", earlyCount, readCount.Load(), oldReadCount.Load())
 		}
 	})
 }
