@@ -21,6 +21,20 @@ Both plans of `wrong-clock-falsifies-misses` are now traced, and neither is a de
 
 The checker was left unchanged.
 
+## Figures
+
+Seeds 74000001 to 74000300, which nobody debugged, before and after the fixes of misses. Seed 74000128 ended early before them, and accounts for 4,607 of the canonical firings and 58 of those under another root.
+
+| Total | Before | After |
+|-|-|-|
+| Canonical firings | 1,399,411 | 1,404,135 |
+| Firings under another root | 34,356 | 34,384 |
+| Stale answers | 70,618 | 71,797 |
+| Firings before and after their slot | 1,190, 417 | 1,192, 417 |
+| Failing plans; none has a repeat or a lost record | 9 | 7 |
+
+Stale answers fall in 49 plans and rise in 66, by up to 619. Plans with a restart draw other latencies.
+
 ## Plans that depend on their latencies
 
 The first version of these fixes had one more sync per epoch, which shifted the simulation's random numbers, and three plans failed. Of 60 other seeds each, before and after that version:

@@ -26,7 +26,8 @@ func getPruneLimitName(limit duty.Slot) string {
 func parsePruneLimits(names []string) (limits []duty.Slot) {
 	for _, name := range names {
 		var limit uint64
-		if _, err := fmt.Sscanf(name, pruneLimitNameFormat, &limit); err == nil && getPruneLimitName(duty.Slot(limit)) == name {
+		_, err := fmt.Sscanf(name, pruneLimitNameFormat, &limit)
+		if err == nil && getPruneLimitName(duty.Slot(limit)) == name {
 			limits = append(limits, duty.Slot(limit))
 		}
 	}
