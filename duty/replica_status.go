@@ -63,3 +63,8 @@ func (s *NodeStatus) ListAnnouncements() (names []string) {
 	}
 	return names
 }
+
+// IsObserver reports whether the subscriber with this name neither performs duties nor passes them on.
+func IsObserver(subscriberName string) bool {
+	return strings.HasPrefix(subscriberName, ObserverPrefix) && subscriberName != GatewaySubscriber
+}

@@ -33,6 +33,10 @@ func (s *Scheduler) Explain(
 	explanation := builder.Build(slot)
 	hasValidator := func(outcome duty.Outcome) bool { return outcome.Validator != nil }
 	if unlistedErr != nil && !slices.ContainsFunc(explanation.Duties, hasValidator) {
+		if options.Validator != nil && !options.Validator.PublicKey.IsZero() {
+			return duty.Explanation{}, fmt.Errorf("%w: %w; records hold only indices, so name a former validator by its index",
+				duty.ErrRejected, unlistedErr)
+		}
 		return duty.Explanation{}, fmt.Errorf("%w: %w, and has no record in slot %d", duty.ErrRejected, unlistedErr, slot)
 	}
 	defer s.chainFetcher.CloseIdleConnections()

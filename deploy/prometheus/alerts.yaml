@@ -184,7 +184,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A subscriber receives its duties after their deadline.", runbook_url: "docs/alerts.md#dutydsubscriberlagging"}
       - alert: DutydNoSubscriber
-        expr: dutyd_subscribers == 0 and ignoring (state) dutyd_validators{state="active"} > 0
+        expr: dutyd_subscribers == 0 and ignoring (state) (dutyd_validators{state="active"} > 0 or dutyd_gateway_voting_replicas > 0)
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No subscriber receives the fired duties.", runbook_url: "docs/alerts.md#dutydnosubscriber"}

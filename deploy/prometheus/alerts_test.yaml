@@ -126,6 +126,8 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'dutyd_subscribers{job="dutyd",instance="bad"}', values: "0x10"}
+      - {series: 'dutyd_subscribers{job="dutyd",instance="gateway"}', values: "0x10"}
+      - {series: 'dutyd_gateway_voting_replicas{job="dutyd",instance="gateway"}', values: "3x10"}
       - {series: 'dutyd_subscribers{job="dutyd",instance="reconnecting"}', values: "1x9 0"}
       - {series: 'dutyd_subscribers{job="dutyd",instance="awaiting-deposit"}', values: "0x10"}
       - {series: 'dutyd_validators{job="dutyd",instance="bad",state="active"}', values: "4x10"}
@@ -137,6 +139,8 @@ tests:
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
             exp_annotations: &DutydNoSubscriber {summary: "No subscriber receives the fired duties.", runbook_url: "docs/alerts.md#dutydnosubscriber"}
+          - exp_labels: {job: dutyd, instance: gateway, severity: critical}
+            exp_annotations: *DutydNoSubscriber
   - interval: 1m
     input_series:
       - {series: 'dutyd_fault_injection{job="dutyd",instance="bad"}', values: "1x10"}

@@ -160,3 +160,41 @@ func BenchmarkWrite(b *testing.B) {
 		tracker.ConfirmWrite(readClock)
 	}
 }
+
+func TestClusterThatATokenGainsIsDeliveredFromThenOn(t *testing.T) {
+	var h History
+	tracker := openTracker(&h, "signer", "b")
+	writeSlots(tracker, 2, 3)
+	tracker.SetClusters(clusterset.New([]string{"a", "b"}))
+	writeSlots(tracker, 4, 5)
+	expectDelivery(t, &h, nodeProcess, 3, 1, "{not_delivered  [] 0}")
+	expectDelivery(t, &h, nodeProcess, 4, 1, "{in_time  [{signer in_time}] 0}")
+}
+
+func TestGatewayHasDeliveredOnlyWhatItHasFired(t *testing.T) {
+	var h History
+	gateway := Process{FirstSlot: 1, HasUnorderedIDs: true}
+	publishSlot := func(slot duty.Slot, statusOfValidator5 duty.Status, otherCount int) {
+		h.AddGatewayRecords([]record.Record{
+			{Header: newEvent(slot, 0, duty.OnTime)},
+			{Header: newEvent(slot, 1, duty.Fired), Rows: &record.Rows{Validators: make([]duty.ValidatorIndex, otherCount)}},
+			{Header: newEvent(slot, 2, statusOfValidator5), Rows: &record.Rows{Validators: []duty.ValidatorIndex{5}}},
+		})
+	}
+	writeSlots(openTracker(&h, "signer"), 2, 7)
+	publishSlot(2, duty.Fired, 1)
+	publishSlot(3, duty.Missed, 1)
+	publishSlot(4, duty.Fired, 1)
+	expectDelivery(t, &h, gateway, 2, 1, "{in_time  [{signer in_time}] 0}")
+	expectDelivery(t, &h, gateway, 3, 1, "{not_delivered  [] 0}")
+	rebuilt := &record.Record{
+		Header: newEvent(3, 1, duty.Expired),
+		Rows:   &record.Rows{Validators: []duty.ValidatorIndex{0, 5}},
+	}
+	if slot := h.ReadSlot(3, gateway); slot.IsMissedByGateway(rebuilt, 0) || !slot.IsMissedByGateway(rebuilt, 1) {
+		t.Error("the gateway has missed another duty than that of validator 5")
+	}
+	publishSlot(5, duty.Missed, maxRetainedFiringCount-1)
+	publishSlot(6, duty.Fired, 1)
+	expectDelivery(t, &h, gateway, 3, 1, "{unknown pruned [] 0}")
+}

@@ -41,6 +41,7 @@ type History struct {
 	// endedRuns is in the order in which they ended.
 	endedRuns []run
 	gate      gateHistory
+	firings   gatewayFirings
 	// firstCompleteSlot follows the last slot of which something was evicted.
 	firstCompleteSlot duty.Slot
 }

@@ -32,6 +32,9 @@ type Slot struct {
 	rename func(name string, clusterIDs []string) string
 	names  map[*subscriber]string
 	gate   gateSlot
+	fired  firedSlot
+	// firedSets caches fired.validators.
+	firedSets [duty.TypeCount]map[duty.ValidatorIndex]bool
 	// unfilteredRuns holds the runs without a cluster filter, and clusterRuns the others.
 	unfilteredRuns []run
 	clusterRuns    map[record.ClusterKey][]run
@@ -51,6 +54,7 @@ func (h *History) ReadSlot(slot duty.Slot, process Process) *Slot {
 	s.unfiltered = map[eventClass][]duty.SubscriberOutcome{}
 	h.mutex.Lock()
 	runs := h.listRuns(slot)
+	s.fired = h.firings.findPartialSlot(slot)
 	s.isEvicted = slot < h.firstCompleteSlot
 	if entry := h.gate.slots[slot]; entry != nil {
 		s.gate = gateSlot{maps.Clone(entry.isReleased), slices.Clone(entry.attesters)}
@@ -77,6 +81,12 @@ func (s *Slot) RenameSubscribers(rename func(name string, clusterIDs []string) s
 // GetOutcome returns the delivery of one row of a record of the slot.
 func (s *Slot) GetOutcome(fired *record.Record, rowIndex int) duty.DeliveryOutcome {
 	event := &fired.Header
+	if s.isUnfired(event.Type, fired.Rows.Validators[rowIndex]) {
+		if reason := s.getIncompleteReason(event); reason != "" {
+			return duty.DeliveryOutcome{Status: duty.Unknown, Reason: reason}
+		}
+		return duty.DeliveryOutcome{Status: duty.NotDelivered}
+	}
 	class := eventClass{dutyType: event.Type, id: event.ID}
 	if s.process.HasUnorderedIDs {
 		class.id = duty.EventID{}

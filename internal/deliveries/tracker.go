@@ -2,8 +2,8 @@ package deliveries
 
 import (
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -11,11 +11,11 @@ import (
 	"bifrost.internal/dutyd/internal/clusterset"
 )
 
-// Tracker records the deliveries of one subscription. Only Close is safe to call concurrently with its other methods.
-// A nil Tracker records nothing.
+// Tracker records the deliveries of one subscription. Only Close and SetClusters are safe to call concurrently with its
+// other methods. A nil Tracker records nothing.
 type Tracker struct {
 	history    *History
-	subscriber *subscriber
+	subscriber atomic.Pointer[subscriber]
 	// isReplay is true if the subscription has a last slot. It reads expired events on purpose, so they are not late.
 	isReplay bool
 
@@ -34,12 +34,11 @@ type Tracker struct {
 // OpenTracker returns the tracker of a new subscription, which the caller must close. It returns nil for an observer,
 // which performs no duty, and for the gate, which records its own answers.
 func (h *History) OpenTracker(options *duty.SubscribeOptions, clusters *clusterset.Set) *Tracker {
-	isObserver := strings.HasPrefix(options.Name, duty.ObserverPrefix) && options.Name != duty.GatewaySubscriber
-	if isObserver || options.Name == GateName {
+	if duty.IsObserver(options.Name) || options.Name == GateName {
 		return nil
 	}
 	t := &Tracker{history: h, isReplay: options.ToSlot != nil}
-	t.subscriber = &subscriber{name: options.Name, types: slices.Clone(options.Types), clusters: clusters}
+	t.subscriber.Store(&subscriber{name: options.Name, types: slices.Clone(options.Types), clusters: clusters})
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.trackers == nil {
@@ -47,6 +46,14 @@ func (h *History) OpenTracker(options *duty.SubscribeOptions, clusters *clusters
 	}
 	h.trackers[t] = struct{}{}
 	return t
+}
+
+// SetClusters applies to the events that are staged afterwards, which start a new run.
+func (t *Tracker) SetClusters(clusters *clusterset.Set) {
+	if t != nil {
+		previous := t.subscriber.Load()
+		t.subscriber.Store(&subscriber{name: previous.name, types: previous.types, clusters: clusters})
+	}
 }
 
 // StageEvent declares that the next write has event. Call it for each event, in the order of the subscription.
@@ -65,7 +72,7 @@ func (t *Tracker) StageEvent(event *duty.Event) {
 
 func (t *Tracker) extendStagedRun(staged *run, id duty.EventID) {
 	if staged.subscriber == nil {
-		*staged = run{subscriber: t.subscriber, first: id}
+		*staged = run{subscriber: t.subscriber.Load(), first: id}
 		if t.slotEvent.Slot == id.Slot && !t.slotEvent.IsZero() {
 			staged.first = t.slotEvent
 		}
@@ -112,7 +119,7 @@ func (t *Tracker) ConfirmWrite(readClock func() clock.Reading) {
 
 func (t *Tracker) appendRun(next run) {
 	t.mutex.Lock()
-	isContinued := t.current.subscriber != nil && t.current.isLate == next.isLate
+	isContinued := t.current.subscriber == next.subscriber && t.current.isLate == next.isLate
 	if isContinued {
 		t.current.last = next.last
 	}

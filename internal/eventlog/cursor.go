@@ -120,7 +120,9 @@ func (c *Cursor) GetClusterIDs() []string { return c.clusters.Load().GetIDs() }
 
 // SetClusters replaces the cluster filter of later batches. It is safe for concurrent use.
 func (c *Cursor) SetClusters(clusterIDs []string) {
-	c.log.notifier.moveCursor(c, clusterset.New(clusterIDs))
+	clusters := clusterset.New(clusterIDs)
+	c.log.notifier.moveCursor(c, clusters)
+	c.tracker.SetClusters(clusters)
 }
 
 // GetLog returns the log that the cursor reads.

@@ -78,7 +78,8 @@ func NewBuilder(
 	b := &Builder{report: report, outcomes: []duty.Outcome{}, indices: map[dutyKey]int{}}
 	for index := range report.Records {
 		stored := &report.Records[index]
-		outcome := duty.Outcome{Type: stored.Header.Type, Firing: describeFiring(&stored.Header)}
+		firing := describeFiring(&stored.Header)
+		outcome := duty.Outcome{Type: stored.Header.Type, Firing: firing}
 		if stored.Rows.Len() == 0 && selection.UnresolvedClusters.MatchesRecord(stored) {
 			b.AddOutcome(outcome)
 		}
@@ -89,7 +90,11 @@ func NewBuilder(
 			}
 			outcome.Validator = &validator
 			outcome.Cluster = getClusterID(cluster)
-			if outcome.Firing.Status != duty.Missed {
+			outcome.Firing = firing
+			outcome.Delivery = duty.DeliveryOutcome{}
+			if firing.Status == duty.Fired && report.Deliveries.IsMissedByGateway(stored, rowIndex) {
+				outcome.Firing = duty.FiringOutcome{Status: duty.Missed, Reason: duty.ReasonNoQuorum}
+			} else if firing.Status != duty.Missed {
 				outcome.Delivery = report.Deliveries.GetOutcome(stored, rowIndex)
 			}
 			b.AddOutcome(outcome)

@@ -37,7 +37,7 @@ func (b *Builder) MergeReplicas(answers []ReplicaAnswer) (head duty.Block) {
 		}
 	}
 	for key, index := range b.indices {
-		b.outcomes[index].Chain = electChainOutcome(chainOutcomes[key])
+		b.outcomes[index].Chain = electChainOutcome(chainOutcomes[key], len(answers))
 		if !key.hasValidator {
 			b.outcomes[index].Chain = duty.ChainOutcome{Status: duty.Unknown, Reason: duty.ReasonUnresolved}
 		}
@@ -54,7 +54,8 @@ func areCompatible(a, b duty.ChainOutcome) bool {
 }
 
 // electChainOutcome returns the outcome of most of the replicas that know one, because a replica can follow a fork.
-func electChainOutcome(outcomes []duty.ChainOutcome) duty.ChainOutcome {
+// Those of answerCount replicas that do not name the duty count against each outcome: their branch lacks it.
+func electChainOutcome(outcomes []duty.ChainOutcome, answerCount int) duty.ChainOutcome {
 	known := slices.DeleteFunc(slices.Clone(outcomes), func(o duty.ChainOutcome) bool { return o.Status == duty.Unknown })
 	if len(known) == 0 && len(outcomes) > 0 {
 		return outcomes[0]
@@ -69,7 +70,7 @@ func electChainOutcome(outcomes []duty.ChainOutcome) duty.ChainOutcome {
 				voteCount++
 			}
 		}
-		if 2*voteCount > len(known) {
+		if 2*voteCount > len(known)+answerCount-len(outcomes) {
 			return candidate
 		}
 	}

@@ -25,8 +25,14 @@ func TestMostReplicasDecideTheChainOutcome(t *testing.T) {
 		{[]duty.ChainOutcome{onFork, notIncluded, pruned}, noQuorum},
 		{[]duty.ChainOutcome{onFork, notIncluded, orphaned}, orphaned},
 	} {
-		if actual := electChainOutcome(test.outcomes); actual != test.expected {
+		if actual := electChainOutcome(test.outcomes, len(test.outcomes)); actual != test.expected {
 			t.Errorf("%v elect %v, expected %v", test.outcomes, actual, test.expected)
 		}
+	}
+	if actual := electChainOutcome([]duty.ChainOutcome{onFork}, 3); actual != noQuorum {
+		t.Errorf("a duty that one of three replicas names is %v, expected %v", actual, noQuorum)
+	}
+	if actual := electChainOutcome([]duty.ChainOutcome{included, included}, 3); actual != included {
+		t.Errorf("a duty that two of three replicas name is %v, expected %v", actual, included)
 	}
 }

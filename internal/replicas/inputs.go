@@ -69,6 +69,7 @@ func (e *Effects) Apply(log *eventlog.Log, rebuild RebuildFunc) {
 	if e.HasRegainedReplica || e.hasNewHistory {
 		log.DropCachedSlots()
 	}
+	log.GetDeliveries().AddGatewayRecords(e.Publish)
 	log.Publish(e.Publish)
 	if e.notices != nil {
 		log.SetNotices(e.notices.spec, e.notices.notices, e.notices.queryUpcoming)

@@ -49,8 +49,9 @@ func (c *statusCollector) addNodeGauges() {
 	c.addGauge("dutyd_epoch_progress_ratio", "Fraction of the current epoch's slots that have ended.", getEpochProgress)
 	c.addGauge("dutyd_fault_injection", "1 while a fault file is in use.",
 		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.FaultInjection) })
-	c.addGauge("dutyd_subscribers", "Open subscriptions.",
-		func(s *duty.NodeStatus) float64 { return float64(len(s.Subscribers)) })
+	c.addGauge("dutyd_subscribers",
+		"Open subscriptions of signers and gateways. Monitors and commands, whose names start with `dutyd `, do not count.",
+		countDutySubscribers)
 	c.addGauge("dutyd_subscriber_max_lag_slots",
 		"Lag of the slowest subscriber. One that requests only past slots has none.", getMaxSubscriberLag)
 }
@@ -238,4 +239,13 @@ func convertBoolToGauge(value bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func countDutySubscribers(status *duty.NodeStatus) (count float64) {
+	for _, subscriber := range status.Subscribers {
+		if !duty.IsObserver(subscriber.Name) {
+			count++
+		}
+	}
+	return count
 }

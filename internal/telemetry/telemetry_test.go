@@ -264,3 +264,14 @@ func TestUnknownClusterWarningsAreRateLimited(t *testing.T) {
 		f.assertLogs("cluster=Beta suppressed_count=96")
 	})
 }
+
+func TestMonitorsAreNoSubscribers(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.status.Subscribers = []duty.SubscriberStatus{
+			{Name: "signer"},
+			{Name: duty.GatewaySubscriber},
+			{Name: "dutyd watch"},
+		}
+		f.assertSamples("dutyd_subscribers 2")
+	})
+}
