@@ -22,6 +22,10 @@ alternatives below were rejected by reasoning, not by measurement.
 A validator that no operator can attest for again is left out of the margin. Otherwise each real reorg would read as a lost
 quorum, although no operator's loss could cost anything more.
 
+**A wrong guess.** The first rule needed every operator to have spent it. With three operators on a fork, the fourth was then the
+only holder, and `TestQuorumLossIsReportedWithinTwoSlots` read a margin of −3 instead of 0. A quorum of firings now
+suffices. That test also required all four to be ready, and now requires them to be up, unfenced and resolved.
+
 ## Open
 
 - Replicas compare counts of fenced validators, so two different sets of one size look equal.

@@ -184,7 +184,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A subscriber receives its duties after their deadline.", runbook_url: "docs/alerts.md#dutydsubscriberlagging"}
       - alert: DutydNoSubscriber
-        expr: dutyd_subscribers == 0 and ignoring (state) (dutyd_validators{state="active"} > 0 or dutyd_gateway_voting_replicas > 0)
+        # A signer reads one of a job's gateways.
+        expr: |
+          dutyd_subscribers == 0 and ignoring (state) dutyd_validators{state="active"} > 0
+          or (dutyd_subscribers == 0 and dutyd_gateway_voting_replicas > 0)
+            unless on (job, namespace) (dutyd_subscribers > 0 and dutyd_gateway_voting_replicas)
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No subscriber receives the fired duties.", runbook_url: "docs/alerts.md#dutydnosubscriber"}

@@ -128,6 +128,10 @@ tests:
       - {series: 'dutyd_subscribers{job="dutyd",instance="bad"}', values: "0x10"}
       - {series: 'dutyd_subscribers{job="dutyd",instance="gateway"}', values: "0x10"}
       - {series: 'dutyd_gateway_voting_replicas{job="dutyd",instance="gateway"}', values: "3x10"}
+      - {series: 'dutyd_subscribers{job="pair",instance="spare"}', values: "0x10"}
+      - {series: 'dutyd_subscribers{job="pair",instance="read"}', values: "1x10"}
+      - {series: 'dutyd_gateway_voting_replicas{job="pair",instance="spare"}', values: "3x10"}
+      - {series: 'dutyd_gateway_voting_replicas{job="pair",instance="read"}', values: "3x10"}
       - {series: 'dutyd_subscribers{job="dutyd",instance="reconnecting"}', values: "1x9 0"}
       - {series: 'dutyd_subscribers{job="dutyd",instance="awaiting-deposit"}', values: "0x10"}
       - {series: 'dutyd_validators{job="dutyd",instance="bad",state="active"}', values: "4x10"}

@@ -69,6 +69,7 @@ func newFleet(nodes []*nodeState, threshold int) *fleet {
 	for _, node := range nodes {
 		f.addList(node)
 	}
+	f.ignorePerformedAttestations(threshold)
 	f.applyEvents()
 	clustersByID := map[string]*fleetCluster{}
 	for _, node := range nodes {
@@ -115,6 +116,26 @@ func (f *fleet) addList(node *nodeState) {
 		if listed.isKnown && listed.isFenced {
 			validator.fencedHolders = validator.fencedHolders.addMember(holder)
 		} else if listed.isKnown {
+			validator.holders = validator.holders.addMember(holder)
+		}
+	}
+}
+
+// ignorePerformedAttestations counts every holder of a validator whose attestation threshold operators have fired before
+// a reorg moved it. The cluster must not attest again, so no operator's loss can cost that duty.
+func (f *fleet) ignorePerformedAttestations(threshold int) {
+	for position := range f.validators {
+		validator, firedCount := &f.validators[position], 0
+		for _, holder := range validator.fencedHolders.members {
+			// A node without a fence marks only moved attestations. A gateway does not say whether it has a fence.
+			if !holder.node.Fenced && len(holder.node.status.Replicas) == 0 {
+				firedCount++
+			}
+		}
+		if firedCount < threshold {
+			continue
+		}
+		for _, holder := range validator.fencedHolders.members {
 			validator.holders = validator.holders.addMember(holder)
 		}
 	}

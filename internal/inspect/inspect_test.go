@@ -94,6 +94,18 @@ func TestMarginCountsNoOperatorThatHasFencedTheValidator(t *testing.T) {
 	}
 }
 
+func TestMovedAttestationCountsUnlessAQuorumHasFiredIt(t *testing.T) {
+	for movedCount, expectedMargin := range []int{1, 0, -1, 1, 1} {
+		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+		for _, node := range nodes[:movedCount] {
+			node.validators[0].isFenced = true
+		}
+		if quorum.summarizeNodes(nodes); quorum.Clusters[0].Margin != expectedMargin {
+			t.Errorf("moved at %d operators: %+v, expected margin %d", movedCount, quorum.Clusters[0], expectedMargin)
+		}
+	}
+}
+
 func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
 	for _, test := range []struct {
 		dutyType duty.Type
@@ -109,6 +121,7 @@ func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes {
 			node.status.Epoch = 1
+			node.Fenced = true
 			node.validators[0].isFenced, node.events = true, []duty.Event{
 				{Epoch: test.epoch, Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}},
 			}

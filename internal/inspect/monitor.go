@@ -79,7 +79,7 @@ func formatSummaryInputs(nodes []*nodeState, epoch duty.Epoch) string {
 	var text strings.Builder
 	for _, node := range nodes {
 		fmt.Fprintf(&text, "%d %d %d %#v ", node.ReadyTypes, node.status.DisabledTypes, node.eventTypes, node.signers)
-		fmt.Fprintln(&text, node.IsUnknown, node.hasValidators, node.version, node.hasEvents, node.lastEventSlot,
+		fmt.Fprintln(&text, node.IsUnknown, node.Fenced, node.hasValidators, node.version, node.hasEvents, node.lastEventSlot,
 			node.getGenesisRoot(), node.findRoot(duty.Attester, epoch), node.findRoot(duty.Proposer, epoch))
 	}
 	return text.String()

@@ -77,14 +77,20 @@ func listDashboardQueries(t *testing.T, target string) (queries []string) {
 func TestQueriesReturnSamplesOfARun(t *testing.T) {
 	binary, upstream := buildDaemon(t), harness.NewBeaconNode(t)
 	var operators []*operator
-	for range 3 {
+	for range 4 {
 		operators = append(operators, startOperator(t, binary, upstream, harness.ValidatorList))
 	}
-	server, queries := startPrometheus(t, operators...), listDashboardQueries(t, operators[0].address)
+	gateway := &operator{t: t, binary: binary, directory: operators[0].directory, address: harness.FindFreeAddress(t)}
+	harness.StartProcess(t, gateway.newCommand("gateway", "--replicas",
+		operators[1].getURL()+","+operators[2].getURL()+","+operators[3].getURL())).WaitForURL()
+	server, queries := startPrometheus(t, append(operators, gateway)...), listDashboardQueries(t, operators[0].address)
 	for _, rule := range listRules(t) {
 		queries = append(queries, regexp.MustCompile(`\b(dutyd[_:][\w:]+|up\b)(\{[^}]*\})?`).FindAllString(rule.Expr, -1)...)
 	}
-	for _, query := range append(queries, `ALERTS{alertname="DutydNoSubscriber"}`) {
+	for _, withoutSigner := range []*operator{operators[0], gateway} {
+		queries = append(queries, fmt.Sprintf(`ALERTS{alertname="DutydNoSubscriber",instance=%q}`, withoutSigner.address))
+	}
+	for _, query := range queries {
 		server.waitForSample(query)
 	}
 }

@@ -114,7 +114,9 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 			"DutydOperatorSplit", 0, func(last, first inspect.Operator) bool {
 				return !last.DependentRoot.IsZero() && last.DependentRoot != first.DependentRoot
 			},
-			"sum(dutyd_ready) == 4",
+			// The three have attested before the fork, and are not ready if it has moved one of those attestations.
+			`sum(up{job="dutyd"}) == 4 and sum(dutyd_store_fenced) == 0 and ` +
+				`sum(dutyd_epoch_resolved{epoch="current",type="attester"}) == 4`,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
