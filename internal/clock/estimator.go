@@ -374,6 +374,9 @@ func (e *Estimator) NextDeadline() Instant {
 	for index := range e.upstreams.members {
 		u := &e.upstreams.members[index]
 		deadline = deadline.GetNext(now, u.probeAt, u.pendingUntil)
+		if e.isInHoldover {
+			deadline = deadline.GetNext(now, e.getDateWaitEnd(u))
+		}
 	}
 	return deadline
 }

@@ -231,3 +231,26 @@ func TestDisagreeingDateIsCheckedAgainHoweverNarrowItsBoundsAre(t *testing.T) {
 	f.serveProbes(2*time.Minute, 0)
 	f.assertSuspect("")
 }
+
+func TestFastMajorityDoesNotStopAnAcceptedClockBesideATimelyUpstream(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	f.announceBlocks(0, 2)
+	for range 4 {
+		slot := f.getHead(0) + 1
+		f.run(f.spec.SlotStart(slot).Add(-2 * time.Second).Sub(f.trueTime))
+		for upstream := 1; upstream < 3; upstream++ {
+			date := f.trueTime.Add(4 * time.Second)
+			f.addHead(clock.HeadReport{Upstream: upstream, Slot: slot, SentAt: f.reading.Elapsed, Date: date})
+		}
+		f.announceBlocks(0, 1, f.assertContainsTrueTime)
+	}
+	// The first upstream freezes.
+	for range 2 {
+		slot := f.getHead(0) + 1
+		f.run(f.spec.SlotStart(slot).Add(-2 * time.Second).Sub(f.trueTime))
+		f.addHead(clock.HeadReport{Upstream: 1, Slot: slot})
+		f.addHead(clock.HeadReport{Upstream: 2, Slot: slot})
+		f.run(mainnetSlot / 2)
+	}
+	f.assertState("accepted", false)
+}

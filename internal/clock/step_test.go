@@ -486,3 +486,16 @@ func TestHeadsThatAreTimelyOnBothClocksDoNotRefuteADate(t *testing.T) {
 	}
 	f.run(5*time.Second, f.assertHoldover)
 }
+
+func TestOneSlowResponseDoesNotAcceptAWrongStep(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.run(100 * millisecond)
+	f.stepWall(4300 * millisecond)
+	report := clock.HeadReport{SentAt: f.reading.Elapsed}
+	f.run(2900 * millisecond)
+	report.Slot, report.Date = f.getHead(0), f.trueTime.Truncate(time.Second)
+	f.addHead(report)
+	f.run(time.Second, f.assertHoldover)
+	f.probe(0, 0, 0)
+	f.run(time.Minute, f.assertHoldover)
+}

@@ -146,7 +146,13 @@ func (e *Estimator) isPending(u *upstream, date interval) bool {
 	case !u.hasAnswered:
 		return e.isInheritedOffsetRecent() && e.areDatesBehind()
 	}
-	return u.isDateUndecided && date.overlaps(e.getHoldoverBounds()) && now < e.steppedAt.Add(answerTimeout)
+	return u.isDateUndecided && date.overlaps(e.getHoldoverBounds()) && now < e.getDateWaitEnd(u)
+}
+
+// getDateWaitEnd returns when a Date that fits both clocks counts for the wall clock. What its bounds exceed a second
+// by is a request's latency, which each timed probe can take too.
+func (e *Estimator) getDateWaitEnd(u *upstream) Instant {
+	return e.steppedAt.Add(answerTimeout + dateProbeBurst*max(u.date.getWidth()-time.Second, 0))
 }
 
 // isInheritedOffsetRecent is true for as long after the loss of the Date headers as a failed upstream keeps its vote.
@@ -167,14 +173,22 @@ func (e *Estimator) isFastDateRefuted(date interval) bool {
 }
 
 // hasEarlyHeads reports whether the upstream's heads show that Latest is slow. Beside a timely upstream, they count
-// only together with a Date that is ahead.
+// only together with a Date that is ahead, and only without hasTimelyImport.
 func (e *Estimator) hasEarlyHeads(u *upstream, hasTimelyUpstream bool) bool {
 	bounds, evidence := e.getHoldoverBounds().union(e.getWallBounds()), u.head
 	if e.record.State == Accepted {
 		evidence = u.getOlderHead()
 	}
 	date := e.upstreams.getDateBounds(u, e.reading.Counter)
-	return evidence.isEarly(bounds) && (!hasTimelyUpstream || date.lower > bounds.upper)
+	return evidence.isEarly(bounds) && (!hasTimelyUpstream || date.lower > bounds.upper && !e.hasTimelyImport(u))
+}
+
+// hasTimelyImport reports whether, on an accepted wall clock, a timely upstream has reached the previous head of early.
+// A frozen upstream stays timely, and says nothing about the blocks after its head.
+func (e *Estimator) hasTimelyImport(early *upstream) bool {
+	return e.isWallAccepted() && e.upstreams.countMembers(func(u *upstream) bool {
+		return e.isTimelyForWall(u) && u.head.slot >= early.previousHead.slot
+	}) > 0
 }
 
 // votesAgainstWall is false for a Date that is ahead, unless that fits the holdover clock: a slow wall clock is

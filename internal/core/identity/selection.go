@@ -215,8 +215,8 @@ func (t *Tracker) isPending(n *node, e election, now *clock.Reading) bool {
 	return !n.head.isKnown && (isContender || hasChangedSlotDuration(n.spec, now))
 }
 
-// canReplaceBoundChain reports whether a majority corrects the chain in use. The genesis time never changes, because
-// the store and the subscribers' cursors count slots from it.
+// canReplaceBoundChain reports whether the leader corrects the chain in use. A minority can correct only what is
+// unproven. The genesis time never changes, because the store and the subscribers' cursors count slots from it.
 func (t *Tracker) canReplaceBoundChain(e election, now *clock.Reading) bool {
 	own, other := NewChain(t.spec), NewChain(e.leader)
 	switch {
@@ -225,12 +225,14 @@ func (t *Tracker) canReplaceBoundChain(e election, now *clock.Reading) bool {
 	case own.GenesisValidatorsRoot != other.GenesisValidatorsRoot:
 		return t.isOutvoted(e) && (own.SlotDuration == other.SlotDuration || e.fit == exactFit)
 	case own.SlotDuration != other.SlotDuration:
-		return t.isMajority(e.chainCount) && slices.ContainsFunc(t.nodes, func(n node) bool {
+		return (t.isMajority(e.chainCount) || !t.isSlotDurationProven) && slices.ContainsFunc(t.nodes, func(n node) bool {
 			return n.spec != nil && NewChain(n.spec) == other && t.refutesSlotDuration(n.head, e.leader, now)
 		})
 	default:
 		// No response is a valid set of proposers under a wrong number of slots per epoch.
-		return t.isMajority(e.chainCount) && !t.hasHadProposers
+		isFirst := t.nodes[0].spec != nil && NewChain(t.nodes[0].spec) == other
+		winsTie := isFirst && t.hasReached(now, t.selectionDeadline.Add(t.spec.SlotDuration))
+		return (t.isMajority(e.chainCount) || winsTie) && !t.hasHadProposers
 	}
 }
 
