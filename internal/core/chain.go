@@ -26,8 +26,9 @@ func (m *Machine) startIdentity() {
 		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
 		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
 		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot, LastFiring: m.config.Start.LastFiring,
-		LastSlotTime:   cmp.Or(m.config.ClockRecord.SlotTime, m.savedState.SlotTime),
-		HasHistoryLoss: m.config.Start.HistoryLoss != "",
+		LastSlotTime:        cmp.Or(m.config.ClockRecord.SlotTime, m.savedState.SlotTime),
+		HasHistoryLoss:      m.config.Start.HistoryLoss != "",
+		HadScheduleConflict: m.savedState.HasScheduleConflict,
 		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool {
 			return set.Endpoint == dutyset.ProposerEndpoint
 		}),
@@ -207,7 +208,9 @@ func (m *Machine) saveState() {
 	if !m.identity.IsBound() {
 		next.SlotTime = m.now.Record.SlotTime
 	}
-	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
+	next.HasScheduleConflict = m.identity.HasScheduleConflict(&m.now)
+	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed ||
+		next.HasScheduleConflict != m.savedState.HasScheduleConflict
 	// The clock check of a start uses only the head's epoch.
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)
 	next.HasRefutedClaim = m.hasRefutedClaim()

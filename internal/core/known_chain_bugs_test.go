@@ -20,6 +20,13 @@ func TestFrozenHeadDoesNotProveLongerSlotsToANewHost(t *testing.T) {
 		"expect-fired proposer none")
 }
 
+// The input is that of a start on a chain whose slots last 6 s, beside an upstream that is far behind.
+func TestOldHeadDoesNotMoveTheSlotOfANewHostAhead(t *testing.T) {
+	knownbug.ExpectFailure(t, "old-head-binds-shorter-slots", `actual \[6\d\d=unresolved`)
+	(&host{}).runLines("init 1", "set 0 genesis-delay=1s slot-duration=6s", "start wiped",
+		"advance 343+0s", "expect-missed proposer none")
+}
+
 // Until slot 356, the heads are those of a chain with the change, and with blocks that arrive late.
 func TestNothingFiresEarlyUnderAPostponedChangeToShorterSlots(t *testing.T) {
 	knownbug.ExpectFailure(t, "postponed-shorter-slots-fire-early", `actual \[352=a319\S* 353=a319\S* 354=`)

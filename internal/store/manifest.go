@@ -54,9 +54,10 @@ type manifest struct {
 	// InvertsParity is set if an orphaned-sets file that could not be cleared has the parity of sequence.
 	InvertsParity bool `json:"inverts_parity,omitempty"`
 
-	StalledBranches []stored.LaggingBranch `json:"stalled_branches,omitempty"`
-	HasRefutedClaim bool                   `json:"refuted_claim,omitempty"`
-	SlotTime        record.SlotTime        `json:"slot_time,omitzero"`
+	StalledBranches     []stored.LaggingBranch `json:"stalled_branches,omitempty"`
+	HasRefutedClaim     bool                   `json:"refuted_claim,omitempty"`
+	SlotTime            record.SlotTime        `json:"slot_time,omitzero"`
+	HasScheduleConflict bool                   `json:"schedule_conflict,omitempty"`
 }
 
 // manifestLookup dates the lookup results of one list.

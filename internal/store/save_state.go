@@ -78,6 +78,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	m.ClosedRange = state.ClosedRange
 	m.HasRefutedClaim = state.HasRefutedClaim
 	m.SlotTime = state.SlotTime
+	m.HasScheduleConflict = state.HasScheduleConflict
 	var sets []stored.Set
 	for _, set := range state.Sets {
 		var setErr error

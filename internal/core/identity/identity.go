@@ -37,6 +37,8 @@ type Config struct {
 	LastSlotTime record.SlotTime
 	// HasHistoryLoss is true if the store may lack a firing.
 	HasHistoryLoss bool
+	// HadScheduleConflict is the previous process's last result of HasScheduleConflict.
+	HadScheduleConflict bool
 	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
 	StoredHeadSlot duty.Slot
 	// LastFiring is stored.Start.LastFiring.
@@ -121,6 +123,7 @@ func New(config Config, startedAt clock.Instant) *Tracker {
 		if t.err == nil {
 			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot
 			t.newestForkSlot = config.StoredHeadSlot
+			t.hasScheduleConflict = config.HadScheduleConflict
 			t.isBound = t.isConfirmed || config.IsStoreBound
 			t.isSlotDurationProven = t.isBound && config.StoredHeadSlot > 0
 		}

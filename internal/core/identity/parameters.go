@@ -39,7 +39,9 @@ func (t *Tracker) UpdateParameters(now *clock.Reading, epoch duty.Epoch, hasVote
 		}
 		t.possibleGloasEpoch = min(configured.GloasForkEpoch, t.findConflictingGloasEpoch(getVote))
 	}
-	t.hasScheduleConflict = t.findScheduleConflict(getVote, now)
+	if hasConflict || t.hasScheduleConflict || t.spec.SlotSchedule[0].SlotDuration != 0 {
+		t.hasScheduleConflict = t.findScheduleConflict(getVote, now)
+	}
 }
 
 // adoptParameters uses the forks of voted, and the parameters of configured that are in effect.

@@ -197,6 +197,9 @@ func (t *Tracker) canBindChain(hasMajority bool, now *clock.Reading) bool {
 		return t.hasProofOfSlotTimes(t.spec, nil, now)
 	}
 	minFit := exactFit
+	if known.Slot == 0 && hasChangedSlotDuration(t.spec, now) {
+		return t.findBestFit(t.spec, now) >= minFit
+	}
 	if t.hasReached(now, t.selectionDeadline.Add(t.spec.SlotDuration)) {
 		minFit = oldFit
 	} else if t.hasHadProposers && hasMajority {

@@ -84,10 +84,11 @@ func (t *Tracker) HasScheduleConflict(now *clock.Reading) bool {
 }
 
 // findScheduleConflict reports whether the heads prefer the schedule of a voter with a current head, or the one in use
-// without its last change.
+// without its last change. Without a head, or on two clocks, the last result stays.
 func (t *Tracker) findScheduleConflict(getVote voteGetter, now *clock.Reading) bool {
-	if now.Ambiguous {
-		return false
+	hasHead := slices.ContainsFunc(t.nodes, func(n node) bool { return n.hasGenesisOf(t.spec) && n.head.isKnown })
+	if now.Ambiguous || !hasHead {
+		return t.hasScheduleConflict
 	}
 	for upstream := range t.nodes {
 		n := &t.nodes[upstream]

@@ -20,6 +20,8 @@ type State struct {
 	Sets     []Set
 	// SlotTime is that of the clock's record while Spec is unproven, because a reboot deletes that record.
 	SlotTime record.SlotTime
+	// HasScheduleConflict is true if the heads have contradicted the slot times of Spec.
+	HasScheduleConflict bool
 	// List is written if it differs from the last one. It is the store's list only once a commit names it.
 	List List
 	// LookupTimestamp is loaded only with the List that it was saved with.
