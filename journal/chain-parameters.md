@@ -32,6 +32,27 @@ cannot be current under shorter slots, so those need no new block.
 
 The chosen rule needs positive evidence, a current head. A lag is measured by an upstream's highest head, so that a restart behind does not count as a missed fork.
 
+## Aimed plans
+
+`experiments/parameterplans` gives any subset of one to four upstreams a wrong duration, schedule or Gloas epoch, and times wipes for the moment at which a frozen head
+fits. Its checker does not model wrong schedules, so only repeats and lost records count. After the first fix, each lost record is
+`stored_not_delivered`, and none is missing from the disk.
+
+| Plans with a repeat, and with a lost record | 200 from 71000001, debugged | 400 from 72000001, not traced |
+|-|-|-|
+| Release 0.4.0 | 38, 49 | At least 78, 95. The run was stopped with its slowest plans unfinished. |
+| The proof of a late schedule, and the runtime directory's slot time | 10, 14 | |
+| The cursor stops when the heads prefer another schedule, and a wipe waits for the epoch that it had reached | 7, 10 | |
+| A new store keeps the slot time across a reboot, and the schedule in use needs a head on time | 1, 1 | 6, 6 |
+| The conflict outlasts a restart | | 5, 6 |
+
+So the aim of none is missed. In 600 more plans from 71000201, ten failed, and two of those led to the last row. Five others have a new host beside frozen upstreams
+with a wrong duration. In three, a wrong change to shorter slots had moved the cursor ahead before a standby or a restart. Both are known issues. A smaller
+tolerance would shorten that lead, but a real change followed by one late block would then stop every node.
+
+The plans of the seeds 2000579 and 2005364, which once repeated a slot and lost a record, pass with their own and 20 other seeds. So do the seeds 2005574, 2007809
+and 186, but the generator has changed since they failed, so that does not show their cause.
+
 ## What stays unavoidable
 
 - **A first start on another network** has the input of a right start whose URL later becomes wrong. Following the new URL would fire another network's duties in the second case.

@@ -118,6 +118,7 @@ func (e *Estimator) Read(sample Sample) Reading {
 		}
 		votes = e.countVotes()
 		e.updateDateOffset(votes)
+		e.updateEarlyHeadOffset(votes)
 		e.acceptWallClock(votes)
 		if e.canDiscardHoldover(votes) {
 			e.replaceRecord()
@@ -195,6 +196,7 @@ func (e *Estimator) replaceRecord() {
 	id := ID(e.wallOffset | 1)
 	*r = Record{
 		ID: id, Offset: e.wallOffset, ValidAt: now, DateOffset: r.DateOffset, Former: r.Former, SlotTime: r.SlotTime,
+		EarlyHeadOffset: r.EarlyHeadOffset,
 	}
 	e.isInHoldover = false
 }
@@ -273,7 +275,7 @@ func (e *Estimator) updateReading(votes voteTally) {
 func (e *Estimator) findUnconfirmedReason(votes voteTally) string {
 	isUnused := e.record.State == Unused
 	switch {
-	case votes.areMostHeadsEarly:
+	case votes.areMostHeadsEarly, e.wereHeadsEarly():
 		return earlyHeadsReason
 	case e.isWallAccepted():
 		return ""
@@ -295,6 +297,7 @@ func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCom
 	s := &e.upstreams
 	if s.spec != nil && !s.spec.HasSameSlots(spec, e.reading.Wall) {
 		e.ResetUpstreams(len(s.members))
+		e.record.EarlyHeadOffset = 0
 		if e.record.State != Accepted {
 			e.record.State = Unused
 			e.provenOffset = 0

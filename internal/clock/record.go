@@ -34,6 +34,8 @@ type Record struct {
 	State   State
 	// DateOffset is the offset of the Date headers that outvote the wall clock, at their far end, or zero.
 	DateOffset time.Duration
+	// EarlyHeadOffset is the least offset that the heads have shown while most of them were early, or zero.
+	EarlyHeadOffset time.Duration
 	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
 	Former FormerClock
 	// SlotTime is the last argument of SetSlotTime in this boot.
@@ -63,7 +65,8 @@ func (r Record) Supersedes(written Record) bool {
 	isOutdated := r.ValidAt.Sub(written.ValidAt) >= recordInterval ||
 		(r.DateOffset-written.DateOffset).Abs() > scaleDuration(recordInterval, maxRateError)
 	isSameClock := r.ID == written.ID && r.State == written.State && r.Former == written.Former
-	return isOutdated || !isSameClock || r.SlotTime != written.SlotTime
+	hasSameVerdict := (r.EarlyHeadOffset == 0) == (written.EarlyHeadOffset == 0)
+	return isOutdated || !isSameClock || !hasSameVerdict || r.SlotTime != written.SlotTime
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {

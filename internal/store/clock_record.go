@@ -13,8 +13,8 @@ import (
 
 const (
 	clockRecordExtension = ".clock"
-	// clockRecordSize has 13 fields, of which the 6th and the 9th are unused. A record can have only the first 4 or 10.
-	clockRecordSize      = sha256.Size + 13*8 + codec.ChecksumSize
+	// clockRecordSize has 14 fields, of which the 6th and the 9th are unused. A record can have only the first 4 or 10.
+	clockRecordSize      = sha256.Size + 14*8 + codec.ChecksumSize
 	shortClockRecordSize = sha256.Size + 4*8 + codec.ChecksumSize
 
 	// These are flags of the 5th field. Only release 0.3.0 sets rejectedClockFlag.
@@ -52,6 +52,7 @@ func (s *Store) ReadClockRecord() clock.Record {
 		r.SlotTime = record.SlotTime{
 			GenesisUnixSeconds: int64(d.ReadUint64()), Slot: duty.Slot(d.ReadUint64()), StartUnixNanos: int64(d.ReadUint64()),
 		}
+		r.EarlyHeadOffset = time.Duration(d.ReadUint64())
 	}
 	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
 		return clock.Record{}
@@ -64,7 +65,8 @@ func (s *Store) WriteClockRecord(r clock.Record) error {
 	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt),
 		codec.PackFlags(r.State == clock.Accepted), codec.PackFlags(false, r.State != clock.Unused), 0,
 		uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil), 0, uint64(r.DateOffset),
-		uint64(r.SlotTime.GenesisUnixSeconds), uint64(r.SlotTime.Slot), uint64(r.SlotTime.StartUnixNanos))
+		uint64(r.SlotTime.GenesisUnixSeconds), uint64(r.SlotTime.Slot), uint64(r.SlotTime.StartUnixNanos),
+		uint64(r.EarlyHeadOffset))
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}

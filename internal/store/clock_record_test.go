@@ -38,6 +38,7 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	}
 	for _, written := range []clock.Record{
 		used, rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, State: clock.Accepted},
+		{ID: 3, EarlyHeadOffset: time.Hour},
 		{ID: 3, SlotTime: record.SlotTime{GenesisUnixSeconds: 1_600_000_000, Slot: 352, StartUnixNanos: 1_600_004_224e9}},
 	} {
 		require.NoError(t, n.WriteClockRecord(written))
@@ -45,4 +46,15 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	}
 	n.disk.SetBootID("second boot")
 	assertRecord(clock.Record{})
+}
+
+func TestEvidenceOnTheSlotTimesIsLoaded(t *testing.T) {
+	n, state := newMemoryNode(t, 1), newState(t, 2)
+	state.SlotTime = record.SlotTime{GenesisUnixSeconds: 1_600_000_000, Slot: 352, StartUnixNanos: 1_600_004_224e9}
+	state.HasScheduleConflict = true
+	n.commitState(state)
+	n.reopenStore()
+	start := n.loadStart()
+	requireEqual(t, "SlotTime", start.SlotTime, state.SlotTime)
+	requireEqual(t, "HasScheduleConflict", start.HasScheduleConflict, true)
 }

@@ -155,3 +155,25 @@ func TestForkEpochFollowsTheVote(t *testing.T) {
 		}
 	}
 }
+
+func TestGenesisOfANamedNetworkRefusesOtherSlotsUntilANewBlock(t *testing.T) {
+	network, err := identity.ParseNetwork("hoodi")
+	require.NoError(t, err)
+	for slotDuration, expected := range map[time.Duration]bool{12 * time.Second: true, 24 * time.Second: false} {
+		spec := newSpec('a')
+		spec.GenesisTime, spec.GenesisValidatorsRoot = time.Unix(network.GenesisUnixSeconds, 0), network.GenesisValidatorsRoot
+		spec.SlotDuration = slotDuration
+		tracker, now := identity.New(identity.Config{UpstreamCount: 1}, startedAt), newReading(0)
+		start := spec.SlotStart(headSlot)
+		now.Estimate, now.Earliest, now.Latest, now.Accepted.Latest = start, start, start, start
+		applySpec(tracker, 0, spec, sentAt)
+		tracker.ApplyHead(0, headSlot-1, now)
+		if tracker.SelectChain(now, false); tracker.IsBound() != expected {
+			t.Errorf("slots of %s: IsBound is %t, expected %t", slotDuration, tracker.IsBound(), expected)
+		}
+		tracker.ApplyHead(0, headSlot, now)
+		if tracker.SelectChain(now, false); !tracker.IsBound() {
+			t.Errorf("slots of %s: IsBound is false after a new block, expected true", slotDuration)
+		}
+	}
+}
