@@ -41,6 +41,13 @@ The simulator now has round trips of 1 to 25 ms in three of four seeds, and a hi
 | The same with distance | 27 | 5 |
 | These rules, before the last row above | 1 | 5 |
 
+Of 1,000 seeds from 76,000,001, which nobody traced, none fails at the gateway. Four fail in a node, as in 0.4.0. Seed 75,001,332 still fails: one replica is
+suspended and another sends no slots, each replayed slot waits 500 ms, and a subscriber does not catch up before the run ends.
+
+A tester's recorder ran real processes under random faults, for 4 minutes per seed and on a saturated host. With 0.4.0, two seeds had 22,278 changed events and one
+skipped event at a gateway. With these rules, ten seeds had neither. A gateway took up to 56 ms for 7 queries, and over 3 s for two validator lists. One query was
+`unresolved` early, and one slot was late after a start beside two stopped replicas. All of the latter were in seeds with overlapping faults.
+
 **An undecided slot is not cached for later subscribers.** Those that are already open share it. A cursor holds the replay queue while it waits,
 so without that, 10,000 resuming streams would each wait for the same timeout in turn. I did not measure that.
 
