@@ -46,7 +46,7 @@ suspended and another sends no slots, each replayed slot waits 500 ms, and a sub
 
 A tester's recorder ran real processes under random faults, for 4 minutes per seed and on a saturated host. With 0.4.0, two seeds had 22,278 changed events and one
 skipped event at a gateway. With these rules, ten seeds had neither. A gateway took up to 56 ms for 7 queries, and over 3 s for two validator lists. One query was
-`unresolved` early, and one slot was late after a start beside two stopped replicas. All of the latter were in seeds with overlapping faults.
+`unresolved` early, and one slot was late after a start beside two stopped replicas. All but three of the slow queries were in seeds with overlapping faults.
 
 **An undecided slot is not cached for later subscribers.** Those that are already open share it. A cursor holds the replay queue while it waits,
 so without that, 10,000 resuming streams would each wait for the same timeout in turn. I did not measure that.
