@@ -37,13 +37,15 @@ The file does not replace the edit of the old list. A lost disk has no such file
 
 | Case | States |
 |-|-|
-| Starts without a source, proposals, two faults | 469,180 |
-| The same for attestations | 7,081,247 |
-| The source returns its earlier list | 256,262 |
+| Starts without a source, proposals, two faults | 471,462 |
+| The same for attestations | 7,208,276 |
+| The source returns its earlier list | 261,286 |
 | An old command is repeated | 8,537 |
 
 Five new mutants each have a trace. My first version applied the expiry to every case. The model's epochs are so short
 that two older mutants then had no trace, so only the new case has it.
+
+On 150 seeds of the deterministic simulation, which has no failing list, every total is the same before and after.
 
 ## What no rule can prevent
 

@@ -72,7 +72,7 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 		return fmt.Errorf("its attester duties of epoch %d have the dependent root %s, expected the old node's %s",
 			from.Epoch, newRoot, oldRoot)
 	}
-	return nil
+	return checkUpstreamRoots(from, to)
 }
 
 // canServeDuties is true for a frozen upstream too, because a halted chain freezes those of both nodes.
@@ -80,17 +80,28 @@ func canServeDuties(upstream duty.UpstreamStatus) bool {
 	return upstream.State == duty.UpstreamVoting || upstream.State == duty.UpstreamFrozen
 }
 
-// getAttesterRoot returns the root of the node's duties of epoch. Without validators it has none, and would fetch them
-// under the root of its winning upstreams. The result is zero if that is unknown too.
-func getAttesterRoot(status *duty.NodeStatus, epoch duty.Epoch) duty.Root {
-	for _, resolved := range status.Epochs {
-		if resolved.Epoch == epoch && resolved.Type == duty.Attester && !resolved.DependentRoot.IsZero() {
-			return resolved.DependentRoot
+// checkUpstreamRoots covers a new node without validators, which has no duties whose root could be compared. Around an
+// epoch's start, its upstreams' root can already be that of the old node's next epoch.
+func checkUpstreamRoots(from, to *duty.NodeStatus) error {
+	oldRoot := getAttesterRoot(from, from.Epoch)
+	if oldRoot.IsZero() || to.Epoch < from.Epoch || !getAttesterRoot(to, to.Epoch).IsZero() {
+		return nil
+	}
+	expectedRoots := []duty.Root{{}, oldRoot, getAttesterRoot(from, from.Epoch+1)}
+	for _, upstream := range to.Upstreams {
+		if upstream.OnWinningBranch && !slices.Contains(expectedRoots, upstream.DependentRoot) {
+			return fmt.Errorf("its beacon nodes have the dependent root %s, expected the old node's %s",
+				upstream.DependentRoot, oldRoot)
 		}
 	}
-	for _, upstream := range status.Upstreams {
-		if status.Epoch == epoch && upstream.OnWinningBranch && !upstream.DependentRoot.IsZero() {
-			return upstream.DependentRoot
+	return nil
+}
+
+// getAttesterRoot returns zero if the node has no duties of epoch, as one without validators.
+func getAttesterRoot(status *duty.NodeStatus, epoch duty.Epoch) duty.Root {
+	for _, resolved := range status.Epochs {
+		if resolved.Epoch == epoch && resolved.Type == duty.Attester {
+			return resolved.DependentRoot
 		}
 	}
 	return duty.Root{}

@@ -125,7 +125,8 @@ func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
 	if err == nil {
 		err = checkPair(&from.status, &to.status, time.Since(start))
 	}
-	// After the previous move, the new node is still fetching those validators' duties.
+	// After the previous move, the new node is still fetching those validators' duties. After its start, its
+	// upstreams have not answered yet.
 	for err == nil && isFetching(&to.status) && time.Since(start) < from.status.Chain.SlotDuration {
 		time.Sleep(retryDelay)
 		to.status, err = m.To.GetStatus(ctx)
@@ -143,9 +144,10 @@ func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
 }
 
 func isFetching(status *duty.NodeStatus) bool {
-	return slices.ContainsFunc(status.NotReadyReasons, func(reason string) bool {
-		return strings.HasPrefix(reason, "unresolved:") || strings.HasPrefix(reason, "validators:")
-	})
+	return !slices.ContainsFunc(status.Upstreams, canServeDuties) ||
+		slices.ContainsFunc(status.NotReadyReasons, func(reason string) bool {
+			return strings.HasPrefix(reason, "unresolved:") || strings.HasPrefix(reason, "validators:")
+		})
 }
 
 func wrapError(prefix string, err error) error {

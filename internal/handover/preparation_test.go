@@ -3,6 +3,7 @@ package handover_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -254,5 +255,26 @@ func TestStep4DoesNotDependOnTheLookup(t *testing.T) {
 		b.reloadList()
 		f.sleepUntil(nextEpochSlot+1, 0)
 		f.assertComplete(startSlot + 9)
+	})
+}
+
+func TestEmptyNewNodeIsAcceptedAroundAnEpochStartAndAfterItsStart(t *testing.T) {
+	for offset := 11 * time.Second; offset <= 13*time.Second; offset += 400 * time.Millisecond {
+		for _, clockOffsetMS := range []int{-499, 499} {
+			t.Run(fmt.Sprint(offset, " ", clockOffsetMS), func(t *testing.T) {
+				options := fleetOptions{clockOffsetsMS: [3]int{clockOffsetMS, -clockOffsetMS}}
+				runWithFleet(t, options, func(_ *testing.T, f *fleet) {
+					f.sleepUntil(nextEpochSlot-1, offset)
+					f.moveCluster(f.nodes[0], f.nodes[1], "cluster-1")
+				})
+			})
+		}
+	}
+	t.Run("start", func(t *testing.T) {
+		runWithFleet(t, fleetOptions{}, func(_ *testing.T, f *fleet) {
+			f.nodes[1].restartProcess(crash, "")
+			time.Sleep(5 * time.Millisecond) // An upstream's first answer takes longer.
+			f.moveCluster(f.nodes[0], f.nodes[1], "cluster-1")
+		})
 	})
 }
