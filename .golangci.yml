@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [chrony, deploy, helm, history, install, lint, lodestar, nginx, upgrade]
+  build-tags: [chrony, deploy, helm, history, install, lint, lodestar, nginx, repro, upgrade]
   allow-parallel-runners: true
 issues:
   max-issues-per-linter: 0

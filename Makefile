@@ -1,6 +1,6 @@
 .PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-synctest-race test-real-time-race test-scenarios test-chaos test-disk-scenario
 .PHONY: test-experiments test-mutation test-simulation-mutants test-process-mutants simulate install-lodestar
-.PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-helm test-upgrade test-install test-history bench bench-smoke
+.PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-helm test-upgrade test-install test-repro test-history bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -135,6 +135,11 @@ test-upgrade: build $(RELEASE_BINARIES)
 	go test -tags upgrade -count 1 ./test/upgrade -dutyd "$(CURDIR)/bin/dutyd" \
 		-format-2 "$(CURDIR)/bin/0.2.0/dutyd,$(CURDIR)/bin/0.3.0/dutyd" -format-3 "$(CURDIR)/bin/0.4.0/dutyd" \
 		-release "$(CURDIR)/bin/0.1.0/dutyd" -release-source "$(CURDIR)/bin/0.1.0/source"
+
+# Needs Python 3.11, ruff and prometheus, and six idle processors per script.
+test-repro: build
+	ruff check --no-cache test/repro
+	go test -tags repro -count 1 -v ./test/repro
 
 test-install:
 	go test -tags install -count 1 -timeout 30m ./test/install
