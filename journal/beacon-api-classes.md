@@ -47,6 +47,32 @@ beside a lagging second. A first node refuses an attestation for a block that it
 A replayed or slow entry can override a later one. So when an upstream takes an entry, it counts as lacking all that arrived after that entry's first
 acceptance. Limiting this to one client's entries was wrong, because a validator can move between clients.
 
+The log does not know of other processes. If a validator moves to another dutyd on the same beacon node and changes its fee recipient, a restart of
+that beacon node within three epochs can restore the old one until the client's next request.
+
+## On a Lodestar chain
+
+Lodestar 2.2.0 with 4 s slots, two beacon nodes behind fault proxies, and `--payloadLocal=false`. Each cell is one run, at a load average of 40 to 90
+from other jobs. A cell counts the lost or wrong duties.
+
+| Faults | Direct | Through dutyd | With the gate |
+|-|-|-|-|
+| A slow first node beside a second without peers | 3 blocks, 1 attestation, 28 sync messages | 3, 1, 56 | 3, 1, 57 |
+| Slow envelopes, also behind a proxy that drops cancelled requests | Not run | None | None |
+| An optimistic second node, delayed events and stalled streams | None | None | None |
+| The same with late gossip from a third node | None | None | Not run |
+| Partitions, reorgs and late payloads | 3 blocks, 7 attestations, 97 sync messages | 3, 7, 73 | Not run |
+| Kills and pauses of the beacon nodes | 3 blocks, 10 attestations, 12 payload votes, 512 sync messages | 1, 0, 4, 7 | Not run |
+| Three restarts of dutyd between the data and the signed attestations | Does not apply | Not run | None |
+
+In the first row dutyd lost one more slot's sync messages. In Gloas, that first node needed 1.01 s for a block whose attestations were due at 1 s, in
+both modes, and different blocks were orphaned. The one further message with the gate was not traced.
+
+The suite's own Lodestar test has 2 s slots. It failed twice with these rules at load averages of 60 to 85, and passed once. Release 0.4.0, run
+beside the second of those, failed too, and lost more. The failures with these rules also had a gate's refusal of an aggregate after its deadline,
+which 0.4.0 would have delivered late. No run was on an idle machine. Such load could also explain the duties that earlier runs with a scoped token
+lost, but those were not traced.
+
 ## What the gate cannot do
 
 - **Without the gate, dutyd's firings do not bind the client.** That is the meaning of the setting.
