@@ -53,6 +53,22 @@ tolerance would shorten that lead, but a real change followed by one late block 
 The plans of the seeds 2000579 and 2005364, which once repeated a slot and lost a record, pass with their own and 20 other seeds. So do the seeds 2005574, 2007809
 and 186, but the generator has changed since they failed, so that does not show their cause.
 
+## Other seeds
+
+Release 0.4.0 against these changes and the clock's, on code that also had the release's fixes of lists and records. Three of the first range are left out, because
+the checker could not read their stores under a fault that has been fixed since.
+
+| | 297 of 300 slots from 72000001 | 300 of 100 slots from 72001001, with wrong clocks |
+|-|-|-|
+| Canonical firings | 2,013,481 → 2,013,498 | 695,879 → 695,232 |
+| Firings under another root | 74,326 → 74,348 | 11,704 → 11,696 |
+| Stale answers | 171,606 → 170,217 | 21,454 → 21,510 |
+| Firings before their slot | 1,785 → 1,784 | 3,290 → 3,230 |
+| Firings after their slot | 127 → 127 | 1,754 → 1,430 |
+| Failing seeds | 4 → 4 | 2 → 3 |
+
+The new failure was traced to [a regression](bugs/pending-upstream-refutes-dates.md), and fixed after this run.
+
 ## What stays unavoidable
 
 - **A first start on another network** has the input of a right start whose URL later becomes wrong. Following the new URL would fire another network's duties in the second case.

@@ -93,12 +93,14 @@ func (e *Estimator) countVotes() (t voteTally) {
 }
 
 // isTimelyForWall reports whether the upstream is timely on the wall clock. After a forward step of under a third of a
-// slot, its heads are timely on the holdover clock too. Its Date must then exclude that clock, unless it sends none.
+// slot, its heads are timely on the holdover clock too. Its Date must then exclude that clock, or be precise enough
+// to confirm the wall clock, unless it sends none.
 func (e *Estimator) isTimelyForWall(u *upstream) bool {
 	s, now := &e.upstreams, e.reading.Counter
 	fitsHoldover := e.isInHoldover && s.hasTimelyHeads(u, e.getHoldoverBounds(), now) && !e.excludesHoldover(u)
-	omitsDate := u.hasAnswered && u.date.isEmpty()
-	return s.isTimely(u, e.getWallBounds(), now) && (!fitsHoldover || omitsDate)
+	allowed := e.getWallBounds().widen(s.maxDrift + dateResolution)
+	isDecided := u.date.isEmpty() || allowed.contains(u.date.lower) && allowed.contains(u.date.upper)
+	return s.isTimely(u, e.getWallBounds(), now) && (!fitsHoldover || u.hasAnswered && isDecided)
 }
 
 // excludesHoldover reports whether the upstream's Date or its last head contradicts the holdover clock. It requires a
