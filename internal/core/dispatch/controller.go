@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ type controller struct {
 	// pollInterval is the least delay between two polls, which is drawn up to twice as long. A rejection doubles it,
 	// and a success takes off a sixteenth, so the processes that share a rate limit leave most of it unused.
 	pollInterval time.Duration
+	// rateLimitCount is the number of responses in a row with status 429. No task has an attempt before pausedUntil.
+	rateLimitCount int
+	pausedUntil    clock.Instant
 	// isUnresponsive is true from a request without a response until the next response.
 	isUnresponsive bool
 	// retryAfter holds the ends of Retry-After delays. Each applies to one route, so that it cannot hold up other duty
@@ -75,6 +79,18 @@ func (c *controller) addSuccess(latency time.Duration) {
 func (c *controller) addRejection() {
 	c.concurrencyLimit = max(c.concurrencyLimit/2, 1)
 	c.pollInterval = min(2*c.pollInterval, maxPollInterval)
+}
+
+// updateRateLimit follows each response. Once more have had status 429 than can be in flight together, the upstream
+// refuses retries too. All its tasks then share one backoff, so that the request rate does not grow with their number.
+func (c *controller) updateRateLimit(now clock.Instant, random *rand.Rand, isRateLimited bool) {
+	c.rateLimitCount++
+	if !isRateLimited {
+		c.rateLimitCount = 0
+		c.pausedUntil = 0
+	} else if c.rateLimitCount > maxConcurrency {
+		c.pausedUntil = now.Add(drawDelay(random, maxBackoff))
+	}
 }
 
 // getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream

@@ -78,7 +78,7 @@ type taskState struct {
 	dueAt    clock.Instant
 	isPolled bool
 	hasSent  bool
-	// advancedAt is when dueAt last moved earlier while an attempt was in flight, or zero.
+	// advancedAt is when dueAt last moved into the past while an attempt was in flight, or zero.
 	advancedAt clock.Instant
 }
 
@@ -151,8 +151,9 @@ func (d *Dispatcher) Dispatch(now clock.Instant, tasks []Task, changes *Changes)
 	slices.SortStableFunc(tasks, func(a, b Task) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range tasks {
 		j := d.ensureTaskState(&tasks[index])
-		if tasks[index].DueAt < j.dueAt && j.key.kind == exchange.FetchDuties && d.findLastAttempt(j) != nil {
-			j.advancedAt = now
+		// A due time that is still ahead moves with each estimate of the clock, so only a move into the past counts.
+		if tasks[index].DueAt < min(j.dueAt, j.listedAt) && j.key.kind == exchange.FetchDuties {
+			d.advanceTask(now, j)
 		}
 		j.listedAt, j.dueAt, j.isPolled = now, tasks[index].DueAt, tasks[index].IsPolled
 	}
@@ -171,6 +172,15 @@ func (d *Dispatcher) Dispatch(now clock.Instant, tasks []Task, changes *Changes)
 			dueAt, _ := d.getAttemptTime(now, &tasks[index], d.ensureTaskState(&tasks[index]), upstream)
 			d.deadline = d.deadline.GetNext(now, dueAt)
 		}
+	}
+}
+
+// advanceTask follows the start of the epoch of j. An upstream can answer differently from then on, so neither the
+// backoff nor an attempt in flight may delay the next attempt. Retry-After still applies.
+func (d *Dispatcher) advanceTask(now clock.Instant, j *taskState) {
+	clear(j.backoffs)
+	if d.findLastAttempt(j) != nil {
+		j.advancedAt = now
 	}
 }
 

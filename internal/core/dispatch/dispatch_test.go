@@ -367,3 +367,79 @@ func TestHeaderEndsTheBackoffOfTheIdentityButNotOfDuties(t *testing.T) {
 		t.Errorf("a %s request follows the header, expected genesis", f.sent[1].Kind)
 	}
 }
+
+// answerWithOtherRoot answers the first request in flight with a valid set that does not satisfy its task.
+func (f *fixture) answerWithOtherRoot() {
+	response := exchange.Response{Set: &dutyset.Set{DependentRoot: duty.Root{2}}}
+	f.dispatcher.CompleteAttempt(f.now, f.dispatcher.FindAttempt(f.inFlight[0].ID), &response)
+	f.inFlight = f.inFlight[1:]
+	f.dispatchTasks()
+}
+
+// waitForRequest returns how long it takes until a request is in flight.
+func (f *fixture) waitForRequest() time.Duration {
+	start := f.now
+	for len(f.inFlight) == 0 {
+		f.advanceBy(10 * time.Millisecond)
+	}
+	return f.now.Sub(start)
+}
+
+func TestJitterOfAFutureDueTimeRepeatsNoRequest(t *testing.T) {
+	f, task := newFixture(1), newTask(1, 0)
+	task.DueAt = f.now.Add(time.Minute)
+	f.setTasks(task)
+	for range 20 {
+		f.tasks[0].DueAt -= clock.Instant(time.Microsecond)
+		f.dispatchTasks()
+		f.advanceBy(100 * time.Millisecond)
+	}
+	f.assertSentCount(t, 1)
+}
+
+func TestStartOfTheEpochEndsTheBackoffOfItsPrefetch(t *testing.T) {
+	f, task := newFixture(1), newTask(1, 0)
+	task.Root, task.DueAt = duty.Root{1}, f.now.Add(time.Hour)
+	f.setTasks(task)
+	for range 10 {
+		f.waitForRequest()
+		f.answerWithOtherRoot()
+	}
+	task.DueAt = 1
+	f.setTasks(task)
+	f.assertSentCount(t, 1)
+}
+
+func TestOverdueSetIsPolledWhileResponsesHaveAnotherRoot(t *testing.T) {
+	f, task := newFixture(1), newTask(1, 0)
+	task.Root = duty.Root{1}
+	f.setTasks(task)
+	for range 40 {
+		f.answerWithOtherRoot()
+		if delay := f.waitForRequest(); delay > 800*time.Millisecond {
+			t.Fatalf("the retry follows after %s, expected at most 800ms", delay)
+		}
+	}
+}
+
+func TestTasksOfARateLimitedUpstreamShareOneBackoff(t *testing.T) {
+	f := newFixture(1)
+	f.setTasks(newTask(1, 0), newTask(2, 0), newTask(3, 0), newTask(4, 0))
+	rejectRequests := func(duration time.Duration) {
+		for end := f.now.Add(duration); f.now < end; {
+			f.waitForRequest()
+			f.completeRequest(0, exchange.StatusTooManyRequests)
+		}
+	}
+	rejectRequests(10 * time.Second)
+	f.sent = nil
+	rejectRequests(100 * time.Second)
+	if len(f.sent) > 80 {
+		t.Errorf("%d requests were sent in 100 s, expected at most 80", len(f.sent))
+	}
+	for start := f.now; len(f.tasks) > 0; f.completeRequest(0, 200) {
+		if f.waitForRequest(); f.now.Sub(start) > 3100*time.Millisecond {
+			t.Fatalf("%d tasks remain 3 s after the last rejection, expected 0", len(f.tasks))
+		}
+	}
+}

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -117,6 +118,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
 		c.addRejection()
 	}
+	c.updateRateLimit(now, d.random, response.StatusCode == exchange.StatusTooManyRequests)
 	if response.RetryAfter > 0 {
 		c.retryAfter[attempt.Kind][attempt.Endpoint] = now.Add(min(response.RetryAfter, maxRetryAfter))
 	}
@@ -129,13 +131,24 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	case response.Err == nil && attempt.taskState.isPolled:
 		*backoff = Backoff{retryAt: now.Add(c.pollInterval + drawDelay(d.random, c.pollInterval))}
 	default:
-		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)
+		backoff.AddFailure(now, d.random, response.RetryAfter, attempt.getMaxBackoff(now, response))
 		backoff.followsSuccess = response.Err == nil
 	}
 	if attempt.Kind == exchange.ProbeRoot && response.Err == nil {
 		attempt.Registry = nil // The caller can keep a first probe indefinitely, and its list takes 70 bytes per validator.
 	}
 	return advice
+}
+
+// getMaxBackoff returns the limit of the delay after response. A valid set under another root than a.Root shows duty
+// routes that lag behind the head. If the task was overdue at SentAt, they are polled, unless the response is slow or
+// large.
+func (a *Attempt) getMaxBackoff(now clock.Instant, response *exchange.Response) time.Duration {
+	hasOtherRoot := response.Set != nil && !a.Root.IsZero() && response.Set.DependentRoot != a.Root
+	if hasOtherRoot && a.taskState.dueAt < a.SentAt {
+		return min(max(maxPollInterval, 2*now.Sub(a.SentAt)), maxBackoff)
+	}
+	return maxBackoff
 }
 
 // ResetPacing ends the delays that follow the upstream's successes, because its answers can have changed.
