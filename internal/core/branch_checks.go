@@ -76,9 +76,8 @@ func (m *Machine) receiveV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.S
 		query = newHeadQuery(reportedRoot, m.spec.FirstSlot(boundary))
 	}
 	if reportedRoot == link.ancestor || m.findAncestor(boundary, reportedRoot) == reportedRoot {
-		// For the current epoch, the response names R(e), and so claims that the previous epoch is empty.
-		claim := m.newClaim(attempt, min(attempt.Epoch, m.getEpoch()), reportedRoot)
-		m.receiveClaimedSet(claim, set, m.spec.FirstSlot(boundary))
+		// The rows depend on that root, whether the server names R(e-1), or R(e) after an empty epoch.
+		m.receiveClaimedSet(m.newClaim(attempt, boundary, reportedRoot), set, m.spec.FirstSlot(boundary))
 		return
 	}
 	getQuery := func() (_ checkQuery, canCheck bool) {

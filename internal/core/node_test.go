@@ -118,6 +118,8 @@ type node struct {
 	rejectedSyncIndex, exitedIndex duty.ValidatorIndex
 	// reportsHeadInV1 names the head as the root of the next epoch's v1 proposers.
 	reportsHeadInV1 bool
+	// reportsOwnRootInV1 names the root on which v1 proposers depend.
+	reportsOwnRootInV1 bool
 	// hasEmptyCommittees serves payload and sync committees without rows.
 	hasEmptyCommittees bool
 	// exchangesEventRoots exchanges the two dependent roots of each head event.
@@ -145,7 +147,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.reportsEarlierProbeRoots,
 		"omits-attester":   &n.omitsAttester,
 		"names-head-in-v1": &n.reportsHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
-		"retains-blocks":   &n.retainsBlocks,
+		"retains-blocks": &n.retainsBlocks, "names-own-root-in-v1": &n.reportsOwnRootInV1,
 		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
 		"no-state-lookup": &n.lacksStateLookup, "no-head-state": &n.lacksHeadState,
 		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
@@ -380,7 +382,7 @@ func (n *node) getDutyRoots(
 		return head.getRoot(), duty.Root{}
 	case request.IsProposerV1() && n.reportsHeadInV1:
 		return actual, n.getBoundaryRoot(head, epoch, 0)
-	case request.IsProposerV1():
+	case request.IsProposerV1() && !n.reportsOwnRootInV1:
 		return actual, n.getBoundaryRoot(head, min(epoch, clockEpoch), 0)
 	case n.reportsEarlierRoots:
 		return actual, n.getBoundaryRoot(head, epoch, 2)
