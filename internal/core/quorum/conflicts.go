@@ -183,12 +183,22 @@ func (e *Election) hasPendingConflict(votes []vote, next *Choice, winnerHeadSlot
 		r := &e.Reports[index]
 		root := getCandidateRoot(r, next)
 		isOnlyBehind := mayPrecede(r, next.Root) && next.IsFinal
-		if r.LeaseState == chainview.Leased && hasLeftWinningRoot(r, next, winnerHeadSlot) && !isOnlyBehind {
+		// The end of its lease does not withdraw a view's move from a final root, until a later block has outvoted that.
+		isNewMove := r.IsReplacement && !r.IsOrphaned && !e.isReportedFrom(next.Root, r.AdoptedSlot+1)
+		hasRoot := r.LeaseState == chainview.Leased || isNewMove
+		if hasRoot && hasLeftWinningRoot(r, next, winnerHeadSlot) && !isOnlyBehind {
 			root = r.Root
 		}
 		hasPendingConflict = !root.IsZero() && votes[index].isCounted && e.canPendingViewsElect(votes, root)
 	}
 	return hasPendingConflict
+}
+
+// hasUnansweredDissent reports whether a view contradicts the root of next, and only default votes keep that root. A
+// reorg beside a slow first upstream and a forked second give that same input, so a deadline must not end the wait.
+func (e *Election) hasUnansweredDissent(next *Choice) bool {
+	hasDissent := next.HasPendingConflict || (next.IsRestored && e.hasCandidate(next))
+	return hasDissent && next.VotesFor == 0 && e.hasValidatedCandidate(next.Root)
 }
 
 // hasCandidate reports whether unconfirmed evidence of any view contradicts next.

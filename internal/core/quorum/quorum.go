@@ -157,7 +157,7 @@ func (e *Election) ChooseRoot() Choice {
 		winner),
 		e.isReportedOnlyByFlaggedViews(votes, &next), e.isRewound(&next), e.isLeftByAllViews(&next),
 		e.mayBeInvalid(next.Root), e.dependsOnSilentVoters(votes, winner),
-		next.IsRestored && (next.HasPendingConflict || e.hasCandidate(&next)) && e.hasValidatedCandidate(next.Root):
+		e.hasUnansweredDissent(&next):
 		next.State = EvidenceConflict
 	case next.HasPendingConflict:
 		next.State = ViewConflict
