@@ -88,21 +88,16 @@ func (s *Schedule) getLeaseEnd(duties *epochDuties) clock.Instant {
 	if duties.IsRootless {
 		boundary = dutytable.GetPreviousEpoch(s.epoch)
 	}
-	choice, limit := s.chain.GetChoice(boundary), clock.Never
-	if choice == nil {
-		// The vote has ended. Unless an event or a branch check links the set to the next root, only its last lease
-		// remains.
-		choice = s.chain.GetChoice(boundary + 1)
-		if choice == nil || (choice.Root != duties.activeSet.descendant && choice.Root != duties.lastNextRoot) {
-			return 0
-		} else if choice.Root != duties.activeSet.descendant {
-			limit = duties.lastLeaseEnd
-		}
+	choice := s.chain.GetChoice(boundary)
+	// Once its vote has ended, a set is verified only through a next root that is linked to it. The two roots of one
+	// probe can come from different backends, so being in use together is no link.
+	if next := s.chain.GetChoice(boundary + 1); choice == nil && next != nil && next.Root == duties.activeSet.descendant {
+		choice = next
 	}
-	if choice.State != quorum.Verified {
+	if choice == nil || choice.State != quorum.Verified {
 		return 0
 	}
-	return min(choice.LeaseEnd, limit)
+	return choice.LeaseEnd
 }
 
 // AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch. A set under a

@@ -72,10 +72,6 @@ type epochDuties struct {
 	// missingSince is when the entry was first seen without a set in use, and with a confirmed validator to request
 	// it for. It is zero while a set is in use.
 	missingSince clock.Instant
-	// lastLeaseEnd is that of activeSet in the last vote on its boundary, and lastNextRoot the next boundary's root
-	// then.
-	lastLeaseEnd clock.Instant
-	lastNextRoot duty.Root
 }
 
 // keyedSet is a set with the roots under which it is valid.
@@ -188,10 +184,6 @@ func (s *Schedule) ApplyRootsInUse(now clock.Instant) {
 		duties.activeSet = selected
 		if selected != nil && selected != duties.sets[len(duties.sets)-1] {
 			slices.Reverse(duties.sets)
-		}
-		next := s.chain.GetChoice(duties.Boundary + 1)
-		if selected != nil && next != nil && s.chain.GetChoice(duties.Boundary) != nil {
-			duties.lastLeaseEnd, duties.lastNextRoot = s.getLeaseEnd(duties), next.Root
 		}
 	}
 }
