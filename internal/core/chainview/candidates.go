@@ -60,8 +60,8 @@ func (e *evidence) hasPersistentCandidate(oldHead duty.Root) bool {
 }
 
 // setCandidate records that the upstream reported root at reportedAt, with a head in headSlot. reportedAt is zero for
-// an event, whose roots belong to its own block. It ends the other views' leases on e.root unless they are a majority,
-// because root can be of another chain.
+// an event, whose roots belong to its own block. It ends the other views' leases on e.root, which can precede a reorg.
+// Those of a majority end only once for each root, because a load balancer can keep returning to it.
 func (s *Views) setCandidate(v *view, e *evidence, root duty.Root, headSlot duty.Slot, reportedAt clock.Instant) {
 	candidate := Candidate{
 		Root:               root,
@@ -87,8 +87,8 @@ func (s *Views) setCandidate(v *view, e *evidence, root duty.Root, headSlot duty
 	isOtherFinalRoot := !candidate.IsProvisional && !candidate.MayBeOldHead && root != e.root
 	if root == e.candidate.Root {
 		candidate.Slot = e.candidate.Slot
-	} else if isOtherFinalRoot &&
-		2*s.countLeases(v, e.boundary, e.root) <= len(s.views) {
+	} else if isOtherFinalRoot && (root != e.dissentingRoot || 2*s.countLeases(v, e.boundary, e.root) <= len(s.views)) {
+		e.dissentingRoot = root
 		s.leaveRoot(v, e, fromDuties)
 	}
 	e.candidate, e.candidateAt, e.leaseEnd = candidate, reportedAt, 0

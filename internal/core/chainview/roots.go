@@ -166,6 +166,8 @@ type evidence struct {
 	// probedRootSince is the timestamp of the first probe in a row that has reported probedRoot.
 	probedRootSince clock.Instant
 	candidate       Candidate
+	// dissentingRoot is the last candidate root that has ended the other views' leases.
+	dissentingRoot duty.Root
 	// candidateAt is the timestamp of the newest response that has reported candidate root. Older evidence does not
 	// confirm root.
 	candidateAt clock.Instant
