@@ -85,7 +85,9 @@ func (m *Machine) mayBePredictedProposerSet(attempt *dispatch.Attempt, set *duty
 	if set == nil || attempt.Endpoint != dutyset.ProposerEndpoint {
 		return false
 	}
-	return m.getRequestBoundary(&attempt.Request) == attempt.Epoch && m.reportsPreviousRoot(attempt, set)
+	// While the upstreams are split, each predicts from the root of its own branch.
+	isOwnRoot := set.DependentRoot == m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1).Root
+	return m.getRequestBoundary(&attempt.Request) == attempt.Epoch && (isOwnRoot || m.reportsPreviousRoot(attempt, set))
 }
 
 // reportsPreviousRoot reports whether set names the root in use of the boundary before its own. Unless that root is

@@ -24,19 +24,19 @@ func isValidatedAndConsistent(r *chainview.UpstreamRoot) bool {
 //
 // A view can vote against a root although it could elect none, because it can be the only one on the canonical branch:
 // one that lags, has restarted, awaits the confirmation of its candidate, or is inconsistent but has never contradicted
-// the root in use. The default vote of a view with another root is no vote for this one.
+// its own root. Only a view that has reported the root of next supports it, whatever its default vote.
 func (e *Election) lacksRequiredVotes(votes []vote, next *Choice) bool {
 	var voters, votesAgainst UpstreamSet
 	hasVoteAgainst := false
 	for index, b := range votes {
 		r := &e.Reports[index]
-		isSteady := r.Root == e.Previous.Root && !r.WasContradicted
+		isSteady := (r.Root == e.Previous.Root || r.IsOfHead) && !r.WasContradicted
 		switch {
 		case r.Optimism == chainview.Optimistic, r.IsInconsistent && !isSteady, e.silentVoters.Contains(index):
 		case (b.rank != rankUnreachable || r.IsAnswering) && e.isVoteAgainst(index, next), isCandidateAgainst(r, next):
 			votesAgainst |= 1 << index
 		case r.MayBeReplayed, r.IsInconsistent:
-		case b.isCounted && b.root == next.Root && cmp.Or(r.Root, next.Root) == next.Root:
+		case b.isCounted && b.root == next.Root && r.Root == next.Root:
 			if r.WasValidated || !HasLeftRootOptimistically(r, e.Previous.Root) {
 				voters |= 1 << index
 			}
