@@ -27,7 +27,7 @@ type Clock interface {
 	SleepUntil(ctx context.Context, at time.Duration) error
 }
 
-// client implements upstream.Client and upstream.HeaderProvider for one node. It calls the node directly, without HTTP
+// client implements upstream.Client and its optional extensions for one node. It calls the node directly, without HTTP
 // and without a goroutine.
 type client struct {
 	node  *Node
@@ -186,6 +186,13 @@ func (c *client) GetHeader(ctx context.Context, root duty.Root) (upstream.Header
 			return upstream.Header{}, err
 		}
 		return s.getHeader(block), nil
+	})
+}
+
+func (c *client) GetBlockRoot(ctx context.Context, slot duty.Slot) (duty.Root, error) {
+	return fetch(ctx, c, EndpointBlocks, 0, func(s nodeState) (duty.Root, error) {
+		block, err := s.findBlockInSlot(slot)
+		return block.Root, err
 	})
 }
 

@@ -23,6 +23,7 @@ type LostVote struct {
 func addBlockRoutes(addRoute func(pattern string, endpoint Endpoint, parse parseFunc)) {
 	for path, getBody := range map[string]func(nodeState, *http.Request) (object, error){
 		"v1/beacon/headers":                     buildHeaderListBody,
+		"v1/beacon/blocks/{id}/root":            buildBlockRootBody,
 		"v2/beacon/blocks/{id}":                 buildBlockBody,
 		"v2/beacon/blocks/{id}/attestations":    buildAttestationsBody,
 		"v1/beacon/states/{id}/committees":      buildCommitteesBody,
@@ -52,14 +53,26 @@ func (s nodeState) findBlock(id string) (Block, error) {
 	var root duty.Root
 	switch {
 	case slot.UnmarshalText([]byte(id)) == nil:
-		if block := s.chain.GetAncestor(s.head, slot); block.Slot == slot {
-			return block, nil
-		}
-		return Block{}, newStatusError(http.StatusNotFound, "slot %d has no block", slot)
+		return s.findBlockInSlot(slot)
 	case root.UnmarshalText([]byte(id)) == nil:
 		return s.findImportedBlock(root)
 	}
 	return Block{}, newStatusError(http.StatusBadRequest, "block ID is %.100q, expected a slot or a root", id)
+}
+
+func (s nodeState) findBlockInSlot(slot duty.Slot) (Block, error) {
+	if block := s.chain.GetAncestor(s.head, slot); block.Slot == slot {
+		return block, nil
+	}
+	return Block{}, newStatusError(http.StatusNotFound, "slot %d has no block", slot)
+}
+
+func buildBlockRootBody(s nodeState, r *http.Request) (object, error) {
+	block, err := s.findBlock(r.PathValue("id"))
+	return object{
+		"data": object{"root": block.Root}, "execution_optimistic": s.hasEffect(setsOptimistic),
+		"finalized": s.isFinalized(block),
+	}, err
 }
 
 func (s nodeState) isFinalized(block Block) bool {

@@ -79,6 +79,13 @@ type HeaderProvider interface {
 	GetHeader(ctx context.Context, root duty.Root) (Header, error)
 }
 
+// BlockRootProvider is an optional extension of Client, under the same rules. The scheduler uses it to test a dependent
+// root that neither a header nor a head event confirms.
+type BlockRootProvider interface {
+	// GetBlockRoot is GET /beacon/blocks/{slot}/root. An empty slot has status 404.
+	GetBlockRoot(ctx context.Context, slot duty.Slot) (duty.Root, error)
+}
+
 // StateLookupProvider is an optional extension of Client, under the same rules. With it, the scheduler can distinguish
 // a validator without a deposit from one that the frozen backend of a load balancer lacks.
 type StateLookupProvider interface {

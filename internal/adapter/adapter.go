@@ -58,6 +58,7 @@ func (a *attempt) executeRequest(ctx context.Context) exchange.Response {
 		exchange.FetchHead:         (*attempt).fetchHead,
 		exchange.FetchFinality:     (*attempt).fetchFinality,
 		exchange.FetchHeaderByRoot: (*attempt).fetchHeaderByRoot,
+		exchange.FetchBoundaryRoot: (*attempt).fetchBoundaryRoot,
 		exchange.ProbeRoot:         (*attempt).probeRoot,
 		exchange.LookUpValidators:  (*attempt).lookUpValidators,
 		exchange.LookUpInState:     (*attempt).lookUpValidators,

@@ -42,6 +42,30 @@ func (a *attempt) fetchHeaderByRoot(ctx context.Context) error {
 	return validateHeader(&header)
 }
 
+// fetchBoundaryRoot requests the slots of one epoch from its end. Status 404 means an empty slot, or a proxy that
+// refuses the route. So the first 404 is followed by a request for HeadSlot, which has a block.
+func (a *attempt) fetchBoundaryRoot(ctx context.Context) error {
+	provider, isProvider := a.client.(upstream.BlockRootProvider)
+	if !isProvider {
+		return fmt.Errorf("the client has no method GetBlockRoot: %w", upstream.ErrUnsupported)
+	}
+	request := a.request
+	endSlot := min(request.HeadSlot+1, request.Spec.FirstSlot(request.Epoch))
+	for nextSlot := endSlot; nextSlot > request.Spec.FirstSlot(request.Epoch-1); nextSlot-- {
+		root, err := provider.GetBlockRoot(ctx, nextSlot-1)
+		if statusCode, _ := classifyError(err); err == nil || statusCode != exchange.StatusNotFound {
+			a.response.Root = root
+			return err
+		}
+		if nextSlot == endSlot {
+			if _, err := provider.GetBlockRoot(ctx, request.HeadSlot); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func validateHeader(header *upstream.Header) error {
 	lacksParent := header.ParentRoot.IsZero() && header.Slot > 0
 	if header.Root.IsZero() || lacksParent {

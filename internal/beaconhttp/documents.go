@@ -2,6 +2,7 @@ package beaconhttp
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"time"
 
@@ -51,6 +52,13 @@ func (c *Client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
 // GetHeader implements upstream.HeaderProvider.
 func (c *Client) GetHeader(ctx context.Context, root duty.Root) (upstream.Header, error) {
 	return c.fetchHeader(ctx, root.String())
+}
+
+// GetBlockRoot implements upstream.BlockRootProvider.
+func (c *Client) GetBlockRoot(ctx context.Context, slot duty.Slot) (root duty.Root, err error) {
+	call := httpCall{path: fmt.Sprintf("/eth/v1/beacon/blocks/%d/root", uint64(slot))}
+	err = c.fetchDocument(ctx, call, newObjectMember("data", newTextMember("root", &root)))
+	return root, err
 }
 
 func (c *Client) fetchHeader(ctx context.Context, blockID string) (header upstream.Header, err error) {

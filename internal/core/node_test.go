@@ -309,6 +309,11 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		}}
 	case kind == exchange.FetchHeaderByRoot:
 		return n.buildHeaderResponse(request.BlockRoot)
+	case kind == exchange.FetchBoundaryRoot:
+		if b := n.head.findLastBefore(n.spec.FirstSlot(request.Epoch)); n.spec.EpochOf(b.slot)+1 == request.Epoch {
+			return exchange.Response{Root: b.getRoot()}
+		}
+		return exchange.Response{}
 	case kind == exchange.FetchFinality:
 		epoch := n.spec.EpochOf(n.head.slot)
 		epoch -= min(n.justifiedLag, epoch)

@@ -88,6 +88,10 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		m.applyRewindResponse(attempt, response)
 		return
 	}
+	if attempt.Kind == exchange.FetchBoundaryRoot {
+		m.applyBoundaryRoot(attempt, response)
+		return
+	}
 	if attempt.Kind == exchange.LookUpInState {
 		m.applyStateLookup(attempt, response)
 		return

@@ -50,6 +50,7 @@ func (m *Machine) listTasks() []dispatch.Task {
 	m.addBranchCheckTasks()
 	m.addFinalityTask()
 	m.addHeaderTasks()
+	m.addBoundaryRootTasks()
 	return list.tasks
 }
 

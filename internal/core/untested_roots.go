@@ -5,30 +5,60 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // A root is opaque, so a duty response cannot show that it names the root of the right boundary. A root is tested once
 // a header, a head event or the store does.
 //
-// Invariant: an untested root is usable only while no evidence is against it, and no test is expected.
+// Invariant: an untested root is usable only while no evidence is against it, no test is expected, and the request for
+// the block by its slot has not refuted it. That request can reach another backend, so its answer is not added to the
+// block tree, and ends no other conflict.
 
 // needsRootTest reports whether the root in use of v is unusable until it is tested.
 func (m *Machine) needsRootTest(v *rootVote) bool {
 	root := v.choice.Root
+	v.needsBoundaryRoot = false
 	if root.IsZero() || m.isInEpochBefore(v.boundary, root) {
 		return false
 	}
 	isUnconfirmed, firstSlot := m.hasRefutedClaim(), m.spec.FirstSlot(v.boundary)
 	for upstream := range m.upstreams {
 		if headRoot, _ := m.blocks.FindLastBefore(m.views.GetHead(upstream).Block, firstSlot, 1<<upstream); headRoot == root {
+			v.unrefutedRoot = root // The next head can lack that link.
 			return false
 		}
 		if report := &v.election.Reports[upstream]; report.Root == root {
 			isUnconfirmed = isUnconfirmed || report.IsInconsistent || m.views.IsFirstHeadPending(upstream)
 		}
 	}
-	return isUnconfirmed
+	v.needsBoundaryRoot = root != v.unrefutedRoot
+	return isUnconfirmed || v.needsBoundaryRoot
+}
+
+// addBoundaryRootTasks asks the upstreams that hold an untested root for the last block before its boundary.
+func (m *Machine) addBoundaryRootTasks() {
+	for index := range m.votes {
+		v := &m.votes[index]
+		for upstream := 0; v.needsBoundaryRoot && upstream < len(m.upstreams); upstream++ {
+			request := exchange.Request{
+				Kind: exchange.FetchBoundaryRoot, Spec: m.spec, Epoch: v.boundary, BlockRoot: v.choice.Root,
+				HeadSlot: m.views.GetHead(upstream).Slot,
+			}
+			m.addTask(newUpstreamTask(upstream, request, 0, 0, v.election.Reports[upstream].Root == v.choice.Root))
+		}
+	}
+}
+
+// applyBoundaryRoot ends the wait for the root of attempt, unless response names another block or is a failure that a
+// retry can end.
+func (m *Machine) applyBoundaryRoot(attempt *dispatch.Attempt, response *exchange.Response) {
+	isUnrefuted := response.Err == nil && (response.Root.IsZero() || response.Root == attempt.BlockRoot)
+	if v := m.findVote(attempt.Epoch); v != nil && (isUnrefuted || response.IsUnsupported()) {
+		v.unrefutedRoot = attempt.BlockRoot
+	}
 }
 
 // isInEpochBefore reports whether root, which precedes boundary, is known not to precede the previous boundary too.

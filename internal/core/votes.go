@@ -16,6 +16,10 @@ type rootVote struct {
 	choice   quorum.Choice
 	// replacedAt is when a root in use last gave way to another.
 	replacedAt clock.Instant
+	// needsBoundaryRoot is true while the root in use waits for the request by slot. unrefutedRoot is the last root that
+	// needs no such request any more.
+	needsBoundaryRoot bool
+	unrefutedRoot     duty.Root
 }
 
 func newVote(boundary duty.Epoch, upstreamCount int) rootVote {

@@ -40,6 +40,9 @@ const (
 	FetchHeaderByRoot
 	// LookUpInState is LookUpValidators in the state StateRoot, and has no fallback.
 	LookUpInState
+	// FetchBoundaryRoot reads R(Epoch) by its slot into Response.Root, on the branch of a head in HeadSlot. That root is
+	// zero if the epoch before Epoch has no block.
+	FetchBoundaryRoot
 
 	// RequestKindCount is the number of kinds.
 	RequestKindCount
@@ -48,6 +51,7 @@ const (
 func (k RequestKind) String() string {
 	return [...]string{
 		"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root", "state_lookup",
+		"block_root",
 	}[k]
 }
 
@@ -75,6 +79,8 @@ type Request struct {
 	Committee *dutyset.Set
 	// BlockRoot is the argument of FetchHeaderByRoot.
 	BlockRoot duty.Root
+	// HeadSlot is the argument of FetchBoundaryRoot.
+	HeadSlot duty.Slot
 	// StateRoot is the state of LookUpInState.
 	StateRoot duty.Root
 
