@@ -95,6 +95,7 @@ func (s *Schedule) ResetUpstreams(upstreamCount int) {
 	for _, duties := range s.duties {
 		if v := duties.syncVotes; v != nil {
 			v.sets, v.votedAt = nil, 0
+			v.isUndecidable = false
 		}
 	}
 }

@@ -25,6 +25,8 @@ type syncVotes struct {
 	// isConfirmed is true if the upstreams that have not voted for the committee in use can neither outvote nor
 	// complete it.
 	isConfirmed bool
+	// isUndecidable is true if the last count has elected no committee, so that the voters are asked again.
+	isUndecidable bool
 }
 
 func newSyncVotes(endpoint dutyset.Endpoint) *syncVotes {
@@ -40,9 +42,12 @@ func isDecisive(voters quorum.UpstreamSet, upstreamCount int) bool {
 	return 2*count > upstreamCount || (2*count == upstreamCount && voters.Contains(0))
 }
 
-// findWinner returns the committee of most upstreams, or in a tie the earliest one with rows, with those upstreams.
-// Only the responses that cover most validators of registry count.
-func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set, votesFor quorum.UpstreamSet) {
+// findWinner returns the committee of most upstreams, or in a tie the earliest one, with those upstreams. Only the
+// responses that cover most validators of registry count. isUndecidable is true if winner has no rows, and ties with a
+// committee that has: an upstream that lacks the committee and a later one with a wrong committee give that same input.
+func (v *syncVotes) findWinner(
+	registry *dutyset.Registry,
+) (winner *dutyset.Set, votesFor quorum.UpstreamSet, isUndecidable bool) {
 	minUncoveredCount := math.MaxInt
 	for _, set := range v.sets {
 		if set != nil {
@@ -60,12 +65,13 @@ func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set,
 			}
 		}
 		lead := bits.OnesCount32(uint32(agreeing)) - bits.OnesCount32(uint32(votesFor))
-		isWinnerEmpty := winner != nil && winner.GetDutyCount() == 0
-		if lead > 0 || (lead == 0 && isWinnerEmpty) {
-			winner, votesFor = set, agreeing
+		if lead > 0 {
+			winner, votesFor, isUndecidable = set, agreeing, false
+		} else if lead == 0 && agreeing != votesFor {
+			isUndecidable = winner.GetDutyCount() == 0
 		}
 	}
-	return winner, votesFor
+	return winner, votesFor, isUndecidable
 }
 
 // completeWinner returns the first committee of winners that cannot lack an exited member, or else winner.
@@ -163,7 +169,7 @@ func (s *Schedule) ElectSyncCommittees(
 		if v == nil || v.votedAt == 0 {
 			continue
 		}
-		winner, winners := v.findWinner(registry)
+		winner, winners, isUndecidable := v.findWinner(registry)
 		isConfirmed, expected, timeoutAt := isDecisive(winners,
 			s.upstreamCount), pending, v.votedAt.Add(chainview.AnswerTimeout)
 		if now < timeoutAt {
@@ -171,14 +177,17 @@ func (s *Schedule) ElectSyncCommittees(
 		}
 		isVoteOfAll := s.isSyncVoteOfAll(duties.epoch, winner)
 		if isVoteOfAll && winner != nil && winner.GetDutyCount() == 0 {
-			isConfirmed = 2*bits.OnesCount32(uint32(winners)) > s.upstreamCount // It would lose a tie.
+			isConfirmed = 2*bits.OnesCount32(uint32(winners)) > s.upstreamCount // It would not win a tie.
 		}
 		if !isConfirmed && isVoteOfAll && expected&^(winners|v.listVoters(registry)) != 0 {
 			nextDeadline = nextDeadline.GetNext(now, timeoutAt)
 			continue
 		}
 		v.votedAt = 0
-		if winner != nil {
+		v.isUndecidable = isUndecidable
+		if isUndecidable {
+			s.removeSyncCommittee(v)
+		} else if winner != nil {
 			// An upstream that has not answered may serve an exited member that the winners reject.
 			winner = s.completeWinner(v, winner, winners)
 			canBeCompleted := s.mayLackExitedMember(winner) && slices.Contains(v.sets, nil)
@@ -187,6 +196,16 @@ func (s *Schedule) ElectSyncCommittees(
 		}
 	}
 	return nextDeadline
+}
+
+// removeSyncCommittee removes the committee of the current and future entries that share v.
+func (s *Schedule) removeSyncCommittee(v *syncVotes) {
+	v.isConfirmed = false
+	for _, duties := range s.duties {
+		if duties.syncVotes == v && duties.epoch >= s.epoch {
+			duties.sets = []*keyedSet{} // With nil, reuseSyncSet would restore the previous epoch's committee.
+		}
+	}
 }
 
 // addSyncWinner gives winner to the current and future entries that share v.
@@ -227,7 +246,7 @@ func (s *Schedule) RemoveSyncVoters(upstream int) {
 	for _, duties := range s.duties {
 		if v := duties.syncVotes; v != nil && !v.isOpen() {
 			v.sets = nil
-		} else if v != nil && v.votedAt == 0 && v.sets != nil {
+		} else if v != nil && v.votedAt == 0 && v.sets != nil && !v.isUndecidable {
 			v.sets[upstream] = nil
 		}
 	}
@@ -252,7 +271,7 @@ func (s *Schedule) RepeatSyncVotes(upstream int, now clock.Instant) {
 // appendSyncFetches appends the requests for a sync committee. If the first upstream can be outvoted, all that have not
 // voted are asked at once, so that a hung one delays nothing.
 func (s *Schedule) appendSyncFetches(fetches []Fetch, fetch Fetch, v *syncVotes) []Fetch {
-	if v.isOpen() {
+	if v.isOpen() && !v.isUndecidable {
 		fetch.Answered = v.listVoters(s.validators.registry)
 	}
 	if s.upstreamCount < minSyncVoterCount {
