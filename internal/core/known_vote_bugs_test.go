@@ -9,7 +9,7 @@ import (
 func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
 		"incorrect-root-without-headers":           `actual \[assigned  a255\]`,
-		"balancers-outvote-a-healthy-upstream":     `actual \[343=b287,unverified\]`,
+		"balancers-outvote-a-healthy-upstream":     `actual \[343=b287,`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: actual \[\]`,
 		"stall-inside-a-gap":                       `at 352\+5s: actual \[\]`,
 		"last-block-of-a-dead-second":              `at 353\+2s: actual \[\]`,

@@ -84,6 +84,11 @@ func (m *Machine) countVotes() {
 		if v.choice.Root != e.Previous.Root && index == 0 {
 			m.schedule.ReopenSyncVotes()
 		}
+		for upstream := range e.Reports {
+			if v.choice.VotesFor.Contains(upstream) {
+				m.views.ScheduleProbe(upstream, v.choice.RecheckAt)
+			}
+		}
 		m.views.ResumeLag(v.boundary, v.choice.Root)
 		rootInUse := v.choice.Root
 		if v.choice.State == quorum.EvidenceConflict {

@@ -121,6 +121,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		if isWithinDepth && !isOld {
 			s.leaveRoot(v, e, fromEvent)
 			e.adoptedSlot = s.slot
+			e.movedAt = s.now
 		}
 		e.isOrphaned = true
 	}
@@ -475,6 +476,7 @@ func (s *Views) applyRoot(
 			v.recordReorg()
 		}
 		e.adoptRoot(root, s.slot, observedAt)
+		e.movedAt = s.now
 		if e.replayEndSlot = s.findReplayEndSlot(v, e); v.missedBlock.at != 0 && isFinal {
 			v.missedBlock = s.findMissedBlock(v, &v.head)
 		}

@@ -90,8 +90,10 @@ func (v *view) mayHaveRestartedSinceHeader() bool {
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
 	isDue := s.getCatchUpProbeTime(v, e) <= s.now
 	neededSince := max(v.invalidatedAt, v.probeRequestedAt, s.getVoteAgainstTimeout(e))
-	if e.inconsistentUntil <= s.now {
-		neededSince = max(neededSince, e.inconsistentUntil)
+	for _, scheduledAt := range [...]clock.Instant{e.inconsistentUntil, v.probeScheduledAt} {
+		if scheduledAt <= s.now {
+			neededSince = max(neededSince, scheduledAt)
+		}
 	}
 	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < neededSince || isDue
 }
@@ -182,6 +184,12 @@ func (s *Views) NeedsLagProbe(upstream int) bool {
 
 // RequestProbe asks for a probe without ending a lease.
 func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt = s.now }
+
+// ScheduleProbe asks for a probe that is sent at sendAt or later, without ending a lease.
+func (s *Views) ScheduleProbe(upstream int, sendAt clock.Instant) {
+	v := &s.views[upstream]
+	v.probeScheduledAt = max(v.probeScheduledAt, sendAt)
+}
 
 // RequestHead asks for a header, and for the rest of a probe only if that shows another head.
 func (s *Views) RequestHead(upstream int) { s.views[upstream].headRequestedAt = s.now }

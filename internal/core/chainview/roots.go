@@ -57,8 +57,10 @@ type UpstreamRoot struct {
 	RootAfterReorg duty.Root
 	// AdoptedSlot is the slot in which the view moved to Root, or orphaned it.
 	AdoptedSlot duty.Slot
-	LeaseEnd    clock.Instant
-	Candidate   Candidate
+	// MovedAt is the instant of that move, and ObservedAt the timestamp of the evidence for the lease.
+	MovedAt, ObservedAt clock.Instant
+	LeaseEnd            clock.Instant
+	Candidate           Candidate
 	// IsCandidateRecent is true if a response of the last lease duration has reported Candidate.
 	IsCandidateRecent bool
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
@@ -143,6 +145,8 @@ type evidence struct {
 	// wasNeverLeased is true from the adoption of root until its first lease.
 	wasNeverLeased bool
 	adoptedSlot    duty.Slot
+	// movedAt is when the message arrived that has set adoptedSlot. Unlike adoptedAt, it never precedes the move.
+	movedAt clock.Instant
 	// wasContradicted is true if a response has reported another root while root was final.
 	wasContradicted bool
 	// probedRoot is another root that one probe has reported, and that the next must confirm. It is zero otherwise.

@@ -147,6 +147,8 @@ type view struct {
 	resumedAt clock.Instant
 	// probeRequestedAt is the timestamp from which evidence is needed although the leases go on, as after a reconnect.
 	probeRequestedAt clock.Instant
+	// probeScheduledAt is the same for a timestamp that can be in the future.
+	probeScheduledAt clock.Instant
 	// headRequestedAt is the same for a header that needs no duty response if it repeats head.
 	headRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
@@ -264,6 +266,7 @@ func (s *Views) SetEpoch(epoch duty.Epoch) {
 		for evidenceIndex := range v.evidence {
 			if e := &v.evidence[evidenceIndex]; e.root.IsZero() {
 				s.applyHeadRoot(v, e, &v.head, v.headObservedAt, fromProbe)
+				e.movedAt = v.headMovedAt
 			}
 		}
 	}
@@ -296,7 +299,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
 		IsOrphaned:  e.isOrphaned,
 		AdoptedSlot: e.adoptedSlot, Candidate: candidate, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd,
-		HeadSlot:       e.headSlot,
+		HeadSlot: e.headSlot, MovedAt: e.movedAt, ObservedAt: e.observedAt,
 		Optimism:       v.optimism,
 		WasNeverLeased: e.wasNeverLeased, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt,
 		IsOfHead:            e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
@@ -363,7 +366,7 @@ func (s *Views) GetNextDeadline() clock.Instant {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime),
 			v.invalidatedAt.Add(BurstDuration))
-		next = next.GetNext(s.now, v.getStableTime())
+		next = next.GetNext(s.now, v.getStableTime(), v.probeScheduledAt)
 		if s.IsFirstHeadPending(index) {
 			next = next.GetNext(s.now, v.firstHeadAt.Add(s.GetLeaseDuration()))
 		}

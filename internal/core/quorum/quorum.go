@@ -36,7 +36,7 @@ const (
 	// Pending means that only pending views hold the root, and that an answer is expected.
 	Pending
 	// ViewConflict means that a view has moved to another root, and that no winning view has had a block since,
-	// or that the root has a pending conflict.
+	// nor has a healthy majority answered a request from AnswerTimeout later. The root can also have a pending conflict.
 	ViewConflict
 	// EvidenceConflict means that evidence has contradicted the root, and that no later answer has confirmed it.
 	EvidenceConflict
@@ -66,6 +66,8 @@ type Choice struct {
 	Ancestor duty.Root
 	// WaitingSince is when the state became Pending, ViewConflict or EvidenceConflict, and zero in the others.
 	WaitingSince clock.Instant
+	// RecheckAt is zero, or the time from which the answers of the winning views end a ViewConflict.
+	RecheckAt clock.Instant
 	// LeaseEnd is when the last lease of a winning view ends.
 	LeaseEnd clock.Instant
 	// VotesFor holds the leased views that vote for Root, and Voters all that vote.
@@ -129,6 +131,11 @@ func (e *Election) ChooseRoot() Choice {
 		}
 	case e.hasViewConflict(votes, &next, winnerHeadSlot):
 		next.State = ViewConflict
+		if recheckAt := e.getRecheckTime(&next); e.isConfirmedByMajority(&next, recheckAt) {
+			next.State = Verified
+		} else if recheckAt != clock.Never && e.isConfirmedByMajority(&next, 0) {
+			next.RecheckAt = recheckAt
+		}
 	case next.VotesFor != 0:
 		next.State = Verified
 	case hasPendingVote:
@@ -281,6 +288,34 @@ func (e *Election) hasViewConflict(votes []vote, next *Choice, winnerHeadSlot du
 		}
 	}
 	return false
+}
+
+// getRecheckTime returns by when a healthy view has followed a reorg that another has reported against next. It returns
+// clock.Never if that view has a later head than the winning views, because a frozen majority answers too.
+func (e *Election) getRecheckTime(next *Choice) (recheckAt clock.Instant) {
+	for index := range e.Reports {
+		switch r := &e.Reports[index]; {
+		case !hasLeftWinningRoot(r, next, next.winnerHeadSlot):
+		case r.HeadSlot > next.winnerHeadSlot:
+			return clock.Never
+		default:
+			recheckAt = max(recheckAt, r.MovedAt.Add(chainview.AnswerTimeout))
+		}
+	}
+	return recheckAt
+}
+
+// isConfirmedByMajority reports whether most upstreams are healthy, and vote for next by evidence from since or later.
+func (e *Election) isConfirmedByMajority(next *Choice, since clock.Instant) bool {
+	count := 0
+	for index := range e.Reports {
+		r := &e.Reports[index]
+		isHealthy := !isDegraded(r) && !r.IsLagging
+		if next.VotesFor.Contains(index) && isHealthy && r.ObservedAt >= since {
+			count++
+		}
+	}
+	return 2*count > len(e.Reports)
 }
 
 // isOldHeadUndecided reports whether the root of next is an old head of a minority, and another upstream's first root
