@@ -97,6 +97,13 @@ func (m *model) evaluateWindow(
 	if fails("clock_fault", usable.subtract(t.clock.unbounded)) {
 		return result
 	}
+	if key.hasRoot() && t.upstreamFaults.overlaps(period) {
+		waits := t.upstreams.listDissentWaits(m.truth.getBoundary(key), root.root, period, 2*m.plan.RequestBound+eventLatency)
+		if _, hasFit := usable.subtract(waits).findFirstFit(-infinity, length); !hasFit {
+			result.exemption = "unanswered_dissent"
+			return result
+		}
+	}
 	first, _ := usable.findFirstFit(-infinity, length)
 	recent := interval{first.start - m.longRecoveryTime, first.end}
 	// While an upstream shows another root, the operator may wait for the answer of a healthy one.

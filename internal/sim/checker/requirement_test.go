@@ -60,6 +60,8 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		fork        = "minority_fork, depth: 70, probability: 1, slot: 135}"
 		emptySlots  = "{kind: sparse_blocks, slot: 145, duration: 24s}"
 		unjustified = "{kind: unjustified, slot: 64}"
+		// dissent is the slot whose deadline can precede the answers to the start of fork.
+		dissent = "135-135 unanswered_dissent"
 	)
 	var indices []string
 	for index := range 64 {
@@ -94,14 +96,14 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"failover", firstNode + "hang, slot: 127}", two, duty.Attester, ""},
 		{"only upstream on a fork", firstNode + fork, "", duty.Attester, "135-163 unsettled_upstream_fault"},
 		{"first of two on a fork", firstNode + fork, two, duty.Attester, "135-163 unsettled_upstream_fault"},
-		{"second of two on a fork", secondNode + fork, two, duty.Attester, ""},
-		{"first of three on a fork", firstNode + fork, three, duty.Attester, ""},
+		{"second of two on a fork", secondNode + fork, two, duty.Attester, dissent},
+		{"first of three on a fork", firstNode + fork, three, duty.Attester, dissent},
 		{"second of three on a fork, third down", secondNode + fork + "," + thirdNode + "hang, slot: 120}", three,
 			duty.Attester,
 			"135-163 unsettled_upstream_fault"},
 		{"two of three down", secondNode + "hang, slot: 120}," + firstNode + "cut_off, slot: 120}", three, duty.Attester, ""},
 		{"sole upstream lags by five slots", firstNode + "lagging, slot: 100}", "", duty.Attester, ""},
-		{"first of two on an optimistic fork", firstNode + "optimistic_fork, depth: 70, slot: 135}", two, duty.Attester, ""},
+		{"first of two on an optimistic fork", firstNode + "optimistic_fork, depth: 70, slot: 135}", two, duty.Attester, dissent},
 		{
 			"first of two on a fork that one backend has validated",
 			firstNode + fork + "," + firstNode + "optimistic, backend: 1, slot: 135}", two, duty.Attester,
@@ -110,7 +112,7 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{
 			"first of two on a fork that each backend flags",
 			firstNode + fork + "," + firstNode + "optimistic, backend: 1, slot: 135}," + firstNode +
-				"optimistic, backend: 2, slot: 135}", two, duty.Attester, "",
+				"optimistic, backend: 2, slot: 135}", two, duty.Attester, dissent,
 		},
 		{
 			"first of two on another chain", firstNode + "other_chain, slot: 135}", two, duty.Attester,
@@ -141,13 +143,13 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 			"140-140 operator_down, 141-146 clock_fault"},
 		{"sole slow Date without a reboot", firstNode + "wrong_clock, step: -1200ms, slot: 140}", "", duty.Aggregator, ""},
 		{"first of two on another chain, and sync duties", firstNode + "other_chain, slot: 135}", two, duty.SyncMessage, ""},
-		{"second of two on another chain", secondNode + "other_chain, slot: 135}", two, duty.Attester, ""},
-		{"first of three on another chain", firstNode + "other_chain, slot: 135}", three, duty.Attester, ""},
+		{"second of two on another chain", secondNode + "other_chain, slot: 135}", two, duty.Attester, dissent},
+		{"first of three on another chain", firstNode + "other_chain, slot: 135}", three, duty.Attester, dissent},
 		{
 			"fork beside empty slots", secondNode + fork + "," + emptySlots, two, duty.Attester,
-			"151-151 interrupted, 152-162 unsettled_upstream_fault",
+			dissent + ", 151-151 interrupted, 152-162 unsettled_upstream_fault",
 		},
-		{"fork beside a sparse majority", secondNode + fork + "," + emptySlots, three, duty.Attester, ""},
+		{"fork beside a sparse majority", secondNode + fork + "," + emptySlots, three, duty.Attester, dissent},
 		{
 			"first of two frozen before a reorg", firstNode + "frozen, slot: 120}," + reorg, two, duty.Aggregator,
 			"140-145 unsettled_after_reorg",

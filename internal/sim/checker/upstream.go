@@ -286,6 +286,23 @@ func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period 
 	})
 }
 
+// listDissentWaits returns the periods of probeTime, near period, that start when a member moves to another root than
+// root as R(boundary). Until the other members have answered, that move gives the input of a reorg.
+func (l *upstreamList) listDissentWaits(
+	boundary duty.Epoch, root duty.Root, period interval, probeTime time.Duration,
+) (waits intervalSet) {
+	for _, u := range l.members {
+		states := selectTimedValues(u.states, interval{period.start - probeTime, period.end})
+		for index := 1; index < len(states); index++ {
+			former, next := states[index-1].listRoots(boundary).imported, states[index].listRoots(boundary).imported
+			if next != former && next != root {
+				waits = mergeIntervals(waits, []interval{{states[index].start, states[index].start + probeTime}})
+			}
+		}
+	}
+	return waits
+}
+
 // describeStates returns each member's head, root and faults at instant.
 func (l *upstreamList) describeStates(boundary duty.Epoch, instant time.Duration) string {
 	var descriptions []string
