@@ -163,6 +163,11 @@ func (c *checker) findNoticeTime(use rootUse, index int, servedAt time.Duration,
 	if !notices[position].IsEvent && (isFiring || len(use.upstreams.members) > 1) {
 		receivedAt += checkTime
 	}
+	// A head event that is newer than the canonical root confirms its own for a lease, also if its upstream's requests
+	// fail. That ends once the stream is silent or announces another root.
+	if canonical.start < servedAt && use.upstreams.announcesRoot(boundary, use.root, use.period.start) {
+		receivedAt = max(receivedAt, servedAt+c.lease)
+	}
 	return min(notifiedAt, receivedAt)
 }
 

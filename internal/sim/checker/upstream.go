@@ -286,6 +286,13 @@ func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period 
 	})
 }
 
+// announcesRoot reports whether, at instant, a member's stream gets each head, and its last one has root as R(boundary).
+func (l *upstreamList) announcesRoot(boundary duty.Epoch, root duty.Root, instant time.Duration) bool {
+	return l.hasState(interval{instant, instant}, func(state *upstreamState) bool {
+		return state.AnnouncesAll && state.listRoots(boundary).imported == root
+	})
+}
+
 // listDissentWaits returns the periods of probeTime, near period, that start when a member moves to another root than
 // root as R(boundary). Until the other members have answered, that move gives the input of a reorg.
 func (l *upstreamList) listDissentWaits(
