@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // isFired reports whether the node states that the event's duties fired.
@@ -135,7 +136,11 @@ func (c *checker) checkFiringTime(event *observation, firedAt interval) {
 func (c *checker) checkListing(event *observation, firedAt interval) {
 	idealTime, epochStart := c.truth.GetDueTime(event.Type, event.Slot), c.getEpochStart(c.truth.GetEpoch(event.Slot))
 	for _, validator := range event.Validators {
-		for _, removed := range c.getTimeline(event.operator, validator).removed {
+		t := c.getTimeline(event.operator, validator)
+		for _, removed := range t.removed {
+			if t.isKnownOnlyToStandby(removed, firedAt.start) {
+				continue
+			}
 			isForeign := removed.start <= firedAt.start && min(idealTime, firedAt.end) < removed.end
 			isRemovedAtEpochStart := removed.start <= epochStart && epochStart < removed.end
 			if isForeign || event.Type == duty.Attester && isRemovedAtEpochStart {
@@ -145,6 +150,15 @@ func (c *checker) checkListing(event *observation, firedAt interval) {
 			}
 		}
 	}
+}
+
+// isKnownOnlyToStandby reports whether period lies inside the run of a standby that has ended by instant. The primary
+// then returns to the list that it left.
+func (t *timeline) isKnownOnlyToStandby(period interval, instant time.Duration) bool {
+	return slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		isInside := fault.Start <= period.start && period.end <= fault.End
+		return fault.Kind == plan.FaultStandby && isInside && fault.End <= instant
+	})
 }
 
 // checkDefinitions compares an event with the duties that follow from the dependent root that it names.
