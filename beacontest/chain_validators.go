@@ -31,8 +31,8 @@ func (c *Chain) IsActive(index duty.ValidatorIndex, epoch duty.Epoch) bool {
 	return lifecycle.ActivationEpoch <= epoch && epoch < lifecycle.ExitEpoch
 }
 
-// GetPublicKey returns the public key of the validator at index, which is the same on every chain: 40 pseudorandom
-// bytes followed by the index. It is not a point on the BLS curve.
+// GetPublicKey returns the public key of the validator at index: 40 pseudorandom bytes followed by the index. It is
+// not a point on the BLS curve. Only a node with FaultOtherChain serves other keys.
 func GetPublicKey(index duty.ValidatorIndex) (key duty.PublicKey) {
 	hash := computeHash(domainPublicKey, uint64(index))
 	for word := range uint64(5) {

@@ -119,13 +119,22 @@ func (s nodeState) selectState(stateRoot duty.Root) (nodeState, error) {
 	return s, err
 }
 
+// convertKey maps a key of GetPublicKey to that of the same index on the node's network, and back. Another network has
+// other validators.
+func (s nodeState) convertKey(key duty.PublicKey) duty.PublicKey {
+	if s.hasFault(FaultOtherChain) {
+		key[1] ^= 0xff
+	}
+	return key
+}
+
 // lookUpValidators calls addRow, in increasing index, for each of ids that the head's state has.
 func (s nodeState) lookUpValidators(ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
 	indices := make([]duty.ValidatorIndex, 0, len(ids))
 	for _, id := range ids {
 		if id.PublicKey.IsZero() {
 			indices = append(indices, id.Index)
-		} else if index, ok := GetValidatorIndex(id.PublicKey); ok {
+		} else if index, ok := GetValidatorIndex(s.convertKey(id.PublicKey)); ok {
 			indices = append(indices, index)
 		}
 	}
@@ -141,7 +150,7 @@ func (s nodeState) lookUpValidators(ids []upstream.ValidatorID, addRow func(*ups
 	for _, index := range slices.Compact(indices) {
 		if lifecycle := s.chain.GetLifecycle(index); lifecycle.DepositEpoch <= headEpoch {
 			row = upstream.Validator{
-				Index: index, PublicKey: GetPublicKey(index),
+				Index: index, PublicKey: s.convertKey(GetPublicKey(index)),
 				ActivationEpoch: hideUnscheduled(lifecycle.ActivationEpoch), ExitEpoch: hideUnscheduled(lifecycle.ExitEpoch),
 			}
 			if err := addRow(&row); err != nil {
@@ -242,6 +251,7 @@ func (s nodeState) listDuties(request *dutyRequest, addRow upstream.AddDutyFunc)
 		if row = definition; isInconsistent && dutyType != duty.SyncMessage {
 			row.Slot += s.chain.GetFirstSlot(1)
 		}
+		row.PublicKey = s.convertKey(row.PublicKey)
 		if s.hasFault(FaultEmptySyncIndices) {
 			row.SyncCommitteeIndices = nil
 		}
