@@ -181,3 +181,25 @@ func TestIncorrectRootsWithOtherLatencies(t *testing.T) {
 		}
 	}
 }
+
+// The balancer's backends are drawn. With each seed, the checker permits a repeat only if no response has shown the
+// standby's root to the primary. That must stay the exception, or the plan would test nothing.
+func TestPrimaryThatSeesTheRootOfItsStandbyRepeatsNothing(t *testing.T) {
+	const seedCount = 20
+	unannouncedCount := 0
+	RunBatch(seedCount, func(index int) (*plan.Scenario, error) {
+		return plan.Load("testdata/seeded/standby_attests_under_the_root_of_a_forked_backend.yaml",
+			fmt.Sprint("seed=", 10025+index))
+	}, func(_ int, outcome *Outcome) bool {
+		if err := checkOutcome(outcome); err != nil {
+			t.Error(err)
+			return false
+		}
+		unannouncedCount += min(outcome.Report.UnannouncedStandbyRepeatCount, 1)
+		return true
+	})
+	if unannouncedCount > seedCount/4 {
+		t.Errorf("%d of %d seeds repeat an attestation after an unannounced standby, expected at most a quarter",
+			unannouncedCount, seedCount)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/plan"
@@ -105,8 +106,9 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 				var lossError error
 				runError := runChecked(scenario, checker.WithFiringObserver(func(firing checker.Firing) {
 					// A reorg can move an attestation that has fired. The aggregation stands for its set.
-					if !firing.IsFired && firing.Type != duty.Attester && lossError == nil &&
-						!isTolerated(scenario.GetSlotStart(firing.Slot), scenario.GetSlotStart(firing.Slot+1)) {
+					start, end := scenario.GetSlotStart(firing.Slot), scenario.GetSlotStart(firing.Slot+1)
+					isLost := !firing.IsFired && firing.Type != duty.Attester
+					if isLost && lossError == nil && !isTolerated(start, end) && !precedesFirstAnswer(scenario, end) {
 						lossError = fmt.Errorf("%+v is lost", firing)
 					}
 				}))
@@ -119,6 +121,18 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 			})
 		}
 	}
+}
+
+// precedesFirstAnswer reports whether deadline lies between the end of the second upstream's outage and the 3 s in which
+// the first must answer after its own. A dissent of the second then gives the input of a reorg during the outage.
+func precedesFirstAnswer(scenario *plan.Scenario, deadline time.Duration) bool {
+	var outageEnds [2]time.Duration
+	for _, fault := range scenario.Faults {
+		if fault.Mode == beacontest.FaultHang {
+			outageEnds[fault.Targets[0]] = scenario.GetSlotStart(duty.Slot(fault.Slot)) + fault.Duration
+		}
+	}
+	return outageEnds[1] < deadline && deadline < outageEnds[0]+3*time.Second
 }
 
 // checkFiredRoots returns an error if a subscriber has received a firing under a root that was not canonical then.
