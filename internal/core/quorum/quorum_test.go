@@ -41,6 +41,10 @@ func parseReport(t *testing.T, text string) chainview.UpstreamRoot {
 			r.IsFinal = false
 		case "reorged":
 			r.IsReorged = true
+		case "of-head":
+			r.IsOfHead = true
+		case "without-root":
+			r = chainview.UpstreamRoot{LeaseState: chainview.Pending}
 		case "candidate":
 			r.Candidate.Root = duty.Root{'z'}
 		default:
@@ -124,6 +128,15 @@ func TestDegradedViewsElectNoRootAgainstAHealthyView(t *testing.T) {
 		"replaying first":                 {"b replaying, a", 'a', quorum.EvidenceConflict},
 		"inconsistent second":             {"a, b inconsistent", 'a', quorum.Verified},
 		"inconsistent sole upstream":      {"b inconsistent", 'b', quorum.Verified},
+	})
+}
+
+func TestOnlyReportedRootsCountInASplit(t *testing.T) {
+	checkElections(t, map[string]electionCase{
+		"first without a root":        {"a without-root, a, b", 'a', quorum.EvidenceConflict},
+		"inconsistent steady dissent": {"a unreachable, a, b inconsistent of-head", 'a', quorum.EvidenceConflict},
+		"dissent before any answer":   {"a pending, b", 'a', quorum.EvidenceConflict},
+		"answer of the first":         {"a pending, b; a, b", 'a', quorum.Verified},
 	})
 }
 
