@@ -299,7 +299,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
 		IsOrphaned:  e.isOrphaned,
 		AdoptedSlot: e.adoptedSlot, Candidate: candidate, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd,
-		HeadSlot: e.headSlot, MovedAt: e.movedAt, ObservedAt: e.observedAt,
+		HeadSlot:       e.headSlot,
 		Optimism:       v.optimism,
 		WasNeverLeased: e.wasNeverLeased, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt,
 		IsOfHead:            e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
@@ -319,6 +319,8 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsInconsistent:        e.inconsistentUntil != 0,
 		WasContradicted:       e.wasContradicted,
 		WasValidated:          e.wasValidated,
+		MovedAt:               e.movedAt,
+		ObservedAt:            e.observedAt,
 		IsCatchingUp:          s.isCatchingUp(v, e),
 	}
 	s.reportLag(v, e, &report)

@@ -307,15 +307,15 @@ func (e *Election) getRecheckTime(next *Choice) (recheckAt clock.Instant) {
 
 // isConfirmedByMajority reports whether most upstreams are healthy, and vote for next by evidence from since or later.
 func (e *Election) isConfirmedByMajority(next *Choice, since clock.Instant) bool {
-	count := 0
+	var confirming UpstreamSet
 	for index := range e.Reports {
 		r := &e.Reports[index]
 		isHealthy := !isDegraded(r) && !r.IsLagging
 		if next.VotesFor.Contains(index) && isHealthy && r.ObservedAt >= since {
-			count++
+			confirming |= 1 << index
 		}
 	}
-	return 2*count > len(e.Reports)
+	return 2*confirming.countUpstreams() > len(e.Reports)
 }
 
 // isOldHeadUndecided reports whether the root of next is an old head of a minority, and another upstream's first root
