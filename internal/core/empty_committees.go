@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
@@ -118,6 +120,25 @@ func (m *Machine) confirmsEmptyCommittee(attempt *dispatch.Attempt, added *empty
 		}
 	}
 	return false
+}
+
+// awaitsEmptyCommittee reports whether the payload committees of epoch lack only a head that confirms a response
+// without rows, or have had one for less than gracePeriod. A payload attestation is about the block of its slot, so no
+// duty can be lost before the epoch's first block.
+func (m *Machine) awaitsEmptyCommittee(endpoint dutyset.Endpoint, epoch duty.Epoch, gracePeriod time.Duration) bool {
+	entry, isEmpty := m.schedule.FindEntry(endpoint, epoch), false
+	if endpoint != dutyset.PTCEndpoint || entry.Set != nil || entry.Choice == nil {
+		return false
+	}
+	for upstream := range m.upstreams {
+		u := &m.upstreams[upstream]
+		if u.headEpoch.epoch >= epoch && m.now.Elapsed >= u.headEpoch.since.Add(gracePeriod) {
+			return false
+		}
+		response := &u.emptyCommittees[epoch%2]
+		isEmpty = isEmpty || (response.epoch == epoch && entry.Choice.CanFire(response.root))
+	}
+	return isEmpty
 }
 
 // hasOtherSource reports whether another upstream can be asked for the set of attempt, now or before its epoch.

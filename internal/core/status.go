@@ -264,7 +264,7 @@ func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
 		// A set that depends on the epoch's own boundary cannot be fetched before the epoch, and is not due until then.
 		dependency := dutytable.GetDependency(m.spec, endpoint, epoch)
 		isFetchedLater := dependency.Boundary == epoch && epoch > 0 && m.now.Earliest.Before(m.spec.EpochStart(epoch))
-		if !dependency.Exists || isFetchedLater {
+		if !dependency.Exists || isFetchedLater || m.awaitsEmptyCommittee(endpoint, epoch, chainview.AnswerTimeout) {
 			continue
 		}
 		entry := m.schedule.FindEntry(endpoint, epoch)
