@@ -467,6 +467,9 @@ func (s *Views) applyRoot(
 			if hasRestartedBehind := e.isFinal && !isFinal && e.headSlot <= v.interruptedSlot; !hasRestartedBehind {
 				s.leaveRoot(v, e, from)
 			}
+			if isFinal && e.isFinal {
+				s.endContradictedLeases(e.boundary, root, v)
+			}
 			s.invalidateOtherRoots(v, e, observedAt, from)
 			if isFinal && e.isFinal && v.head.Block == v.regressedHead {
 				v.regressedHead, v.probedSlot = duty.Root{}, v.head.Slot // The lower head is that of a reorg.
@@ -555,6 +558,17 @@ func (s *Views) leaveRoot(v *view, e *evidence, from evidenceSource) {
 		otherEvidence := other.findEvidence(e.boundary)
 		if other != v && otherEvidence.root == e.root && otherEvidence.leaseEnd > s.now {
 			s.endLease(other, otherEvidence, s.now)
+		}
+	}
+}
+
+// endContradictedLeases ends the leases on other roots of boundary than root, to which v has moved from a final one.
+// That can be a reorg of every branch, not only of the one that v has left.
+func (s *Views) endContradictedLeases(boundary duty.Epoch, root duty.Root, v *view) {
+	for index := range s.views {
+		other := &s.views[index]
+		if e := other.findEvidence(boundary); other != v && e.root != root && e.leaseEnd > s.now {
+			s.endLease(other, e, s.now)
 		}
 	}
 }

@@ -47,6 +47,8 @@ type UpstreamRoot struct {
 	IsReplacement bool
 	// OrphanedHead is the old head of the view's last chain_reorg, or zero.
 	OrphanedHead duty.Root
+	// DivergentRoot is another view's root that the headers show not to descend from a provisional Root, or zero.
+	DivergentRoot duty.Root
 	// IsOrphaned is true if a chain_reorg has put Root within its reach, or the upstream has restarted behind a
 	// persistent candidate root, and no evidence has confirmed a root since.
 	IsOrphaned bool

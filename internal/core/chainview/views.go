@@ -321,10 +321,25 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		WasValidated:          e.wasValidated,
 		MovedAt:               e.movedAt,
 		ObservedAt:            e.observedAt,
+		DivergentRoot:         s.findDivergentRoot(e),
 		IsCatchingUp:          s.isCatchingUp(v, e),
 	}
 	s.reportLag(v, e, &report)
 	return report
+}
+
+// findDivergentRoot returns the first root of a view that does not descend from the provisional root of e, or zero.
+func (s *Views) findDivergentRoot(e *evidence) duty.Root {
+	for index := 0; index < len(s.views) && !e.isFinal; index++ {
+		other := s.views[index].findEvidence(e.boundary)
+		if other.headSlot <= e.headSlot {
+			continue
+		}
+		if verdict, _ := s.tree.CheckAncestor(e.root, other.root, blocktree.HeadersOnly); verdict == blocktree.Refuted {
+			return other.root
+		}
+	}
+	return duty.Root{}
 }
 
 func (v *view) getOrphanedHead() duty.Root {

@@ -338,9 +338,11 @@ func hasLeftWinningRoot(r *chainview.UpstreamRoot, next *Choice, winnerHeadSlot 
 }
 
 // mayPrecede reports whether the root of r can be an ancestor of another root of its boundary: it is provisional, slots
-// are left after it, and no chain_reorg has led there from root or from beyond the boundary.
+// are left after it, no header shows another branch, and no chain_reorg has led there from root or from beyond the
+// boundary.
 func mayPrecede(r *chainview.UpstreamRoot, root duty.Root) bool {
-	hasLeftRoot := r.IsReorged || (!root.IsZero() && r.OrphanedHead == root)
+	isOtherBranch := !root.IsZero() && (r.OrphanedHead == root || r.DivergentRoot == root)
+	hasLeftRoot := r.IsReorged || isOtherBranch
 	return !r.IsFinal && !r.IsLastBlock && !hasLeftRoot
 }
 
