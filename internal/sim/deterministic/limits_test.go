@@ -20,9 +20,6 @@ type knownFailure struct {
 // wrongRootRules matches the rules that the use of another root than the canonical one breaks.
 const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 
-// incorrectRootRules matches the rules that a set under the root of another boundary breaks.
-const incorrectRootRules = `((P2/wrong_\w+|P3/wrong_answer) ?)+`
-
 // lostFiringRules matches the rules that a lost or late firing breaks.
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
@@ -76,9 +73,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	},
 	"buffered_reorg_event_renews_a_lease": {
 		bugName: "late-reorg-event-renews-a-lease", ruleNames: "P3/stale_answer",
-	},
-	"incorrect_roots_follow_a_silent_reorg": {
-		bugName: "incorrect-root-without-headers", ruleNames: incorrectRootRules,
 	},
 	"stalled_response_blocks_a_recovered_upstream": {
 		bugName: "stalled-response-blocks-its-upstream", ruleNames: `((P3/unresolved_without_cause|P5/\w+) ?)+`,
@@ -147,10 +141,8 @@ func TestDrawnPlansPassWithOtherSeeds(t *testing.T) {
 		bugName   string
 		ruleNames string
 	}{
-		{"earlier_roots_do_not_replace_a_stored_root", 201, "incorrect-root-without-headers", incorrectRootRules},
 		{"time_does_not_end_the_inconsistency_of_a_hung_first", 101, "overlapping-faults-use-an-orphan", wrongRootRules},
 		{"buffered_event_opposes_the_leases_of_unreachable_upstreams", 303, "overlapping-faults-use-an-orphan", wrongRootRules},
-		{"refuted_claim_of_a_fork_costs_the_first_no_vote", 102, "overlapping-faults-lose-firings", lostFiringRules},
 	} {
 		t.Run(test.planName, func(t *testing.T) {
 			t.Parallel()

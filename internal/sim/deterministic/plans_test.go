@@ -10,7 +10,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/plan"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -167,12 +166,10 @@ func TestShrinkKeepsOnlyTheFaultThatCausesTheFailure(t *testing.T) {
 func TestIncorrectRootsWithOtherLatencies(t *testing.T) {
 	for _, name := range []string{
 		"earlier_roots_do_not_replace_a_stored_root", "earlier_roots_follow_an_evidence_conflict_across_a_restart",
+		"incorrect_roots_follow_a_silent_reorg",
 	} {
 		for seed := 201; seed <= 206; seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-				if name == "earlier_roots_do_not_replace_a_stored_root" && seed == 201 {
-					knownbug.ExpectIntermittentFailure(t, "incorrect-root-without-headers", "P3/wrong_answer")
-				}
 				t.Parallel()
 				scenario, err := plan.Load("testdata/drawn/"+name+".yaml", fmt.Sprint("seed=", seed))
 				require.NoError(t, err)
