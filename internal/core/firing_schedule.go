@@ -40,7 +40,8 @@ func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Dut
 	endpoint := dutytable.GetEndpoint(dutyType)
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
 	return firing.Duties{
-		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set),
+		Set: entry.Set, UsableSince: entry.UsableSince,
+		IsComplete:          m.coversAllValidators(entry.Set) || m.awaitsEmptyCommittee(endpoint, entry.Epoch, 0),
 		IsVerified:          entry.Reason == "",
 		HasEvidenceConflict: entry.Choice != nil && entry.Choice.State == quorum.EvidenceConflict,
 		HasViewConflict:     m.hasViewConflict(&entry),
