@@ -73,14 +73,15 @@ func (e *Election) mayBeInvalid(root duty.Root) (isReported bool) {
 	return isReported
 }
 
-// countLargestGroup returns the greatest number of upstreams that hold one root. An optimistic view outside that set
-// counts beside one in it, because its flag can be brief.
+// countLargestGroup returns the greatest number of upstreams that hold one root. A leased view outside that set counts
+// beside one in it if it is optimistic or only behind: its flag can be brief, and empty slots explain its old head.
 func (e *Election) countLargestGroup(upstreams UpstreamSet) (largestCount int) {
 	for index := range e.Reports {
 		count := 0
 		for other := range e.Reports {
 			r := &e.Reports[other]
-			isCounted := upstreams.Contains(other) || (r.LeaseState == chainview.Leased && r.Optimism == chainview.Optimistic)
+			isExplained := r.Optimism == chainview.Optimistic || !r.IsInconsistent
+			isCounted := upstreams.Contains(other) || (r.LeaseState == chainview.Leased && isExplained)
 			if isCounted && upstreams.Contains(index) && r.Root == e.Reports[index].Root {
 				count++
 			}
