@@ -135,7 +135,7 @@ func TestOnlyReportedRootsCountInASplit(t *testing.T) {
 	checkElections(t, map[string]electionCase{
 		"first without a root":        {"a without-root, a, b", 'a', quorum.EvidenceConflict},
 		"inconsistent steady dissent": {"a unreachable, a, b inconsistent of-head", 'a', quorum.EvidenceConflict},
-		"dissent beside old heads":    {"a, b, b provisional out-of-sync, b provisional out-of-sync", 'a', quorum.EvidenceConflict},
+		"dissent beside old heads":    {"a, b, b out-of-sync provisional", 'a', quorum.EvidenceConflict},
 		"dissent before any answer":   {"a pending, b", 'a', quorum.EvidenceConflict},
 		"answer of the first":         {"a pending, b; a, b", 'a', quorum.Verified},
 	})
