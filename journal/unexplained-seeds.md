@@ -61,9 +61,9 @@ So the assumption about the wall clock covers the whole boot, and not only the i
 
 ## Errors of the checker
 
-Both remain, so these seeds still fail.
+The second remains, so its seeds still fail.
 
-**`unlisted_validator`: 1001179, 1006094, 1009614.** Plan: `validators_leave_and_return_during_a_standby`. A validator is removed
+**`unlisted_validator`: 1001179, 1006094, 1009614** ([fixed](bugs/checker-misjudges-forks-and-standbys.md)). Plan: `validators_leave_and_return_during_a_standby`. A validator is removed
 and added again while a standby runs. The primary returns to an unchanged list, and attests later in the epoch of the addition.
 It cannot know of the removal. With a kill in place of the standby it fires the same attestation, and the checker accepts that:
 `removed` counts only while a process runs, but does not distinguish the standby's from the primary's. The manual's step of
