@@ -52,6 +52,10 @@ func recordSession(t *testing.T, node *beacontest.Node, client upstream.Client) 
 			return client.(upstream.HeaderProvider).GetHeader(c, node.GetChain().GetHead(90*slotDuration).Root)
 		},
 		func(c ctx) (any, error) { return client.(upstream.HeaderProvider).GetHeader(c, duty.Root{1}) },
+		func(c ctx) (any, error) {
+			return client.(upstream.BlockRootProvider).GetBlockRoot(c, node.GetChain().GetHead(90*slotDuration).Slot)
+		},
+		func(c ctx) (any, error) { return client.(upstream.BlockRootProvider).GetBlockRoot(c, 1_000_000) },
 		func(c ctx) (any, error) { return client.GetSyncStatus(c) },
 		func(c ctx) (any, error) { return client.GetFinalityCheckpoints(c) },
 		func(c ctx) (any, error) { return nil, client.PostValidators(c, ids, addValidator) },

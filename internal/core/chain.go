@@ -166,8 +166,8 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned && !m.isStoredRootSuperseded(set) {
 			v.choice.Root, v.choice.IsFinal, v.choice.IsRestored = set.Root, set.IsFinal, true
 		}
-		// A reorg does not change the epoch of a block, but an orphaned set can also be one whose root was incorrect.
-		if !set.IsOrphaned || !m.savedState.HasRefutedClaim {
+		// A set is also stored as orphaned if its root is incorrect or untested.
+		if !set.IsOrphaned {
 			m.blocks.SetEndSlot(set.Root, m.spec.FirstSlot(dependency.Boundary))
 		}
 	}
