@@ -53,7 +53,7 @@ func (e *Election) lacksRequiredVotes(votes []vote, next *Choice) bool {
 	case voters == 0:
 		return hasVoteAgainst || votesAgainst != 0
 	case voters.Contains(0) && !e.isBehindCandidate(next):
-		return voters.countUpstreams() < e.countLargestGroup(votesAgainst)
+		return voters.countUpstreams() < e.countLargestGroup(votesAgainst, next.Root)
 	default:
 		return votesAgainst != 0 && 2*voters.countUpstreams() <= len(e.Reports)
 	}
@@ -74,13 +74,15 @@ func (e *Election) mayBeInvalid(root duty.Root) (isReported bool) {
 }
 
 // countLargestGroup returns the greatest number of upstreams that hold one root. A leased view outside that set counts
-// beside one in it if it is optimistic or only behind: its flag can be brief, and empty slots explain its old head.
-func (e *Election) countLargestGroup(upstreams UpstreamSet) (largestCount int) {
+// beside one in it if it is optimistic, because its flag can be brief. It also does if its root is not winner, and is
+// a head before the boundary, which empty slots explain.
+func (e *Election) countLargestGroup(upstreams UpstreamSet, winner duty.Root) (largestCount int) {
 	for index := range e.Reports {
 		count := 0
 		for other := range e.Reports {
 			r := &e.Reports[other]
-			isExplained := r.Optimism == chainview.Optimistic || !r.IsInconsistent
+			isOldHead := !r.IsFinal && !r.IsInconsistent
+			isExplained := r.Optimism == chainview.Optimistic || (isOldHead && r.Root != winner)
 			isCounted := upstreams.Contains(other) || (r.LeaseState == chainview.Leased && isExplained)
 			if isCounted && upstreams.Contains(index) && r.Root == e.Reports[index].Root {
 				count++
