@@ -23,6 +23,8 @@ type hostStore struct {
 	rootInUse, lockedSlot int8
 	// knownRoots has a bit per stored root, and downtimeSlots a bit per slot of a downtime that no lock exempts.
 	knownRoots, downtimeSlots uint8
+	// earlierRoots has a bit per known root that was replaced before the epoch's first downtime.
+	earlierRoots uint8
 	// blockedRoots has a bit per root under which the fence of a downtime across the epoch's start permits no
 	// attestation.
 	blockedRoots      uint8
@@ -42,7 +44,9 @@ var (
 type host struct {
 	store                    hostStore
 	hasMarker, isInterrupted bool
-	stoppedAt                int8
+	// hadForkAtStop is true if the last process saw a fork that was still served at its stop.
+	hadForkAtStop bool
+	stoppedAt     int8
 }
 
 type forkState int8
@@ -96,6 +100,11 @@ type downtimeRules struct {
 	revocation revocationRule
 	// ignoresOtherChain exempts an upstream of another chain from the revocation, because it has no vote.
 	ignoresOtherChain bool
+	// revokesAtStop permits no root if an upstream served another one at the stop.
+	revokesAtStop bool
+	// ignoresEarlierRoots exempts earlierRoots from the rule for moved attestations, unless the node was down at the
+	// epoch's start.
+	ignoresEarlierRoots bool
 }
 
 type revocationRule int8
@@ -129,6 +138,8 @@ type standbyFaults struct {
 	// hasFork lets an upstream serve another root, which either host can elect. It answers before the guarded host's
 	// first lock or attestation, and lasts until that host has seen it, unless hidesFork is true.
 	hasFork, hidesFork bool
+	// endsForkInDowntime lets a fork that the guarded host saw at its stop end before that host returns.
+	endsForkInDowntime bool
 	// isForkAnotherChain gives that upstream another genesis. Only a store without a set can bind to it.
 	isForkAnotherChain bool
 }
@@ -287,7 +298,14 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 		downSince := estimate - maxDrift - (s.tick - h.stoppedAt)
 		isTrusted := m.trustsStoredSet && store.rootInUse != noSlot ||
 			m.trustsRecentInit && isFirstStart && h.stoppedAt != longAgoTick
-		store.blocksEpoch = store.blocksEpoch || (downSince < 0 || m.blocksEpochWithoutSet) && !isTrusted
+		store.blocksEpoch = store.blocksEpoch || (downSince < 0 || m.blocksEpochWithoutSet) && !isTrusted ||
+			m.revokesAtStop && h.hadForkAtStop && downSince < 0
+		if m.ignoresEarlierRoots && store.downtimeSlots == 0 && store.rootInUse != noSlot && !h.hadForkAtStop {
+			store.earlierRoots = store.knownRoots &^ (1 << store.rootInUse)
+		}
+		if downSince < 0 {
+			store.earlierRoots = 0
+		}
 		store.wasDownAtEpochStart = store.wasDownAtEpochStart || m.requiresVerifiedRoot && downSince < 0
 		store.needsSingleRoot = store.needsSingleRoot || m.blocksEpochOnRootChange && downSince < 0
 		if m.permitsOnlyStoredRoot && downSince < 0 && store.rootInUse != noSlot {
@@ -301,9 +319,11 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 		s.takeoverRemainder = 0
 	}
 	store.isNeverUsed, h.hasMarker, h.isInterrupted, h.stoppedAt = false, true, false, 0
+	h.hadForkAtStop = false
 	store.applyRootChange()
 	s.isRunning, s.lastHost = true, hostIndex
-	if hostIndex != m.getGuardedHost() && s.fork == forkSeen {
+	staysSeen := m.endsForkInDowntime && s.hosts[m.getGuardedHost()].hadForkAtStop
+	if hostIndex != m.getGuardedHost() && s.fork == forkSeen && !staysSeen {
 		s.fork = forkServed
 	}
 	s.waitsForVerifiedRoot = m.requiresVerifiedRoot && m.firesStoredSet[hostIndex] && store.wasDownAtEpochStart
@@ -317,7 +337,8 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 func (store *hostStore) applyRootChange() {
 	if store.rootInUse != noSlot {
 		replacedRoots := store.knownRoots &^ (1 << store.rootInUse)
-		store.blocksEpoch = store.blocksEpoch || replacedRoots&store.downtimeSlots != 0 ||
+		store.earlierRoots &= replacedRoots
+		store.blocksEpoch = store.blocksEpoch || replacedRoots&^store.earlierRoots&store.downtimeSlots != 0 ||
 			replacedRoots != 0 && store.needsSingleRoot
 	}
 }
@@ -338,6 +359,7 @@ func stopHost(s standbyState) standbyState {
 		h.stoppedAt -= takeoverTicks - s.takeoverRemainder
 	}
 	s.isRunning, s.takeoverRemainder, s.waitsForVerifiedRoot = false, 0, false
+	h.hadForkAtStop = s.hasSeenFork && s.isForkServed()
 	s.hasSeenFork = false
 	return s
 }

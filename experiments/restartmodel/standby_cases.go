@@ -26,9 +26,12 @@ func listStandbyCases() (cases []standbyCase) {
 				requiresVerifiedRoot: true,
 			},
 		},
-		{"in use", downtimeRules{trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true,
-			requiresVerifiedRoot: true,
-			revocation:           revokesDurably}},
+		{
+			"in use", downtimeRules{
+				trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true, requiresVerifiedRoot: true,
+				revocation: revokesDurably, revokesAtStop: true, blocksEpochWithoutSet: true, ignoresEarlierRoots: true,
+			},
+		},
 	}
 	primaryOnly, both := [2]bool{primary: true}, [2]bool{true, true}
 	scenarios := []struct {
@@ -55,7 +58,7 @@ func listStandbyCases() (cases []standbyCase) {
 			"the primary keeps its marker, one reorg", [...]bool{true, true, true, true},
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 2},
 		},
-		{"both keep markers, one reorg", [...]bool{true, true, false, false}, standbyFaults{keepsMarker: both, rootCount: 2}},
+		{"both keep markers, one reorg", [...]bool{true, true, false, true}, standbyFaults{keepsMarker: both, rootCount: 2}},
 		{
 			"the primary keeps its marker, two reorgs to new roots", [...]bool{true, false, true, true},
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 3},
@@ -93,6 +96,8 @@ func listStandbyCases() (cases []standbyCase) {
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true}},
 		{"the primary keeps its marker, a visible fork, a backup", [...]bool{true, false, false, true},
 			standbyFaults{slotCount: 2, keepsMarker: primaryOnly, rootCount: 1, hasFork: true, takesBackups: true}},
+		{"the primary keeps its marker, a fork ends in the downtime", [...]bool{true, false, false, true},
+			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true, endsForkInDowntime: true}},
 		{"the primary keeps its marker, a hidden fork", [...]bool{true, false, false, false},
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 1, hasFork: true, hidesFork: true}},
 		{"the manual is followed, a hidden fork", [...]bool{true, true, true, true},
@@ -147,6 +152,12 @@ func listStandbyCases() (cases []standbyCase) {
 	addMutant("attestations are fenced by due instant", func(r *downtimeRules) {
 		r.fencesByDueInstant = true
 	}, standbyFaults{rootCount: 1, hasEarlierOffset: true})
+	addMutant("an epoch without a stored set is permitted", func(r *downtimeRules) {
+		r.blocksEpochWithoutSet = false
+	}, standbyFaults{keepsMarker: both, rootCount: 2})
+	addMutant("a fork at the stop revokes nothing", func(r *downtimeRules) {
+		r.revokesAtStop = false
+	}, standbyFaults{rootCount: 1, hasFork: true, endsForkInDowntime: true})
 	fork := standbyFaults{rootCount: 1, hasFork: true}
 	addMutant("a fork revokes nothing", func(r *downtimeRules) { r.revocation = keepsPermittedRoot }, fork)
 	addMutant("a revocation is not stored", func(r *downtimeRules) { r.revocation = revokesInMemory }, fork)
