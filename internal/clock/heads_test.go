@@ -86,11 +86,27 @@ func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
 	f.assertAcceptedAfterVote()
 }
 
-func TestDateThatFitsOrLeadsByOverAHeadAgeHasNoLead(t *testing.T) {
-	for _, dateError := range []time.Duration{-time.Minute, maxDrift, time.Minute} {
+func TestDateThatFitsOrIsBehindHasNoLead(t *testing.T) {
+	for _, dateError := range []time.Duration{-time.Minute, maxDrift} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, -maxDrift)
 		f.probe(0, 0, dateError)
 		f.assertNear("DateLead", f.reading.Accepted.DateLead, 0, 0)
+	}
+}
+
+// After three empty slots, the head is current on a clock that is 30 s slow.
+func TestMostDatesThatAreFarAheadGiveTheGreatestLead(t *testing.T) {
+	const wallError, headDelay = -30 * time.Second, 3 * mainnetSlot
+	for rightCount, expected := range []time.Duration{0, 0, 2*mainnetSlot + answerTimeout} {
+		f := newFixture(t, mainnetSlot, 2, wallError)
+		for upstream := range 2 {
+			dateError := wallError
+			if upstream < rightCount {
+				dateError = 0
+			}
+			f.probe(upstream, headDelay, dateError)
+		}
+		f.assertNear("DateLead", f.reading.Accepted.DateLead, expected, 0)
 	}
 }
 

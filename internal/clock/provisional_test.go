@@ -611,3 +611,13 @@ func TestRightClockOfANewStoreIsUsedInAnOutage(t *testing.T) {
 	f.run(time.Minute)
 	f.assertContainsTrueTime()
 }
+
+// The node observes the same as with a right clock in five empty slots, beside a second upstream whose clock is slow.
+func TestFastClockThatTheFirstOfTwoUpstreamsSharesIsNotUsed(t *testing.T) {
+	knownbug.ExpectFailure(t, "first-of-two-shares-a-fast-clock", `interval \[59\.5s, 1m0\.5s\] around true time`)
+	const wallError = 5 * mainnetSlot
+	f := newRebootedFixture(t, 2, wallError, time.Second)
+	f.probe(0, 0, wallError)
+	f.probe(1, 0, 0)
+	f.run(mainnetSlot, f.assertExcludesNoTrueTime)
+}

@@ -36,6 +36,8 @@ type voteTally struct {
 	votesFor, votesAgainst, fittingDateCount int
 	// dateCount includes the refuted Date headers.
 	dateCount int
+	// farAheadCount counts the Date headers that are refuted because they are far ahead.
+	farAheadCount int
 	// undecidedCount counts the Date headers that fit until a timed probe shows otherwise.
 	undecidedCount int
 	// pendingUntil is the end of the last wait for an answer.
@@ -65,6 +67,9 @@ func (e *Estimator) countVotes() (t voteTally) {
 		}
 		if !u.date.isEmpty() {
 			t.dateCount++
+		}
+		if v == voteNoDate && !u.date.isEmpty() && s.getDateBounds(u, now).lower > wall.upper {
+			t.farAheadCount++
 		}
 		if v == voteFits && u.isDateUndecided {
 			t.undecidedCount++
@@ -344,6 +349,12 @@ func (e *Estimator) getShortWaitEnd() Instant {
 
 // getDateLead returns the reading's DateLead and DatesPendingUntil.
 func (e *Estimator) getDateLead(t voteTally) (lead time.Duration, pendingUntil Instant) {
+	// Date headers that are far ahead do not vote on the wall clock. But after empty slots they are the only evidence of
+	// a slow one, so they give the greatest lead, in which the next block can arrive early.
+	if leadingCount := t.farAheadCount + t.counts[voteAhead]; t.farAheadCount > 0 && !t.hasTimelyUpstream &&
+		isMajority(leadingCount, t.countVoters()+t.farAheadCount) {
+		return GetMaxHeadAge(e.upstreams.spec), 0
+	}
 	if !e.areDatesAhead() {
 		if !e.isWallAccepted() && t.dateCount == 0 {
 			pendingUntil = min(t.pendingUntil, e.getShortWaitEnd())
