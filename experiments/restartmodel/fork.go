@@ -41,7 +41,7 @@ func (m *standbyModel) visitForkSteps(s standbyState, visit standbyVisitor) {
 	}
 	visit(next, "%[1]s sees slot %[2]d", s.lastHost, s.forkRoot)
 	if !m.isForkAnotherChain || store.rootInUse == noSlot {
-		visit(fetchSet(next, s.forkRoot), "%[1]s elects slot %[2]d", s.lastHost, s.forkRoot)
+		visit(m.fetchSet(next, s.forkRoot), "%[1]s elects slot %[2]d", s.lastHost, s.forkRoot)
 	}
 }
 

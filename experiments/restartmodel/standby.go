@@ -34,6 +34,10 @@ type hostStore struct {
 	wasDownAtEpochStart bool
 	needsSingleRoot     bool
 	isNeverUsed         bool
+	// hasEarlierFence is true once a start without a set has set a fence. Only blocksEpochAfterFence sets it.
+	hasEarlierFence bool
+	// isSetOfDowntime is true if the store's first set was fetched in a takeover delay that no process has completed.
+	isSetOfDowntime bool
 }
 
 var (
@@ -84,6 +88,10 @@ type downtimeRules struct {
 	trustsStoredSet bool
 	// blocksEpochWithoutSet blocks an epoch without a stored set after any downtime, also one inside that epoch.
 	blocksEpochWithoutSet bool
+	// blocksEpochAfterFence does that only if an earlier start has set a fence.
+	blocksEpochAfterFence bool
+	// marksSetOfDowntime permits no root for a set with isSetOfDowntime.
+	marksSetOfDowntime bool
 	// skipsFirstStartFence sets no fence at the first start after init. trustsRecentInit omits only its epoch part.
 	skipsFirstStartFence, trustsRecentInit bool
 	// blocksEpochOnRootChange blocks the epoch if the node was down at its start, and knows two roots.
@@ -177,6 +185,9 @@ func (m *standbyModel) visitSuccessors(s standbyState, visit standbyVisitor) {
 	if s.tick+1 < m.slotCount*ticksPerSlot {
 		next := s
 		next.tick, next.takeoverRemainder = s.tick+1, max(s.takeoverRemainder-1, 0)
+		if store := &next.hosts[s.lastHost].store; s.isRunning && next.takeoverRemainder == 0 {
+			store.isSetOfDowntime = false
+		}
 		visit(next, "t=%[2]d", 0, next.tick)
 	}
 	m.visitReorgs(s, visit)
@@ -298,8 +309,9 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 		downSince := estimate - maxDrift - (s.tick - h.stoppedAt)
 		isTrusted := m.trustsStoredSet && store.rootInUse != noSlot ||
 			m.trustsRecentInit && isFirstStart && h.stoppedAt != longAgoTick
-		store.blocksEpoch = store.blocksEpoch || (downSince < 0 || m.blocksEpochWithoutSet) && !isTrusted ||
-			m.revokesAtStop && h.hadForkAtStop && downSince < 0
+		needsSet := downSince < 0 || m.blocksEpochWithoutSet || store.hasEarlierFence
+		store.blocksEpoch = store.blocksEpoch || needsSet && !isTrusted ||
+			(m.revokesAtStop && h.hadForkAtStop || store.isSetOfDowntime) && downSince < 0
 		if m.ignoresEarlierRoots && store.downtimeSlots == 0 && store.rootInUse != noSlot && !h.hadForkAtStop {
 			store.earlierRoots = store.knownRoots &^ (1 << store.rootInUse)
 		}
@@ -314,6 +326,9 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 		for slot := max(downSince, 0) / ticksPerSlot; slot < endSlot; slot++ {
 			store.downtimeSlots |= 1 << slot
 		}
+	}
+	if m.blocksEpochAfterFence && s.takeoverRemainder > 0 && store.rootInUse == noSlot {
+		store.hasEarlierFence = true
 	}
 	if m.omitsTakeoverDelay {
 		s.takeoverRemainder = 0
@@ -343,10 +358,14 @@ func (store *hostStore) applyRootChange() {
 	}
 }
 
-func fetchSet(s standbyState, root int8) standbyState {
+func (m *standbyModel) fetchSet(s standbyState, root int8) standbyState {
 	s.waitsForVerifiedRoot = false
 	store := &s.hosts[s.lastHost].store
+	if m.marksSetOfDowntime && store.rootInUse == noSlot && s.takeoverRemainder > 0 {
+		store.isSetOfDowntime = true
+	}
 	store.rootInUse = root
+	store.hasEarlierFence = false // It matters only without a set.
 	store.knownRoots |= 1 << root
 	store.applyRootChange()
 	return s
@@ -372,7 +391,7 @@ func (m *standbyModel) visitRunningSteps(s standbyState, visit standbyVisitor) {
 	}
 	slot := store.rootInUse
 	if slot != s.canonicalRoot || s.waitsForVerifiedRoot {
-		visit(fetchSet(s, s.canonicalRoot), "%[1]s fetches slot %[2]d", s.lastHost, s.canonicalRoot)
+		visit(m.fetchSet(s, s.canonicalRoot), "%[1]s fetches slot %[2]d", s.lastHost, s.canonicalRoot)
 	}
 	isServed := slot == s.canonicalRoot || s.isForkServed() && slot == s.forkRoot
 	if slot == noSlot || !isServed && !m.firesStoredSet[s.lastHost] {

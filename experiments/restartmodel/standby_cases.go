@@ -29,7 +29,8 @@ func listStandbyCases() (cases []standbyCase) {
 		{
 			"in use", downtimeRules{
 				trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true, requiresVerifiedRoot: true,
-				revocation: revokesDurably, revokesAtStop: true, blocksEpochWithoutSet: true, ignoresEarlierRoots: true,
+				revocation: revokesDurably, revokesAtStop: true, blocksEpochAfterFence: true, ignoresEarlierRoots: true,
+				marksSetOfDowntime: true,
 			},
 		},
 	}
@@ -64,7 +65,7 @@ func listStandbyCases() (cases []standbyCase) {
 			standbyFaults{keepsMarker: primaryOnly, rootCount: 3},
 		},
 		{
-			"both keep markers, two reorgs to new roots", [...]bool{true, false, false, false},
+			"both keep markers, two reorgs to new roots", [...]bool{true, false, false, true},
 			standbyFaults{keepsMarker: both, rootCount: 3},
 		},
 		{
@@ -153,7 +154,7 @@ func listStandbyCases() (cases []standbyCase) {
 		r.fencesByDueInstant = true
 	}, standbyFaults{rootCount: 1, hasEarlierOffset: true})
 	addMutant("an epoch without a stored set is permitted", func(r *downtimeRules) {
-		r.blocksEpochWithoutSet = false
+		r.blocksEpochAfterFence = false
 	}, standbyFaults{keepsMarker: both, rootCount: 2})
 	addMutant("a fork at the stop revokes nothing", func(r *downtimeRules) {
 		r.revokesAtStop = false

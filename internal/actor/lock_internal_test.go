@@ -63,8 +63,29 @@ func TestCorruptLockedSetCostsNoAttestationAfterARemoval(t *testing.T) {
 	runCorruptionAfterRemoval(t, ".copy")
 }
 
-func TestCorruptLockedSetAndCopyCostNoAttestationAfterARemoval(t *testing.T) {
-	runCorruptionAfterRemoval(t, ".set", ".copy")
+// The process on the corrupt store attests in slot 1 under the lock's root, and the intact backup has the lock of slot 3.
+func TestCorruptLockedSetIsNotReplacedByAnotherAssignmentOfItsRoot(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot, h.script.hasConstantRoot = 3, true
+	h.runUntil(tick)
+	h.offerLock(3, 0)
+	h.runUntil(2 * tick)
+	backup := h.takeBackup()
+	h.killProcess()
+	h.corruptFiles(".set")
+	h.corruptFiles(".copy")
+	h.script.attesterSlot = 1
+	h.runUntil(2 * slotDuration)
+	h.restoreBackup(backup)
+	h.script.attesterSlot = 3
+	h.runUntil(4 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestCorruptLockedSetAndCopyBlockTheEpochAfterARemoval(t *testing.T) {
+	h := corruptLockedSetAfterRemoval(t, ".set", ".copy")
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "3 missed epoch_locked [1]")
 }
 
 func TestCorruptLockedSetIsNotReplacedByOneOfAnotherRoot(t *testing.T) {
@@ -82,9 +103,13 @@ func runCorruptionAfterRemoval(t *testing.T, extensions ...string) {
 	h.assertEvents(duty.Attester, "3 fired [1]")
 }
 
-// The added validator can have attested on another node. Once the lock's set is lost, its root names that validator
-// too.
-func TestAdditionOnASlowClockIsFencedForTheLockedEpoch(t *testing.T) {
+// The added validator can have attested on another node.
+func TestAdditionOnASlowClockIsBlockedInTheLockedEpoch(t *testing.T) {
+	newHostAfterSlowAddition(t).assertEvents(duty.Attester, "5 fired [1 2]", "5 missed epoch_locked [3]")
+	newHostAfterSlowAddition(t, ".set", ".copy").assertEvents(duty.Attester, "5 missed epoch_locked [1 2 3]")
+}
+
+func newHostAfterSlowAddition(t *testing.T, corruptExtensions ...string) *host {
 	h := newHost(t)
 	h.script.attesterSlot = 5
 	h.runUntil(slotDuration)
@@ -95,11 +120,12 @@ func TestAdditionOnASlowClockIsFencedForTheLockedEpoch(t *testing.T) {
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.runUntil(-2 * slotDuration)
 	h.rebootHost()
-	h.corruptFiles(".set")
-	h.corruptFiles(".copy")
+	for _, extension := range corruptExtensions {
+		h.corruptFiles(extension)
+	}
 	h.setTime(2 * slotDuration)
 	h.runUntil(6 * slotDuration)
-	h.assertEvents(duty.Attester, "5 fired [1 2]", "5 missed history_unknown [3]")
+	return h
 }
 
 // corruptLockedSetAfterRemoval returns a stopped host whose lock names slot 3.

@@ -35,6 +35,10 @@ type script struct {
 	hasNoRoot           bool
 	hasProposerConflict bool
 	hasForkedUpstream   bool
+	// hasNoSets must not change while a process runs. That process fetches nothing.
+	hasNoSets bool
+	// hasConstantRoot names one root for every value of attesterSlot.
+	hasConstantRoot bool
 	// holdoverLag is how far a holdover clock is behind the wall clock. If it is positive, the interval spans both.
 	holdoverLag        time.Duration
 	isClockUnconfirmed bool
@@ -136,10 +140,18 @@ func (m *scriptedMachine) lookUpValidators(registry *dutyset.Registry) *dutyset.
 	return dutysettest.ApplyLookup(registry, rows)
 }
 
-func (m *scriptedMachine) getRoot() duty.Root { return duty.Root{1, byte(m.script.attesterSlot)} }
+func (m *scriptedMachine) getRoot() duty.Root {
+	if m.script.hasConstantRoot {
+		return duty.Root{2}
+	}
+	return duty.Root{1, byte(m.script.attesterSlot)}
+}
 
 func (m *scriptedMachine) buildSets() {
 	m.sets = nil
+	if m.script.hasNoSets {
+		return
+	}
 	for _, endpoint := range [...]dutyset.Endpoint{dutyset.AttesterEndpoint, dutyset.ProposerEndpoint} {
 		builder := dutyset.NewBuilder(&m.spec, m.registry, endpoint, m.epoch)
 		addDuty := func(index duty.ValidatorIndex, slotIndex int) {

@@ -136,3 +136,39 @@ func TestDowntimeBlocksTheDutiesOfItsLastSlot(t *testing.T) {
 		h.assertEvents(duty.Attester, "3 missed history_unknown [1 2]")
 	}
 }
+
+func TestForkThatIsServedAtTheStopPermitsNoRoot(t *testing.T) {
+	for endsBeforeStop, expected := range map[bool][]string{
+		false: {"1 fired [1 2]", "5 missed history_unknown [1 2]"}, true: {"5 fired [1 2]"},
+	} {
+		h := newHost(t, func(h *host) { h.now = -5 * slotDuration })
+		h.script.attesterSlot, h.script.hasForkedUpstream = 5, true
+		h.runUntil(-3 * slotDuration)
+		h.script.hasForkedUpstream = !endsBeforeStop
+		h.runUntil(-2 * slotDuration)
+		primary := h.switchFileSystem(memfs.New(2))
+		if !endsBeforeStop {
+			h.script.attesterSlot = 1
+			h.runUntil(2 * slotDuration)
+		}
+		h.switchFileSystem(primary)
+		h.advanceTo(2 * slotDuration)
+		h.script.attesterSlot, h.script.hasForkedUpstream = 5, false
+		h.runUntil(6 * slotDuration)
+		h.assertEvents(duty.Attester, expected...)
+	}
+}
+
+func TestNodeWithoutValidatorsIsReadyAfterADowntimeAcrossAnEpochStart(t *testing.T) {
+	for _, isFirstStart := range []bool{false, true} {
+		h := newHost(t, func(h *host) { h.now, h.skipsFirstStart, h.validators = -3*slotDuration, isFirstStart, nil })
+		h.script.hasNoRoot = true
+		h.advanceTo(slotDuration)
+		h.runUntil(3 * slotDuration)
+		h.assertNotReadyReason("")
+		h.script.attesterSlot, h.script.hasNoRoot = 5, false
+		h.reloadValidators(testValidator)
+		h.runUntil(6 * slotDuration)
+		h.assertEvents(duty.Attester, "5 missed history_unknown [1]")
+	}
+}

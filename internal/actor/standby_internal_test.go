@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -141,4 +142,28 @@ func TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime(t *testing.T) 
 	h.restartProcess()
 	h.runUntil(8 * slotDuration)
 	h.assertEvents(duty.Attester, "7 fired [1 2]")
+}
+
+// The standby runs across the epoch's start without a set, and both hosts keep their markers.
+func TestDowntimeWithoutAStoredSetBlocksItsEpochOnlyAfterAnEarlierFence(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -4 * slotDuration })
+	h.script.attesterSlot = 3
+	h.runUntil(-2 * slotDuration)
+	primary := h.switchFileSystem(memfs.New(2))
+	h.script.hasNoSets = true
+	h.runUntil(slotDuration)
+	standby := h.switchFileSystem(primary)
+	h.script.hasNoSets = false
+	h.runUntil(4 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+	h.switchFileSystem(standby)
+	h.script.attesterSlot = 6
+	h.runUntil(7 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+
+	h = newHost(t, func(h *host) { h.script.hasNoSets = true })
+	h.runDowntime()
+	h.script.attesterSlot, h.script.hasNoSets = 6, false
+	h.runUntil(7 * slotDuration)
+	h.assertEvents(duty.Attester, "6 fired [1 2]")
 }

@@ -27,6 +27,9 @@ type futureStart struct {
 // storedRoot stands for each epoch's root, because a prediction assumes that no reorg replaces one.
 var storedRoot = duty.Root{1}
 
+// registry stands for the node's list. A list without validators would have no fence.
+var registry, _ = dutyset.NewRegistry([]duty.Validator{{Index: 1}})
+
 // predictFenceEnds runs the first step of the node's own firing logic, so no fence rule has a second copy here. It
 // returns the start of each type's first unfenced slot, or zero.
 func (s *futureStart) predictFenceEnds() (ends [duty.TypeCount]time.Time) {
@@ -72,7 +75,7 @@ func (*futureStart) GetRootState(duty.Type, duty.Slot, duty.Root) firing.RootSta
 }
 
 func (s *futureStart) GetSpec() *duty.ChainSpec                         { return s.spec }
-func (*futureStart) GetRegistry() *dutyset.Registry                     { return nil }
+func (*futureStart) GetRegistry() *dutyset.Registry                     { return registry }
 func (*futureStart) IsLookupRecent() bool                               { return true }
 func (*futureStart) GetWaitingSince(duty.Type, duty.Slot) clock.Instant { return 0 }
 func (*futureStart) HasConflictingRoot(duty.Epoch, duty.Root) bool      { return false }

@@ -74,6 +74,9 @@ func listRestartMutants() []restartMutant {
 				"!f.getIdealTime(dutyType, slot).Before(fence.DueBefore)",
 			},
 		}},
+		{"lock accepts any set of its root", "TestCorruptLockedSetIsNotReplacedByAnotherAssignmentOfItsRoot", []replacement{
+			{locks, "l.Set == set.Digest {", "l.Root == set.Root {"},
+		}},
 		{"unconfirmed lock overrides the fence", "TestUnconfirmedLockDoesNotOverrideTheFence", []replacement{
 			{locks, "loaded.IsConfirmed && loaded.Epoch", "loaded.Epoch"},
 		}},
@@ -140,9 +143,6 @@ func listRestartMutants() []restartMutant {
 // of events shows it. The key is that list.
 func listEventMutants() map[string]restartMutant {
 	return map[string]restartMutant{
-		`["5 fired [1 2 3]"]`: {"fence of an addition can precede the lock",
-			"TestAdditionOnASlowClockIsFencedForTheLockedEpoch",
-			[]replacement{{"internal/core/firing/fence_times.go", "latest = f.coverLockedEpochs(latest)", ""}}},
 		`["3 fired [1 2]" "3 fired [1 2]"]`: {"record of a fast clock fires again after a power loss",
 			"TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
 				{"internal/core/firing/recovery.go", "r.Header.Slot > f.history.firstSlot", "false"},

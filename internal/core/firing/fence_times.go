@@ -35,9 +35,6 @@ func (f *fencer) assignFenceTime(fence *fence) {
 		lead = f.now.Accepted.DateLead
 	}
 	latest := f.getLatestAt(requestedAt, lead)
-	if !fence.hasTimes() && !fence.IsGlobal() {
-		latest = f.coverLockedEpochs(latest)
-	}
 	isLater := (lead > 0 || f.now.Ambiguous) && f.isLaterThanFence(fence, latest)
 	fence.pendingLatest = time.Time{}
 	switch {
@@ -58,18 +55,6 @@ func (f *fencer) assignFenceTime(fence *fence) {
 		fence.IgnoresDates = true
 		fence.commit = f.commits.getNextCommit()
 	}
-}
-
-// coverLockedEpochs raises latest to the start of each locked epoch. A lock exempts all validators from the next boot's
-// fence, including one that was added after the lock. The fence of that addition must therefore cover the locked epoch,
-// even if a slow clock shows the previous one.
-func (f *fencer) coverLockedEpochs(latest time.Time) time.Time {
-	for _, l := range f.locks {
-		if start := f.spec.EpochStart(l.Epoch); start.After(latest) {
-			latest = start
-		}
-	}
-	return latest
 }
 
 func (f *fencer) extendFence(fence *fence, dueBefore time.Time, lastEpoch duty.Epoch) {

@@ -33,7 +33,7 @@ type fencer struct {
 
 func newFencer(context *stepContext) fencer {
 	sets := context.config.Start.Sets
-	f := fencer{stepContext: context, marker: markerState{storedRoots: listAttesterRoots(sets)}}
+	f := fencer{stepContext: context, marker: newMarkerState(sets)}
 	f.applySavedSets(sets)
 	return f
 }
@@ -75,6 +75,8 @@ func (f *fencer) loadFences() {
 		f.requestFence(record.Fence{}, f.startedAt, start.HistoryLoss)
 	case start.HistoryLoss != "":
 		f.requestFence(record.Fence{Exemption: f.findExemption()}, f.startedAt, start.HistoryLoss)
+	case f.hasEmptyLists():
+		// Each later validator gets the fence of its addition or handover.
 	case !f.marker.isContinuous || f.getUncountedDowntime() > 0 || f.now.Ambiguous:
 		f.requestStandbyFence(f.startedAt)
 	}

@@ -17,18 +17,11 @@ type lock struct {
 	record.Lock
 	// commit is the number of the commit that stores the current value of IsConfirmed.
 	commit commitNumber
-	// set is nil while referencesSlotsOf holds for no stored set. The lock then blocks every attestation of its epoch.
+	// set is nil while no stored set has the lock's digest. The lock then blocks every attestation of its epoch. A set
+	// with only the same root is no substitute, because an upstream can name one root for two assignments.
 	set *dutyset.Set
 	// mayBeStored is true once a commit has carried the lock, even one that failed.
 	mayBeStored bool
-}
-
-// referencesSlotsOf reports whether set assigns each of its validators the slot of the lock. A set that is fetched
-// again after a change of the list has another digest, but its root determines the same slots. A validator that only
-// such a set covers was added after the lock, so its own fence blocks the epoch.
-func (l *lock) referencesSlotsOf(set *stored.Set) bool {
-	hasSameRoot := !l.Root.IsZero() && set.Epoch == l.Epoch && set.Duties.DependentRoot == l.Root
-	return l.Set == set.Digest || hasSameRoot
 }
 
 // loadLocks loads the stored locks. An unconfirmed one is written again, because its sync may have failed.
@@ -81,7 +74,7 @@ func (f *fencer) applySavedSets(sets []stored.Set) {
 	}
 	for index := range f.locks {
 		for _, set := range f.savedSets {
-			if l := &f.locks[index]; l.set == nil && l.referencesSlotsOf(&set) {
+			if l := &f.locks[index]; l.set == nil && l.Set == set.Digest {
 				l.set = set.Duties
 				f.restrictionVersion++
 			}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
@@ -22,28 +21,6 @@ const (
 	// permissionDenied lasts while another root is in use.
 	permissionDenied
 )
-
-// listAttesterRoots returns the root of each epoch's attester set that was in use before the downtime.
-func listAttesterRoots(sets []stored.Set) map[duty.Epoch]duty.Root {
-	roots := map[duty.Epoch]duty.Root{}
-	for _, set := range sets {
-		if set.Endpoint == dutyset.AttesterEndpoint && !set.IsOrphaned && !set.IsOfDowntime {
-			roots[set.Epoch] = set.Root
-		}
-	}
-	return roots
-}
-
-// MarkSetsOfDowntime sets IsOfDowntime in the attester sets that have come into use since this start, until its fence
-// is durable and its takeover delay has ended. After a crash before then, the next process counts this run as downtime.
-func (f *Firer) MarkSetsOfDowntime(sets []stored.Set) {
-	isDowntime := !f.fencer.canRefreshMarker() || f.fencer.getTakeoverDelay() > 0
-	for index := range sets {
-		set := &sets[index]
-		isNew := set.Endpoint == dutyset.AttesterEndpoint && set.Root != f.fencer.marker.storedRoots[set.Epoch]
-		set.IsOfDowntime = isDowntime && isNew
-	}
-}
 
 // isRecentInit reports whether this is the first start of the store, and downtime, the time since its init, is under an
 // epoch.

@@ -35,6 +35,11 @@ type markerState struct {
 	isContinuous bool
 	// storedRoots holds the root of each epoch's attester set that was in use before the downtime.
 	storedRoots map[duty.Epoch]duty.Root
+	// storedEpochs holds each epoch of which the store had an attester set, in use or not.
+	storedEpochs map[duty.Epoch]bool
+	// earlierOrphans holds the attester sets that were replaced before the epoch's first downtime, and that no upstream
+	// has served since.
+	earlierOrphans map[attesterSetKey]bool
 }
 
 // measureDowntime runs in the first step. The time between an init and the first start counts as a downtime too.
@@ -114,14 +119,35 @@ func (f *fencer) requestStandbyFence(requestedAt clock.Counter) {
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
 	standby.PermitsAnyRoot = f.isRecentInit(f.now.Accepted.Earliest.Sub(stoppedAt))
+	if epoch := f.spec.EpochOf(standby.FirstSlot); epoch > 0 && f.mayHaveUnknownAttestations(epoch) {
+		standby.FirstSlot = f.spec.FirstSlot(epoch) - 1 // The fence then covers the epoch.
+	}
 	f.requestFence(standby, requestedAt, standbyCause)
+}
+
+// mayHaveUnknownAttestations reports whether a standby can have attested in a downtime inside epoch, and no stored set
+// tells fenceMovedAttestations which validators did. That standby needs a stored root of its own, so it has run since the
+// previous epoch, and this store has the fence of a later start.
+func (f *fencer) mayHaveUnknownAttestations(epoch duty.Epoch) bool {
+	return !f.marker.storedEpochs[epoch] && slices.ContainsFunc(f.config.Start.Fences, func(earlier record.Fence) bool {
+		return earlier.IsGlobal() && earlier.LastEpoch+fenceRetentionEpochs >= epoch
+	})
+}
+
+// hasEmptyLists reports whether neither the confirmed list in use nor that of the store has a validator.
+func (f *fencer) hasEmptyLists() bool {
+	saved := f.list.savedRegistry
+	isSavedEmpty := saved == nil || saved.GetValidatorCount() == 0
+	return isSavedEmpty && !f.isListUnconfirmed && f.schedule.GetRegistry().GetValidatorCount() == 0
 }
 
 // fenceMovedAttestations blocks the validators that only a set which is not in use assigns to a slot of a downtime
 // inside an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B
-// moves the attestation to slot 7. That requires a standby without an epoch fence, such as one of an earlier release.
-// The new fence is stored no later than a record under B, so it still applies after the set of A is deleted, and after
-// restarts.
+// moves the attestation to slot 7. The new fence is stored no later than a record under B, so it still applies after
+// the set of A is deleted, and after restarts.
+//
+// A root that was replaced before the downtime counts only if that contains the epoch's start. A standby that takes over
+// later is fenced for the epoch, unless it has kept a marker of its own and its upstream still serves that root.
 func (f *fencer) fenceMovedAttestations() {
 	for index := range f.fences {
 		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.blocksEveryRoot(standby) {
@@ -132,6 +158,9 @@ func (f *fencer) fenceMovedAttestations() {
 			isOfFencedEpoch := set.Endpoint == dutyset.AttesterEndpoint && set.Epoch == standby.LastEpoch &&
 				set.Epoch >= f.getEpoch()
 			if !isOfFencedEpoch || !f.isReplaced(set) || slices.Contains(standby.checkedSets, set.Duties) {
+				continue
+			}
+			if !f.coversEpoch(standby) && f.isEarlierOrphan(set) {
 				continue
 			}
 			standby.checkedSets = append(standby.checkedSets, set.Duties)

@@ -60,7 +60,8 @@ type Set struct {
 	// A sync committee has no root, and is final if the upstreams that have not served it cannot outvote those that
 	// have.
 	IsFinal, IsOrphaned bool
-	// IsOfDowntime is true if the set has come into use at a time that the next start would count as downtime.
+	// IsOfDowntime is true if the set has come into use or was replaced in or after a downtime, or at a time that the
+	// next start would count as one. It is also true while an upstream serves a second root that a standby could use.
 	IsOfDowntime bool
 	Duties       *dutyset.Set
 	// Digest is set by the store.

@@ -66,3 +66,28 @@ func TestEveryDutyFiresFromSixSecondsAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+// The reorg replaces the root of the attestations from slot 128 on, and no upstream shows the justification for a lock.
+func TestReorgBeforeADowntimeCostsNoLaterAttestation(t *testing.T) {
+	const firstUnfencedSlot = 132
+	scenario := parseScenario(t, `{seed: 1, first_slot: 120, slot_count: 16, queries: {rate: 0},
+		chain: {slot_duration: 12s, slots_per_epoch: 8, sync_committee_size: 1, empty_slot_probability: 0},
+		topology: {validator_count: 64, cluster_count: 1},
+		upstreams: {count: 1, per_operator: 1, nodes: [{missing_endpoints: [finality]}]},
+		faults: [{kind: reorg, slot: 126, offset: 6s, depth: 9},
+			{kind: terminate, targets: [0, 1], slot: 129, offset: 5s, duration: 2s},
+			{kind: kill, targets: [1], slot: 131, offset: 5s, duration: 2s}]}`)
+	firedCount := 0
+	require.NoError(t, runChecked(scenario, checker.WithFiringObserver(func(firing checker.Firing) {
+		switch {
+		case firing.Type != duty.Attester || firing.Slot < firstUnfencedSlot:
+		case firing.IsFired:
+			firedCount++
+		default:
+			t.Errorf("%+v follows the downtimes, expected it to fire", firing)
+		}
+	})))
+	if firedCount == 0 {
+		t.Error("no attestation follows the downtimes")
+	}
+}
