@@ -88,6 +88,7 @@ func (s *Store) ensureDirectory(chain record.ChainID) error {
 		s.directory.releaseLock()); err != nil {
 		return err
 	}
+	s.hasOtherWriter = s.markers.takeOverwritten() || s.hasOtherWriter
 	if err = s.adoptDirectory(chain); s.hasOtherWriter {
 		err = errors.Join(err, s.markers.removeFiles())
 	}

@@ -229,3 +229,29 @@ func TestFormerDirectoryDoesNotReachTheMarkerAfterAnotherProcessHasFired(t *test
 	n.reopenStore()
 	requireEqual(t, "history loss", n.historyLoss, lossNoMarker)
 }
+
+func TestProcessThatHasUsedThePathDuringAPauseCausesAFence(t *testing.T) {
+	const pausedAt, resumedAt = time.Hour, time.Hour + minTakeoverGap
+	for name, resume := range map[string]func(*testing.T, *testNode){
+		"commit": func(t *testing.T, n *testNode) {
+			requireErrorText(t, n.Commit(record.Commit{Uptime: resumedAt}), errDirectoryChanged.Error())
+		},
+		"maintenance and refresh": func(t *testing.T, n *testNode) {
+			require.NoError(t, errors.Join(n.Maintain(0), n.RefreshMarker(resumedAt)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newDiskNode(t)
+			n.fireSlots(4, 4)
+			require.NoError(t, n.RefreshMarker(pausedAt))
+			former := n.replaceDirectory(t.TempDir())
+			other, err := Open(t.Context(), n.options)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(other.Commit(newFenceCommit(4)), other.Close()))
+			n.replaceDirectory(former)
+			resume(t, n)
+			fenceOtherWriter(t, n, 5)
+			require.NoError(t, n.Commit(record.Commit{Uptime: resumedAt + time.Minute}))
+		})
+	}
+}

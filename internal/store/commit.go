@@ -52,6 +52,9 @@ func (s *Store) Commit(commit record.Commit) error {
 			isMarked, err = s.markers.advancePosition(position{s.state.StoreID, number, s.active.fileID, s.active.length},
 				commit.MarkerGeneration, commit.Uptime)
 		}
+		if errors.Is(err, errDirectoryChanged) {
+			s.directory.isChanged.Store(true)
+		}
 		if isMarked {
 			s.catalog.runLocked(func() { s.shared.firstRequiredSegment = number })
 		}

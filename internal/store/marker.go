@@ -23,6 +23,8 @@ const (
 	markerSize        = positionBlockSize + uptimeBlockSize
 	// emptiedMarkerSize distinguishes an emptied marker from the file of size 0 that a crash can leave.
 	emptiedMarkerSize = 1
+	// minTakeoverGap is the time without a write of the marker in which another process can have started and fired.
+	minTakeoverGap = time.Second
 )
 
 // position identifies the end of a commit. Only one process ever writes the log with a given random ID, so two
@@ -48,6 +50,10 @@ type markerSet struct {
 	// durable is nil from a history loss until a commit has written the marker, and while it is emptied.
 	durable *position
 	uptime  time.Duration
+	// written is the position of this process's last write, or nil if that failed.
+	written *position
+	// isOverwritten is true from finding another process's position in a marker until takeOverwritten.
+	isOverwritten bool
 	// requiredGeneration is the highest argument of emptyFiles.
 	requiredGeneration uint64
 	// isFailing is true if the last write failed.
@@ -73,7 +79,43 @@ func (s *Store) RefreshMarker(uptime time.Duration) error {
 	m := s.markers
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// Without uptime the gap is unknown, so the evidence stays for the next write that has one.
+	if uptime == 0 && m.hasOtherPosition() {
+		return nil
+	}
+	if m.detectOverwrite(uptime) {
+		s.directory.isChanged.Store(true)
+		return nil
+	}
 	return m.rewriteFiles(uptime)
+}
+
+// hasOtherPosition reports whether another process of this boot has written a marker since this one did.
+func (m *markerSet) hasOtherPosition() bool {
+	return m.written != nil && slices.ContainsFunc(m.files, func(file *markerFile) bool {
+		found, _ := file.readMarker()
+		return found != nil && found.IsOfThisBoot && found.position != *m.written
+	})
+}
+
+// detectOverwrite reads the markers after a gap of minTakeoverGap, and returns isOverwritten. They are the only trace of
+// a process that has used the path while the data directory was replaced, if that directory is gone again.
+func (m *markerSet) detectOverwrite(uptime time.Duration) bool {
+	if uptime-m.uptime >= minTakeoverGap && m.hasOtherPosition() {
+		m.isOverwritten = true
+	}
+	return m.isOverwritten
+}
+
+// takeOverwritten returns and clears isOverwritten.
+func (m *markerSet) takeOverwritten() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isOverwritten := m.isOverwritten
+	if isOverwritten {
+		m.isOverwritten, m.written = false, nil
+	}
+	return isOverwritten
 }
 
 // retryFailedWrite returns nil unless the last write has failed and still does.
@@ -112,6 +154,9 @@ func (m *markerSet) emptyFiles(generation uint64) error {
 func (m *markerSet) advancePosition(durable position, generation uint64, uptime time.Duration) (bool, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.detectOverwrite(uptime) {
+		return false, errDirectoryChanged
+	}
 	if generation < m.requiredGeneration {
 		return false, nil
 	}
@@ -140,8 +185,10 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	}
 	m.isFailing = err != nil
 	if m.isFailing {
+		m.written = nil
 		return fmt.Errorf("%w: %w", record.ErrNotMarked, err)
 	}
+	m.written = m.durable
 	m.removals.removeObsoleteFile()
 	return nil
 }
@@ -180,7 +227,7 @@ func (m *markerSet) removeFiles() error {
 	if err := errors.Join(m.visitFiles((*markerFile).closeFile), m.visitFiles((*markerFile).removeMarker)); err != nil {
 		return fmt.Errorf("delete rollback marker: %w", err)
 	}
-	m.durable = nil
+	m.durable, m.written = nil, nil
 	return nil
 }
 
