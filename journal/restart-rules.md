@@ -8,7 +8,7 @@ contained the epoch's start. With 12 s slots, a restart of 5 s at the wrong mome
 
 ## Options
 
-`experiments/restartmodel` has each rule set. "Repeats" means that the search finds a second attestation.
+[Later rules](indistinguishable-restarts.md) make the three handovers safe. `experiments/restartmodel` has each rule set. "Repeats" means that the search finds a second attestation.
 
 | Sequence | 0.3.0 | Proposed | Amended | In use |
 |-|-|-|-|-|
