@@ -17,7 +17,7 @@ inputs and a test that fails every time. A model wrote the pairs, and no other h
 | Handover 773, 787, 1005 | The standby and an upstream are 20 s fast. | Open, below |
 | Restart 87, 268, 273, 516, 612, 795 | Validators return to the list during a standby. The primary fences them as added, which the checker did not expect. | No repeat |
 | Restart 316 | A reorg follows a start. | `reorg-at-a-start-blocks-the-epoch`; no repeat |
-| Restart 98 | A pause of 2 s begins inside a commit. | No repeat |
+| Restart 98 | A pause of 2 s begins inside a commit. | No repeat; [the loss is fixed](bugs/pause-times-out-a-saved-record.md) |
 | Restart 197 | A wrong root wins the vote. Not shrunk. | No repeat |
 
 The restart plans also have 3 repeated attestations under a root that the primary never saw.

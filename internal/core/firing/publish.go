@@ -65,7 +65,7 @@ func (f *Firer) getLastCommitDelay(slot duty.Slot) time.Duration {
 // record that was saved ahead is renumbered instead.
 func (f *Firer) hasBlockingTimedOut(p *pendingRecord) bool {
 	slot := f.cursor.slot
-	canWait := f.now.Elapsed.Sub(p.reservedAt) < voteWaitTimeout && f.getLastCommitDelay(slot) > 0
+	canWait := f.now.Elapsed < f.getBlockingDeadline(p) && f.getLastCommitDelay(slot) > 0
 	if p.isAhead() || !f.isDurable(p.commit) || canWait {
 		return false
 	}
@@ -81,6 +81,11 @@ func (f *Firer) hasBlockingTimedOut(p *pendingRecord) bool {
 		}
 	}
 	return false
+}
+
+// getBlockingDeadline counts voteWaitTimeout from the end of a pause, in which no upstream's answer can be read.
+func (f *Firer) getBlockingDeadline(p *pendingRecord) clock.Instant {
+	return max(p.reservedAt, f.storage.pauseEndedAt).Add(voteWaitTimeout)
 }
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.

@@ -108,7 +108,7 @@ func (f *Firer) getCursorDeadline() clock.Instant {
 		now.Add(f.fencer.getTakeoverDelay()),
 		now.Add(f.getDeadlineDelay(f.cursor.slot)))
 	if len(f.pending) > 0 {
-		next = next.GetNext(now, now.Add(f.getLastCommitDelay(f.cursor.slot)), f.pending[0].reservedAt.Add(voteWaitTimeout))
+		next = next.GetNext(now, now.Add(f.getLastCommitDelay(f.cursor.slot)), f.getBlockingDeadline(&f.pending[0]))
 	}
 	for _, slot := range f.listSlots() {
 		next = next.GetNext(now, now.Add(f.getStartDelay(slot)), now.Add(f.getPrepareDelay(slot)))
