@@ -192,6 +192,9 @@ func (m *Machine) addFetchTask(fetch *schedule.Fetch) {
 		if dependency := dutytable.GetDependency(m.spec, request.Endpoint, request.Epoch); !dependency.IsRootless {
 			v = m.findVote(dependency.Boundary)
 			task.Root, task.Scope.Since, isRootless = v.choice.Root, v.replacedAt, false
+			if v.replacedAt != 0 { // After a lease, responses with the orphaned root would elect it again.
+				task.MayLagUntil = v.replacedAt.Add(m.views.GetLeaseDuration())
+			}
 		} else {
 			task.Scope.Since = m.getAltairHeadTime()
 		}

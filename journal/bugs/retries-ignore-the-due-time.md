@@ -6,6 +6,7 @@
   - After a reorg, duty routes that lagged behind the stream were retried after up to 3 s, past a deadline.
   - Each task retried a 429 on its own, which made two requests per second.
   - A future due time moves with each estimate of the clock. That counted as urgency, and one slow prefetch was sent 25 times.
-- **Fix:** Only a due time that moves into the past is urgent, and it ends the backoff. An overdue set under another root is polled within 0.75 s, or twice its latency. After over 16 responses in a row with 429, an upstream's tasks share one backoff.
-- **Cost:** Up to four times the requests for an overdue set while its route lags. After a long run of 429, a request can wait 3 s.
+- **Fix:** Only a due time that moves into the past is urgent, and it ends the backoff. For one lease after a reorg, a set under another root is polled within 0.75 s, or twice its latency. After over 16 responses in a row with 429, an upstream's tasks share one backoff.
+- **Failed attempt:** Polling without an end. Where the routes lag for over a lease, their responses elect the orphan again, and did so sooner: 147 firings under another root instead of 88, in 200 aimed plans.
+- **Cost:** Up to four times the requests for a set while its route lags. After a long run of 429, a request can wait 3 s.
 - **Tests:** The last four in `internal/core/dispatch/dispatch_test.go`.

@@ -41,6 +41,8 @@ type Task struct {
 	// YieldsUntil is when the task stops waiting for other attempts at its upstream, which can limit concurrent
 	// requests.
 	YieldsUntil clock.Instant
+	// MayLagUntil is zero, or until when a source can still serve the root that Root has replaced.
+	MayLagUntil clock.Instant
 	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not
 	// grow.
 	IsPolled bool
@@ -74,10 +76,11 @@ type taskState struct {
 	// backoffs has an element per upstream.
 	backoffs []Backoff
 	// listedAt is when the task was last listed.
-	listedAt clock.Instant
-	dueAt    clock.Instant
-	isPolled bool
-	hasSent  bool
+	listedAt    clock.Instant
+	dueAt       clock.Instant
+	isPolled    bool
+	hasSent     bool
+	mayLagUntil clock.Instant
 	// advancedAt is when dueAt last moved into the past while an attempt was in flight, or zero.
 	advancedAt clock.Instant
 }
@@ -156,6 +159,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, tasks []Task, changes *Changes)
 			d.advanceTask(now, j)
 		}
 		j.listedAt, j.dueAt, j.isPolled = now, tasks[index].DueAt, tasks[index].IsPolled
+		j.mayLagUntil = tasks[index].MayLagUntil
 	}
 	d.taskStates = slices.DeleteFunc(d.taskStates, func(j *taskState) bool { return j.listedAt != now })
 	d.cancelAttempts(changes, func(a *Attempt) bool { return a.taskState.listedAt != now || a.isSuperseded })

@@ -410,15 +410,24 @@ func TestStartOfTheEpochEndsTheBackoffOfItsPrefetch(t *testing.T) {
 	f.assertSentCount(t, 1)
 }
 
-func TestOverdueSetIsPolledWhileResponsesHaveAnotherRoot(t *testing.T) {
+func TestSetIsPolledWhileItsRouteMayLag(t *testing.T) {
 	f, task := newFixture(1), newTask(1, 0)
-	task.Root = duty.Root{1}
+	task.Root, task.MayLagUntil = duty.Root{1}, f.now.Add(time.Minute)
 	f.setTasks(task)
 	for range 40 {
 		f.answerWithOtherRoot()
 		if delay := f.waitForRequest(); delay > 800*time.Millisecond {
 			t.Fatalf("the retry follows after %s, expected at most 800ms", delay)
 		}
+	}
+	f.advanceBy(time.Minute)
+	start := f.now
+	for range 40 {
+		f.answerWithOtherRoot()
+		f.waitForRequest()
+	}
+	if duration := f.now.Sub(start); duration < 40*time.Second {
+		t.Errorf("40 retries after MayLagUntil take %s, expected at least 40s", duration)
 	}
 }
 

@@ -140,13 +140,12 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	return advice
 }
 
-// getMaxBackoff returns the limit of the delay after response. A valid set under another root than a.Root shows duty
-// routes that lag behind the head. If the task was overdue at SentAt, they are polled, unless the response is slow or
-// large.
+// getMaxBackoff returns the limit of the delay after response. Until Task.MayLagUntil, a valid response that leaves the
+// task open is polled again, less often if it is slow or large.
 func (a *Attempt) getMaxBackoff(now clock.Instant, response *exchange.Response) time.Duration {
-	hasOtherRoot := response.Set != nil && !a.Root.IsZero() && response.Set.DependentRoot != a.Root
-	if hasOtherRoot && a.taskState.dueAt < a.SentAt {
-		return min(max(maxPollInterval, 2*now.Sub(a.SentAt)), maxBackoff)
+	pollInterval := min(max(maxPollInterval, 2*now.Sub(a.SentAt)), maxBackoff)
+	if response.Err == nil && now.Add(pollInterval) <= a.taskState.mayLagUntil {
+		return pollInterval
 	}
 	return maxBackoff
 }
