@@ -34,10 +34,25 @@ func TestNothingFiresEarlyUnderAPostponedChangeToShorterSlots(t *testing.T) {
 		"expect-fired proposer 352..353=a319")
 }
 
+// Another network's rows have other keys, and are rejected. Its response without rows equals that for a list without
+// a member.
+func TestProxyThatMisroutesSyncRequestsSuppliesNoEmptyCommittee(t *testing.T) {
+	knownbug.ExpectFailure(t, "misrouted-sync-response", `actual \[not_assigned`)
+	(&host{}).runLines("nodes 1 empty-committees", "start", "advance 1s", "set 0 empty-committees=false", "advance 4s",
+		"expect sync_message 10 unresolved|a")
+}
+
 // The responses equal those of a healthy first upstream beside a faulty second one.
-func TestProxyThatMisroutesEverySyncRequestSuppliesNoCommittee(t *testing.T) {
-	knownbug.ExpectFailure(t, "misrouted-sync-response", `actual \[assigned  b\]`)
+func TestWrongSyncCommitteeOfTheFirstUpstreamIsNotUsed(t *testing.T) {
+	knownbug.ExpectFailure(t, "rows-are-not-compared", `actual \[assigned  b\]`)
 	(&host{}).runLines("nodes 2", "set 0 other-committee", "start", "advance 4s", "expect sync_message 10 unresolved|a")
+}
+
+// The third upstream answers the hedge first, and the other requests are cancelled.
+func TestWrongRowsOfAMinorityAreNotUsedUnderTheRightRoot(t *testing.T) {
+	knownbug.ExpectFailure(t, "rows-are-not-compared", `proposer duties of branch b are used under root a287`)
+	(&host{}).runLines("nodes 3", "set 2 other-proposers", "delay 1.5s 0,1:duties", "start", "advance 4s",
+		"expect proposer 10 unresolved|a287")
 }
 
 // The pause ends before a step is 500 ms overdue, and the query precedes the event that has arrived meanwhile.

@@ -112,8 +112,9 @@ type node struct {
 	omitsAttester bool
 	// swapsKeys gives validators 5 and 6 each other's public key, and swapsLookupKeys does so only in lookups.
 	swapsKeys, swapsLookupKeys bool
-	// hasOtherCommittee serves the sync committee of branch b under any head.
-	hasOtherCommittee bool
+	// hasOtherCommittee serves the sync committee of branch b under any head, and hasOtherProposers its proposers under
+	// any root.
+	hasOtherCommittee, hasOtherProposers bool
 	// rejectedSyncIndex, unless zero, is left out of sync requests. Lookups show exitedIndex, unless zero, as exited.
 	rejectedSyncIndex, exitedIndex duty.ValidatorIndex
 	// reportsHeadInV1 names the head as the root of the next epoch's v1 proposers.
@@ -151,6 +152,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
 		"no-state-lookup": &n.lacksStateLookup, "no-head-state": &n.lacksHeadState,
 		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
+		"other-proposers": &n.hasOtherProposers,
 	}
 	switch key {
 	case "head":
@@ -383,6 +385,8 @@ func (n *node) getDutyRoots(
 	switch {
 	case request.Endpoint == dutyset.SyncEndpoint && n.hasOtherCommittee:
 		return duty.Root{'b'}, duty.Root{}
+	case request.Endpoint == dutyset.ProposerEndpoint && n.hasOtherProposers:
+		return duty.Root{'b'}, actual
 	case request.Endpoint == dutyset.SyncEndpoint:
 		return head.getRoot(), duty.Root{}
 	case request.IsProposerV1() && n.reportsHeadInV1:
