@@ -76,8 +76,13 @@ func (m *Machine) receiveV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.S
 		query = newHeadQuery(reportedRoot, m.spec.FirstSlot(boundary))
 	}
 	if reportedRoot == link.ancestor || m.findAncestor(boundary, reportedRoot) == reportedRoot {
-		// The rows depend on that root, whether the server names R(e-1), or R(e) after an empty epoch.
-		m.receiveClaimedSet(m.newClaim(attempt, boundary, reportedRoot), set, m.spec.FirstSlot(boundary))
+		// An event can exchange R(e-1) and R(e). Unless other evidence shows that the root is R(e-1), a response for the
+		// current epoch is taken to name R(e), and so claims that the previous epoch is empty.
+		claimedBoundary := min(attempt.Epoch, m.getEpoch())
+		if m.isRootOfBoundary(boundary, reportedRoot) {
+			claimedBoundary = boundary
+		}
+		m.receiveClaimedSet(m.newClaim(attempt, claimedBoundary, reportedRoot), set, m.spec.FirstSlot(boundary))
 		return
 	}
 	getQuery := func() (_ checkQuery, canCheck bool) {
