@@ -179,5 +179,6 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Review of the limits](review-of-limits.md) | A second model's verdict on each pair of indistinguishable situations, and on the lists of changed tests |
 | [Review of the checks](review-of-checks.md) | A model's verdict on the changed checks, three late fixes and the remaining pairs, and which known issues are unavoidable |
 | [Review of the release](review-of-the-release.md) | A model's verdict on the last changes of the product and its tests, with seven rejections |
+| [Tests from outside](outside-tests.md) | What three models covered in 0.4.0, and the leads that nobody has followed |
 | [Final check](final-check.md) | A model's check of the promises from outside, on the release's code |
 | [Review of the tools and the speed work](review-of-tools-and-speed.md) | A second model's verdict on the faster fetching, the handover and the changed tests, and three wrong answers that it found |

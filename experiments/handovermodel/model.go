@@ -284,7 +284,8 @@ func (m *model) canAddToSource(s *state, index int8) bool {
 	for other := range m.usedNodeCount {
 		n := &s.nodes[other]
 		isFiring := n.memory.isListed && !n.isDown && !n.isUnconfirmed
-		if other != index && (n.isInSource && !(m.ignoresSource && n.memory.isReleased) || isFiring) {
+		isIgnored := m.ignoresSource && n.memory.isReleased
+		if other != index && (n.isInSource && !isIgnored || isFiring) {
 			return false
 		}
 		if s.isValid(n.released) && !m.addsDuringHandover {

@@ -1,0 +1,61 @@
+# Tests from outside, and their open leads
+
+Three models tested 0.4.0 as separate processes, with mock beacon nodes, for 30 to 45 minutes each. They had the manual
+and the known bugs, but not the design. They found 29 bugs, which are in [`bugs/`](bugs) or the
+[known issues](../docs/known-issues.md). All labels are model-labelled.
+
+## What they covered
+
+| Part | Runs | Result |
+|-|-|-|
+| One node under random faults, with an own recorder and checker (`test/repro/core/lib/record_history.py`) | 332 runs, 6,898 faults, 1.1 million firings, 552,000 answers | No repeated identity or ID. The checker excuses losses near a fault, so it tests liveness weakly. |
+| Random runbooks of handovers, planned stops, reloads and restores | 1,132 handovers, 744 stops | No repeat, and no loss beyond the printed cost or a fence |
+| Upgrades with a rollback; backups beside other work | 30; 2,799 | No changed record |
+| Lists and configuration files as people save them | 169 files | One bug |
+| A gateway behind nginx, with kills and pauses | 35,058 queries, 4,226 duties | No wrong answer. Two explanations got 503, which is not traced. |
+| Beacon API duties against the upstream's; boundary values on each listener | 18,474; 21,000 requests | Equal; no panic or race |
+
+They did not test the bounds of 50 and 100 ms, because the host was saturated. They also did not run a power loss, TLS,
+Lodestar, Helm, systemd, a host's own `upstream.Client`, or 1,000,000 validators.
+
+## Leads
+
+These come from reading, unless a run is named. None has been rechecked since the fixes.
+
+**Clock and vote**
+
+- A holdover's bounds widen by 200 ppm without limit, so a refuted step of 4 s can become accepted after four hours.
+- `canDiscardHoldover` ends `spanning` without a confirmation if the clock is provisional and all upstreams are down.
+- The same boot ID with a lower uptime, as in a time namespace, gives a negative downtime and a long takeover delay.
+- A truncated payload committee under the right root is believed. One run lost 43 duties without a `missed` event.
+- One run answered `not_assigned` for a payload duty of the Gloas epoch, in a rolling upgrade with outages.
+- A minority's deep reorg makes queries `unresolved` until the majority's next block.
+
+**Gateway and clients**
+
+- A gateway's dial timeout of 1 s includes DNS and TLS, so a dead first name server can make all replicas unreachable.
+- A replica with an expired certificate stays `voting` while replays fail.
+- The pipeline matches responses by order, so a proxy that drops a request could give one validator's answer to another.
+- The Go client has no short dial timeout, so after a silent outage it reconnects by TCP's backoff.
+- `writeEnd` sends `close_notify` with a deadline of 5 s, which a paused reader can miss.
+- `host.AttestOnBlock` waits a third of the slot also from Gloas on, where the offset is a quarter.
+- A gateway's memory is bounded for lists that clients are reading, but not for concurrent lists of selected clusters, or
+  for stalled readers of whole slots.
+
+**Beacon API**
+
+- With a transport in `Config.HTTPClient`, forwarding has no limit per upstream, and shares the scheduler's connections.
+- An error response of over 256 KiB is cut into invalid JSON.
+- 24 submissions of 32 MiB took RSS to 1.0 GiB in one run.
+- Nimbus can take the gate's status 400 for an incompatible node. Payload data is released at the broadcast deadline.
+
+**Operator's tools**
+
+- `handover` and `maintenance` recognize a replica only while its gateway is connected.
+- `maintenance` ignores the warning `split`, although another root at one upstream fences a restart across an epoch's start.
+- `explain --cluster listed --cluster typo` is no error.
+- After `listen` or `tls-cert-file` is edited, commands with that configuration no longer reach the running node.
+- `quorum` sends the configuration's `auth-token-files` by position to whichever URLs it gets.
+- A missing `--validators-token-file` at a boot exits with 78, so systemd does not retry.
+- A list with a header and no rows removes all validators at a reload. Under `index,notes`, the notes become cluster IDs.
+- With `Parallel` pod management, the chart may take two replicas down.
