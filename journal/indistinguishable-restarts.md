@@ -31,8 +31,17 @@ The restart plans also have 3 repeated attestations under a root that the primar
 | [A set of the lock's root](bugs/root-replaces-a-locked-set.md) | Only the lock's digest counts. | Safe in 7.5 million states |
 | [Two processes on a path that is replaced twice](bugs/second-process-in-a-pause.md) | The marker is read after a pause. | Not modelled |
 
-With the first three and the [narrower rule for earlier reorgs](bugs/earlier-reorg-fences-a-restart.md), the same 9 restart plans fail, and the canonical firings fall
-from 461,064 to 460,952.
+All of these together with the [narrower rule for earlier reorgs](bugs/earlier-reorg-fences-a-restart.md), on plans from seed 80000001:
+
+| Before → after | Failing | With a repeat | Canonical firings | Under another root | Stale answers | Early | Late |
+|-|-|-|-|-|-|-|-|
+| 600 restart plans | 5 → 7 | 0 → 0 | 272,164 → 271,614 | 12,483 → 12,491 | 27,399 → 27,548 | 0 → 0 | 0 → 0 |
+| 1,000 handover plans | 4 → 4 | 4 → 4 | 832,671 → 832,666 | 0 → 0 | 79 → 79 | 584 → 584 | 302 → 302 |
+| 200 seeds of 200 slots | 3 → 3 | 0 → 0 | 979,561 → 979,407 | 21,373 → 21,312 | 32,240 → 32,419 | 1,068 → 1,065 | 129 → 142 |
+
+The two new failures were traced afterwards. In 80000030, other random draws exposed [a fault of the store](bugs/torn-assignment-reads-as-damage.md), which ended the run and
+explains 503 of the missing firings. 80000140 is the cost of the rule without a set, which the checker does not expect: the upstreams named incorrect roots for two epochs
+between two restarts. The four repeats of the handover plans were not traced.
 
 **Wrong guesses.**
 

@@ -47,10 +47,11 @@ type assignmentEntry struct {
 	offset, length int64
 }
 
-// scanAssignments returns the entries with a valid header, and the offset of the next one. An entry that the end of the
-// file cuts off is a write that has not returned, unless it starts before durableLength. The error is codec.ErrCorrupt
-// if the file has other bytes.
+// scanAssignments returns the entries with a valid header, and the offset of the next one. A last entry that is cut off or
+// torn is a write that has not returned, unless it starts before durableLength. The error is codec.ErrCorrupt if the
+// file has other bytes.
 func (r *fileReader) scanAssignments(durableLength int64) (entries []assignmentEntry, endOffset int64, err error) {
+	isTorn := false // The bytes from endOffset on have a torn header.
 	for offset := int64(0); offset+assignmentHeaderSize <= r.size && r.readErr == nil; {
 		d := codec.NewBlockDecoder(r.readBytes(offset, assignmentHeaderSize))
 		key := miss.Key{
@@ -60,20 +61,41 @@ func (r *fileReader) scanAssignments(durableLength int64) (entries []assignmentE
 		blockOffset, length := offset+assignmentHeaderSize, d.ReadUint64()
 		switch {
 		case d.CheckComplete() != nil:
-			endOffset, err = r.size, codec.ErrCorrupt
+			if offset == endOffset {
+				isTorn = r.mayBeTorn(offset, assignmentHeaderSize, durableLength)
+			}
+			if !isTorn {
+				endOffset, err = r.size, codec.ErrCorrupt
+			}
 			offset++
-		case length > uint64(r.size-blockOffset):
+			continue
+		case length > uint64(r.size-blockOffset), r.isLastBlockTorn(blockOffset, int64(length), durableLength):
 			endOffset, offset = offset, r.size
 		default:
 			entries = append(entries, assignmentEntry{key, blockOffset, int64(length)})
 			offset = blockOffset + int64(length)
 			endOffset = offset
 		}
+		if isTorn { // A valid header follows, so those bytes were once synced.
+			isTorn, err = false, codec.ErrCorrupt
+		}
 	}
 	if endOffset < durableLength {
 		return entries, durableLength, codec.ErrCorrupt
 	}
 	return entries, endOffset, err
+}
+
+// mayBeTorn reports whether a power loss explains the length invalid bytes at offset. No commit of release 0.4.0 states
+// durableLength, so without one they must have an unwritten sector.
+func (r *fileReader) mayBeTorn(offset, length, durableLength int64) bool {
+	return offset >= durableLength && (durableLength > 0 || r.hasUnwrittenBytes(offset, length))
+}
+
+// isLastBlockTorn reports whether the block ends the file, is invalid, and may be torn.
+func (r *fileReader) isLastBlockTorn(offset, length, durableLength int64) bool {
+	return offset+length == r.size && r.mayBeTorn(offset, length, durableLength) &&
+		codec.NewBlockDecoder(r.readBytes(offset, length)).GetError() != nil
 }
 
 // readAssignmentFile runs read on a file with its durable length. A missing file is an error only if it had durable

@@ -109,6 +109,28 @@ func TestAssignmentFollowsATornEntryOrAFailedSync(t *testing.T) {
 	}
 }
 
+func TestPowerLossInTheWriteOfAnAssignmentIsNoDamage(t *testing.T) {
+	for _, writtenLength := range []int{0, assignmentHeaderSize} {
+		n := newMemoryNode(t, 1)
+		n.fireSlots(1, 1)
+		n.AddAssignment(newProposerAssignment(5))
+		require.NoError(t, n.SaveAssignments())
+		n.disk.KillProcess()
+		files, name := n.disk.TakeSnapshot(testDataDir), getAssignmentFile(5).getName()
+		entrySize := len(files[name])
+		clear(files[name][writtenLength:])
+		n.disk.RestoreSnapshot(testDataDir, files)
+		n.openStore()
+		require.NoError(t, n.catalog.verifyAssignments(getAssignmentFile(5)))
+		n.AddAssignment(newProposerAssignment(4))
+		require.NoError(t, errors.Join(n.SaveAssignments(), n.Commit(newCommit())))
+		n.reopenStore()
+		require.NoError(t, n.catalog.verifyAssignments(getAssignmentFile(5)))
+		requireEqual(t, "proposals", n.readGapProposals(), "downtime 1")
+		requireEqual(t, "file size", len(n.disk.TakeSnapshot(testDataDir)[name]), entrySize)
+	}
+}
+
 func (n *testNode) countFiles(extension string) (count int) {
 	for name := range n.disk.TakeSnapshot(testDataDir) {
 		if strings.HasSuffix(name, extension) {
