@@ -155,5 +155,9 @@ func getListVersion(status *duty.NodeStatus) listVersion {
 		version.fenceEnd = end.UnixNano()
 		version.fencedSlot = status.Slot
 	}
+	// Without two equal lists, a gateway's list depends on each replica, and its status is that of one.
+	if len(status.Replicas) > 0 && len(status.ReadyTypes) > 0 && status.CountVotingReplicas() <= len(status.Replicas)/2 {
+		version.fencedSlot = status.Slot
+	}
 	return version
 }

@@ -69,3 +69,34 @@ func TestValidatorIsFencedUnlessTwoReplicasFireIt(t *testing.T) {
 		}
 	}
 }
+
+func TestListEditInProgressKeepsTheGatewaysTypesReady(t *testing.T) {
+	for _, test := range []struct {
+		digests           []string
+		fencedCounts      [replicas.Count]int
+		firingCount       int
+		isReady, hasTypes bool
+	}{
+		{[]string{"new", "new", "old"}, [...]int{0, 4, 0}, 3, true, true},
+		{[]string{"new", "old"}, [...]int{0, 0, 0}, 2, false, true},
+		{[]string{"a", "b", "c"}, [...]int{0, 4, 0}, 3, false, true},
+		{[]string{"new", "old", "new"}, [...]int{0, 0, 0}, 2, false, false},
+		{[]string{"new"}, [...]int{0, 0, 0}, 1, false, false},
+	} {
+		f := newFixture(t)
+		for index := len(test.digests); index < replicas.Count; index++ {
+			f.step(replicas.StatusReport{Index: index, Error: "timeout"})
+		}
+		for index, digest := range test.digests {
+			status := &duty.NodeStatus{ListDigest: digest}
+			status.Validators.Fenced = test.fencedCounts[index]
+			if index < test.firingCount {
+				status.ReadyTypes = core.ListTypes()
+			}
+			f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
+		}
+		if status := f.machine.GetStatus(f.now); status.Ready != test.isReady || (status.ReadyTypes != nil) != test.hasTypes {
+			t.Errorf("%+v: Ready is %t, and ReadyTypes is %v", test, status.Ready, status.ReadyTypes)
+		}
+	}
+}

@@ -59,24 +59,36 @@ func SetTime(status *duty.NodeStatus, wall time.Time, maxDrift time.Duration) {
 func (m *Machine) setReadiness(status *duty.NodeStatus) {
 	var problems []string
 	var readyCounts [duty.TypeCount]int
+	var answeringCount, otherListCount, fencedCount int
 	for index, described := range status.Replicas {
+		r := &m.replicas[index]
+		if r.status != nil {
+			answeringCount++
+		}
+		switch {
+		case described.State == duty.ReplicaConflicting && !m.hasConflictingRoot(r) && !m.hasAttestedOnFork(r):
+			otherListCount++
+		case described.State == duty.ReplicaNotReady && r.canFireAllTypes() && !m.hasConflictingList(r):
+			fencedCount++ // It is no spare, but a fence of added validators leaves a gateway ready.
+		}
 		if described.State != duty.ReplicaVoting {
 			problems = append(problems, fmt.Sprintf("%s is %s: %s", described.URL, described.State, described.Problem))
 		}
 		if described.State == duty.ReplicaVoting || described.State == duty.ReplicaNotReady {
-			for _, dutyType := range m.replicas[index].status.ReadyTypes {
+			for _, dutyType := range r.status.ReadyTypes {
 				readyCounts[dutyType]++
 			}
 		}
 	}
 	for dutyType, count := range readyCounts {
-		if count >= QuorumSize {
+		// The gateway lists the validators that two replicas list. Those fire if every replica that answers does.
+		if count >= QuorumSize || (count+otherListCount == answeringCount && answeringCount >= QuorumSize) {
 			status.ReadyTypes = append(status.ReadyTypes, duty.Type(dutyType))
 		}
 	}
 	votingCount := status.CountVotingReplicas()
 	summary := fmt.Sprintf("%d of %d replicas are voting; %s", votingCount, Count, strings.Join(problems, "; "))
-	status.Ready = votingCount >= QuorumSize
+	status.Ready = votingCount+fencedCount >= QuorumSize
 	if !status.Ready {
 		status.NotReadyReasons = []string{string(duty.ReasonNoQuorum) + ": " + summary}
 	}
