@@ -334,3 +334,24 @@ func TestEachProcessReloadsFromThePathsOfItsConfiguration(t *testing.T) {
 		})
 	}
 }
+
+func TestHalfWrittenConfigurationKeepsTheTokens(t *testing.T) {
+	t.Parallel()
+	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
+	for _, command := range []string{"run", "gateway"} {
+		n := newNode(t, beaconURL)
+		n.writeFile("token", "secret")
+		n.writeFile("dutyd.yaml", harness.ReadFile(t, filepath.Join(n.directory, "dutyd.yaml"))+
+			fmt.Sprintf("auth-token-file: token\nreplicas: http://%s,http://%s,http://%s\n",
+				harness.FindFreeAddress(t), harness.FindFreeAddress(t), harness.FindFreeAddress(t)))
+		process := harness.StartProcess(t, n.newCommand(command))
+		url := process.WaitForURL()
+		n.writeFile("dutyd.yaml", "")
+		process.SendSignal(syscall.SIGHUP)
+		process.WaitForOutput("reload failed")
+		response := harness.SendRequest(t, http.DefaultClient, http.MethodGet, url+"/v1/status")
+		if response.Code != http.StatusUnauthorized {
+			t.Errorf("%s: a request without a token has status %d, expected 401", command, response.Code)
+		}
+	}
+}

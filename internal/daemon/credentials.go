@@ -133,6 +133,15 @@ func (c *credentials) switchFiles(options *AccessOptions) error {
 	return c.replaceCredentials(tokens, options)
 }
 
+// switchFilesOfSettings is switchFiles for settings whose validation has returned settingsErr, which must not delay a
+// revocation. Invalid settings without tokens can be a half-written file, so they do not turn authentication off.
+func (c *credentials) switchFilesOfSettings(options *AccessOptions, settingsErr error) error {
+	if settingsErr != nil && !options.hasTokens() && c.GetPolicy() != nil {
+		return c.revokeAfterSettingsError(settingsErr)
+	}
+	return cmp.Or(c.switchFiles(options), settingsErr)
+}
+
 // revokeAfterSettingsError applies the revocations of the files in use, because settingsErr hides their next paths. It
 // returns the reload's error.
 func (c *credentials) revokeAfterSettingsError(settingsErr error) error {

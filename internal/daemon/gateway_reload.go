@@ -33,16 +33,13 @@ func (d *gatewayDaemon) reloadSettings() (*GatewayOptions, error) {
 	if err != nil {
 		return nil, d.reloader.credentials.revokeAfterSettingsError(err)
 	}
-	accessErr := d.reloader.credentials.switchFiles(&next.AccessOptions)
+	_, settingsErr := gateway.New(next.Gateway)
+	err = d.reloader.credentials.switchFilesOfSettings(&next.AccessOptions, cmp.Or(settingsErr, next.checkListeners()))
 	replicaFiles := next
 	if !slices.Equal(next.Gateway.Replicas, d.options.Gateway.Replicas) {
 		replicaFiles = nil // The next paths belong to replicas that are not in use until a restart.
 	}
-	if err := errors.Join(accessErr, d.loadReplicaCredentials(replicaFiles)); err != nil {
-		return nil, err
-	}
-	_, err = gateway.New(next.Gateway)
-	return next, cmp.Or(err, next.checkListeners())
+	return next, errors.Join(err, d.loadReplicaCredentials(replicaFiles))
 }
 
 func (d *gatewayDaemon) readNextPolicy() (access.Policy, error) {
@@ -57,18 +54,19 @@ func (d *gatewayDaemon) pollCredentials() error {
 	return errors.Join(d.reloader.credentials.pollFiles(), d.loadReplicaCredentials(nil))
 }
 
-// loadReplicaCredentials reads the files that options names, or those in use if options is nil.
+// loadReplicaCredentials reads the files that options names, or those in use if options is nil. Polls read its paths
+// only once that has succeeded.
 func (d *gatewayDaemon) loadReplicaCredentials(options *GatewayOptions) error {
 	d.replicaMutex.Lock()
 	defer d.replicaMutex.Unlock()
-	d.replicaFiles = cmp.Or(options, d.replicaFiles)
-	rootCAs, err := settings.ReadRootCAs(d.replicaFiles.CAFile)
+	options = cmp.Or(options, d.replicaFiles)
+	rootCAs, err := settings.ReadRootCAs(options.CAFile)
 	if err != nil {
 		return fmt.Errorf("--tls-ca-file: %w", err)
 	}
 	d.gateway.SetRootCAs(rootCAs)
-	tokens := make([]string, len(d.replicaFiles.ReplicaTokenFiles))
-	for index, path := range d.replicaFiles.ReplicaTokenFiles {
+	tokens := make([]string, len(options.ReplicaTokenFiles))
+	for index, path := range options.ReplicaTokenFiles {
 		tokens[index], err = settings.ReadListedToken(path)
 		if err != nil {
 			return fmt.Errorf("--replica-token-files: %w", err)
@@ -77,5 +75,6 @@ func (d *gatewayDaemon) loadReplicaCredentials(options *GatewayOptions) error {
 	if err := d.gateway.SetReplicaTokens(tokens); err != nil {
 		return fmt.Errorf("--replica-token-files: %w", err)
 	}
+	d.replicaFiles = options
 	return nil
 }

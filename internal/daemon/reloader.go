@@ -77,15 +77,12 @@ func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 	if err != nil {
 		return r.credentials.revokeAfterSettingsError(err)
 	}
-	// The tokens come first, so that no other error delays a revocation.
-	if err := r.credentials.switchFiles(&next.AccessOptions); err != nil {
-		return err
-	}
 	var chain *duty.ChainSpec
 	if spec, isKnown := current.GetReportedChainSpec(); isKnown {
 		chain = &spec
 	}
-	if err := next.checkNextStart(r.options, chain); err != nil {
+	settingsErr := next.checkNextStart(r.options, chain)
+	if err := r.credentials.switchFilesOfSettings(&next.AccessOptions, settingsErr); err != nil {
 		return err
 	}
 	urls := next.Scheduler.BeaconNodes

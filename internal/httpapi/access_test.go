@@ -180,3 +180,12 @@ func TestOnlyAnUnscopedTokenReadsTheDetailsOfAFault(t *testing.T) {
 		}
 	}
 }
+
+func TestScopedStatusHasNoErrorOfATimeSource(t *testing.T) {
+	status := duty.NodeStatus{Clock: duty.ClockStatus{Sources: []duty.TimeSourceStatus{{Error: "refused"}}}}
+	scoped, _ := restrictStatus(&status, &access.Grant{Clusters: []string{"alpha"}}).(*scopedStatus)
+	if scoped.Clock.Sources[0].Error != "" || status.Clock.Sources[0].Error == "" {
+		t.Errorf("the scoped sources are %+v and the node's %+v, expected the error only in the node's",
+			scoped.Clock.Sources, status.Clock.Sources)
+	}
+}

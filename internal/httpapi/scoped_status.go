@@ -69,6 +69,10 @@ func restrictStatus(status *duty.NodeStatus, grant *access.Grant) any {
 		Subscribers: restrictSubscribers(status.Subscribers, grant), Store: scopedStore{status.Store.FencedUntil},
 		ReplicaID: status.ReplicaID,
 	}
+	scoped.Clock.Sources = slices.Clone(status.Clock.Sources)
+	for index := range scoped.Clock.Sources {
+		scoped.Clock.Sources[index].Error = ""
+	}
 	for _, upstream := range status.Upstreams {
 		upstream.LastError = ""
 		scoped.Upstreams = append(scoped.Upstreams, upstream)
