@@ -7,6 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -71,6 +72,9 @@ func (m *Machine) isInEpochBefore(boundary duty.Epoch, root duty.Root) bool {
 func (m *Machine) isRootOfBoundary(boundary duty.Epoch, root duty.Root) bool {
 	if m.isInEpochBefore(boundary, root) {
 		return m.blocks.FindEndSlot(root) <= max(m.spec.FirstSlot(boundary), 1)
+	}
+	if set := m.schedule.FindSet(dutyset.AttesterEndpoint, boundary+1); set != nil && set.DependentRoot == root {
+		return true // A stored set is not requested again.
 	}
 	return slices.ContainsFunc(m.upstreams, func(u upstreamState) bool {
 		return u.eventRoots.getServedRoot(boundary) == root
