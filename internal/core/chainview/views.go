@@ -328,11 +328,12 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 	return report
 }
 
-// findDivergentRoot returns the first root of a view that does not descend from the provisional root of e, or zero.
+// findDivergentRoot returns the first root of a view that does not descend from the provisional root of e, or zero. A
+// view that is OutOfSyncSlots ahead is omitted, because the branch of e then has no vote against it.
 func (s *Views) findDivergentRoot(e *evidence) duty.Root {
 	for index := 0; index < len(s.views) && !e.isFinal; index++ {
 		other := s.views[index].findEvidence(e.boundary)
-		if other.headSlot <= e.headSlot {
+		if other.headSlot <= e.headSlot || e.headSlot+OutOfSyncSlots <= other.headSlot {
 			continue
 		}
 		if verdict, _ := s.tree.CheckAncestor(e.root, other.root, blocktree.HeadersOnly); verdict == blocktree.Refuted {
