@@ -21,9 +21,10 @@ import (
 // needsRootTest reports whether the root in use of v is unusable until it is tested.
 func (m *Machine) needsRootTest(v *rootVote) bool {
 	root := v.choice.Root
-	v.needsBoundaryRoot = false
-	if root.IsZero() || m.isInEpochBefore(v.boundary, root) {
-		return false
+	// An upstream that has named an incorrect root in a response can do so in an event too.
+	v.needsBoundaryRoot = v.hasRefutedRoot && root != v.unrefutedRoot
+	if root.IsZero() || v.needsBoundaryRoot || m.isInEpochBefore(v.boundary, root) {
+		return v.needsBoundaryRoot
 	}
 	isUnconfirmed, firstSlot := m.hasRefutedClaim(), m.spec.FirstSlot(v.boundary)
 	for upstream := range m.upstreams {
@@ -57,8 +58,12 @@ func (m *Machine) addBoundaryRootTasks() {
 // retry can end.
 func (m *Machine) applyBoundaryRoot(attempt *dispatch.Attempt, response *exchange.Response) {
 	isUnrefuted := response.Err == nil && (response.Root.IsZero() || response.Root == attempt.BlockRoot)
-	if v := m.findVote(attempt.Epoch); v != nil && (isUnrefuted || response.IsUnsupported()) {
+	switch v := m.findVote(attempt.Epoch); {
+	case v == nil:
+	case isUnrefuted || response.IsUnsupported():
 		v.unrefutedRoot = attempt.BlockRoot
+	case response.Err == nil:
+		v.hasRefutedRoot = true
 	}
 }
 

@@ -20,6 +20,8 @@ type rootVote struct {
 	// needs no such request any more.
 	needsBoundaryRoot bool
 	unrefutedRoot     duty.Root
+	// hasRefutedRoot is true once that request has refuted a root. Each later root then needs it too.
+	hasRefutedRoot bool
 }
 
 func newVote(boundary duty.Epoch, upstreamCount int) rootVote {
