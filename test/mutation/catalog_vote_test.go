@@ -57,8 +57,11 @@ func listVoteMutants() []mutant {
 		newMutant("provisional root replaces a final one", scriptsTest, quorum, "!isReorged && !replacesOrphan\n",
 			"!isReorged && !replacesOrphan && false\n"),
 		newMutant("pending view does not vote", seeds, votes, "case hasDefaultVote(r) ||", "case false ||"),
-		newMutant("split ends no other lease", cases, evidence, "other != v && otherEvidence.root == e.root",
-			"false && otherEvidence.root == e.root"),
+		// A move between final roots ends the other leases by either rule.
+		{name: "split ends no other lease", simulationTest: cases, replacements: []replacement{
+			{evidence, "other != v && otherEvidence.root == e.root", "false && otherEvidence.root == e.root"},
+			{evidence, "other != v && e.root != root", "false && e.root != root"},
+		}},
 		newMutant("no view conflict", cases, quorum, "case e.hasViewConflict(", "case false && e.hasViewConflict("),
 		newMutant("no evidence conflict", scriptsTest, quorum, "case e.hasEvidenceConflict(",
 			"case false && e.hasEvidenceConflict("),
