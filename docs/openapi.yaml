@@ -446,6 +446,7 @@ components:
         - $ref: "#/components/schemas/NoticeMessage"
         - $ref: "#/components/schemas/HeartbeatMessage"
         - $ref: "#/components/schemas/ReadErrorMessage"
+        - $ref: "#/components/schemas/EndMessage"
       discriminator:
         propertyName: event
         mapping:
@@ -459,6 +460,15 @@ components:
           proposer_preferences: "#/components/schemas/NoticeMessage"
           heartbeat: "#/components/schemas/HeartbeatMessage"
           read_error: "#/components/schemas/ReadErrorMessage"
+          end: "#/components/schemas/EndMessage"
+    EndMessage:
+      type: object
+      description: The last event of a gateway's stream with `to_slot`. Its ID is a cursor after the whole range.
+      required: [event, data]
+      properties:
+        event: {type: string, enum: [end]}
+        id: {type: string}
+        data: {type: string, maxLength: 0}
     SlotMessage:
       type: object
       required: [event, data]

@@ -79,7 +79,7 @@ func TestGatewayFiresWhileTwoReplicasRun(t *testing.T) {
 	rangeURL := fmt.Sprintf("%s/v1/events?from_slot=%d&to_slot=%[2]d", url, first.Slot)
 	_, stream := harness.FetchURL(rangeURL)
 	endID := fmt.Sprintf("%d-1-4294967295", first.Slot)
-	harness.AssertContains(t, stream, "\n\nid: "+endID+"\n\n: end\n")
+	harness.AssertContains(t, stream, "\n\nid: "+endID+"\nevent: end\ndata:\n\n: end\n")
 	if code, _ := harness.FetchURL(rangeURL + "&lastEventId=" + endID); code != http.StatusNoContent {
 		t.Errorf("the status after the range's last ID is %d, expected 204", code)
 	}

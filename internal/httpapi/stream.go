@@ -191,8 +191,8 @@ func (s *stream) writeEventChunk(events *chunk) error {
 func (s *stream) writeEnd() error {
 	s.cursor.Close()
 	text := endComment
-	if id := s.cursor.GetEndID(); !id.IsZero() { // An EventSource keeps an ID without data, and dispatches no event.
-		text = "id: " + id.String() + "\n\n" + endComment
+	if id := s.cursor.GetEndID(); !id.IsZero() { // The npm package eventsource ignores an ID without a data field.
+		text = "id: " + id.String() + "\nevent: end\ndata:\n\n" + endComment
 	}
 	last := newTextChunk(text)
 	last.isLast = true
