@@ -39,6 +39,10 @@ type fakeReplicas struct {
 	// isStatusHung makes all status requests hang, and sharedID replaces the replica ID of every host.
 	isStatusHung bool
 	sharedID     string
+	// silentHost answers no status request and no query.
+	silentHost string
+	// validators holds each host's validator list.
+	validators map[string][]duty.ValidatorStatus
 	// downHost refuses every request.
 	downHost string
 	// historyDelays holds the time that each host takes for a response of histories.
@@ -87,7 +91,12 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 		return response, nil
 	case "/v1/status":
 		body, isHung = duty.NodeStatus{Ready: true, Chain: &f.spec, ReplicaID: id}, f.isStatusHung
+	case "/v1/validators":
+		if validators, found := f.validators[host]; found {
+			body = validators
+		}
 	}
+	isHung = isHung || host == f.silentHost
 	f.mutex.Unlock()
 	if isHung {
 		<-request.Context().Done()
@@ -344,5 +353,23 @@ func TestSilentStreamIsReplacedOnceAFailedStatusRequestSucceedsAgain(t *testing.
 		f.update(func() {
 			harness.AssertContains(t, fmt.Sprint(slices.Sorted(slices.Values(f.streamQueries[3:]))), "[b 100 c 100]")
 		})
+	})
+}
+
+// Only host c could tell whether two replicas fire the validator.
+func TestListDoesNotWaitForAReplicaThatBecomesUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		index := new(duty.ValidatorIndex(7))
+		f := &fakeReplicas{validators: map[string][]duty.ValidatorStatus{
+			"a": {{Index: index, Fenced: true}}, "b": {{Index: index}},
+		}}
+		g, _ := startGateway(t, f)
+		f.update(func() { f.silentHost = "c" })
+		start := time.Now()
+		validators, err := g.ListValidators(t.Context(), "")
+		require.NoError(t, err)
+		if elapsed := time.Since(start); elapsed > 4*time.Second || len(validators) != 1 || !validators[0].Fenced {
+			t.Errorf("the list is %+v after %s, expected one fenced validator within 4 s", validators, elapsed)
+		}
 	})
 }

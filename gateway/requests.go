@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/client"
@@ -32,14 +33,27 @@ type request[T any] struct {
 }
 
 // queryReplicas returns once the answers are sufficient, all replicas have answered or failed, or the request times
-// out. It cancels the other requests.
+// out. It does not wait for a replica that has become unreachable since the request. It cancels the other requests.
 func queryReplicas[T any](ctx context.Context, g *Gateway, query request[T]) error {
 	answers, pendingCount, cancel := query.sendToAll(g)
 	defer cancel()
 	var received []replicas.Answer[T]
-	for timeout := time.After(query.timeout); pendingCount > 0; pendingCount-- {
+	var hasEnded [replicas.Count]bool
+	var statusChecks <-chan time.Time
+	if query.timeout > replicas.ResponseTimeout {
+		statusChecks = time.Tick(replicas.RetryDelay)
+	}
+	for timeout := time.After(query.timeout); pendingCount > 0; {
 		select {
+		case <-statusChecks:
+			isPending := func(voter replicas.Voter) bool { return !hasEnded[voter.Index] }
+			if slices.ContainsFunc(replicas.ListVoters(g.status.Load()), isPending) {
+				continue
+			}
+			return g.checkAvailable(ctx)
 		case answer := <-answers:
+			pendingCount--
+			hasEnded[answer.Index] = true
 			if answer.ID == "" {
 				continue
 			}
