@@ -89,7 +89,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 		}
 		cursor.isHistorical = cursor.lastSlot <= current.headSlot
 		if cursor.requested.waitsForFirstSlot {
-			cursor.position = position{slot: l.getSlotInProgress(current)}
+			cursor.position = l.getDefaultPosition(current)
 		}
 	}
 	cursor.clusters.Store(selection.clusters)

@@ -14,6 +14,8 @@ type position struct {
 	slot duty.Slot
 	// waitsForFirstSlot is true if the cursor starts with this process's first slot, which is not known yet.
 	waitsForFirstSlot bool
+	// startsAtHead is true if the cursor starts with the head slot, once that is at least slot.
+	startsAtHead bool
 	// lastID is the last event that was delivered or filtered out. It is zero before the slot event.
 	lastID duty.EventID
 	// lastRow is where a per-validator log has last found lastID.
@@ -42,7 +44,7 @@ type position struct {
 
 func getRequestedPosition(options *duty.SubscribeOptions) position {
 	switch {
-	case options.Cursor == newEndID(options.Cursor.Slot):
+	case options.Cursor == newEndID(options.Cursor.Slot) && options.Cursor.Slot < math.MaxUint64:
 		return position{slot: options.Cursor.Slot + 1}
 	case !options.Cursor.IsZero():
 		return position{
@@ -52,6 +54,16 @@ func getRequestedPosition(options *duty.SubscribeOptions) position {
 		return position{slot: *options.FromSlot}
 	}
 	return position{slot: math.MaxUint64, waitsForFirstSlot: true}
+}
+
+// getDefaultPosition returns the start of a subscription without a cursor or a slot. If a gateway has withheld slots,
+// its clock can be wrong, so the subscription starts with the next slot that it publishes.
+func (l *Log) getDefaultPosition(current *snapshot) position {
+	slot := l.getSlotInProgress(current)
+	if l.isPerValidator && slot > current.headSlot+1 {
+		return position{slot: current.headSlot + 1, startsAtHead: true}
+	}
+	return position{slot: slot}
 }
 
 // getSlotInProgress can be after the head slot: by this clock, the next slot may have started before it is due.

@@ -95,6 +95,9 @@ func (b *batch) findEvent(ctx context.Context) error {
 	if b.position.waitsForFirstSlot {
 		b.position = position{slot: b.current.firstSlot}
 	}
+	if b.position.startsAtHead && b.position.slot <= b.current.headSlot {
+		b.position = position{slot: b.current.headSlot}
+	}
 	for ; b.position.slot <= b.lastSlot; b.position = (position{slot: b.position.slot + 1}) {
 		if b.position.slot > b.current.headSlot {
 			return errNoEvent

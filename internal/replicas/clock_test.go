@@ -47,3 +47,32 @@ func TestGatewayWithAFastClockStartsInTheSlotOfItsReplicas(t *testing.T) {
 		t.Errorf("after the correction the gateway has published %+v, expected slot %d", effects.Publish, slot)
 	}
 }
+
+func TestSubscriptionThatOpensOnAFastClockStartsAtTheCorrection(t *testing.T) {
+	f := newFixture(t)
+	trueTime := f.now
+	f.step(newClockReport(0, trueTime))
+	f.step(newClockReport(1, trueTime))
+	f.now = trueTime.Add(time.Hour)
+	f.step(nil)
+	cursor := f.subscribe(duty.SubscribeOptions{})
+	expectEvents(t, cursor)
+	f.now = spec.SlotStart(slot + 3).Add(time.Second)
+	for index := range replicas.QuorumSize {
+		f.receive(index, newEvent(duty.SlotEvent, slot+3))
+	}
+	f.advanceTo(slot+3, 2*time.Second)
+	expectEvents(t, cursor, "104 late")
+}
+
+func TestGatewayThatWithholdsSlotsReportsWrongClocks(t *testing.T) {
+	f := newFixture(t)
+	f.step(newClockReport(0, f.now))
+	f.step(newClockReport(1, f.now))
+	f.now = f.now.Add(time.Hour)
+	f.step(newClockReport(0, spec.SlotStart(slot+3)))
+	f.receive(0, newEvent(duty.SlotEvent, slot+3))
+	if state := f.machine.GetStatus(f.now).Replicas[0].State; state != duty.ReplicaWrongClock {
+		t.Errorf("the replica's state is %s, expected %s", state, duty.ReplicaWrongClock)
+	}
+}

@@ -96,3 +96,18 @@ func TestFiredDutyReplaysAsExpiredWithoutItsSecondVoter(t *testing.T) {
 	cursor := f.subscribe(duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)})
 	expectEvents(t, cursor, "101 missed deadline", "attester expired [1]")
 }
+
+// The votes of the next epoch arrive before the gateway has started its first slot.
+func TestAttestationOfTheNextEpochFiresUnderAnotherRoot(t *testing.T) {
+	const nextEpochSlot duty.Slot = 128
+	f := startFixture(t, nextEpochSlot-1)
+	for index := range replicas.QuorumSize {
+		f.receive(index, withSlot(newVote(1), nextEpochSlot-1))
+	}
+	expectOneFiring(t, countFirings(t, f.cursor))
+	for index := range replicas.QuorumSize {
+		f.receive(index, withSlot(withRoot(newVote(1), 2), nextEpochSlot))
+	}
+	f.advanceTo(nextEpochSlot, 4*time.Second)
+	expectOneFiring(t, countFirings(t, f.cursor))
+}

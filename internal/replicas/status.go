@@ -149,7 +149,7 @@ func (m *Machine) findState(r *replica, lagSlots int64) (state duty.ReplicaState
 		return duty.ReplicaUnreachable, r.err
 	case !r.isOpen && r.status.Ready:
 		return duty.ReplicaConnecting, "its event stream opens once two replicas agree on the chain"
-	case max(lagSlots, -lagSlots) > maxLagSlots:
+	case max(lagSlots, -lagSlots) > maxLagSlots && !m.isClockContradicted():
 		return duty.ReplicaWrongSlot, fmt.Sprintf("it is in slot %d, and the gateway in slot %d",
 			r.status.Slot, m.getCurrentSlot())
 	case r.clockGap > duty.LateThreshold:
