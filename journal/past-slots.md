@@ -17,7 +17,8 @@ loopback, where the third answer always came in time. A tester put one replica 3
 
 I expected a comparison of records to find every copy. But a miss is derived, and is the same on each machine, so a copied downtime outvoted a
 real vote. The replica ID therefore has its creation time. The file's modification time would change when a volume is moved. The time is used only
-between two histories without a firing, so an ID from a wrong clock costs little.
+between two histories without a firing, so an ID from a wrong clock costs little. But once two replicas have been restored, even from their own backups, each
+earlier slot without a firing is `no_record`: 6 of 7 with one validator.
 
 The search also got votes that a restart invalidates. It found a skipped event if a restarted replica proves the order, and none in 2.6 million
 states without that.
@@ -41,15 +42,19 @@ The simulator now has round trips of 1 to 25 ms in three of four seeds, and a hi
 | The same with distance | 27 | 5 |
 | These rules, before the last row above | 1 | 5 |
 
-Of 1,000 seeds from 76,000,001, which nobody traced, none fails at the gateway. Four fail in a node, as in 0.4.0. Seed 75,001,332 still fails: one replica is
-suspended and another sends no slots, each replayed slot waits 500 ms, and a subscriber does not catch up before the run ends.
+Of 1,000 seeds from 76,000,001, which nobody traced, none fails at the gateway. Four fail in a node, as in 0.4.0. In seed 75,001,332, one replica is
+suspended and another sends no slots, so a replayed slot waits 500 ms. A subscriber that reconnected every 567 ms never caught up. That was the simulator's
+error: it ran the timeouts of four slots in turn, which a gateway runs at once. With two replicas paused, such a subscriber replayed 15 slots from a real
+gateway in 9.6 s, against 14.2 s with 0.4.0. The plan is `reconnecting-replay-beside-two-silent-replicas`. One that reconnected every 300 ms got only 4 slots
+in 20 s, and all 15 in 14.7 s with 0.4.0: no connection outlasts the timeout, and each new one discards the undecided slots. That is open.
 
 A tester's recorder ran real processes under random faults, for 4 minutes per seed and on a saturated host. With 0.4.0, two seeds had 22,278 changed events and one
 skipped event at a gateway. With these rules, ten seeds had neither. A gateway took up to 56 ms for 7 queries, and over 3 s for two validator lists. One query was
 `unresolved` early, and one slot was late after a start beside two stopped replicas. All but three of the slow queries were in seeds with overlapping faults.
 
 **An undecided slot is not cached for later subscribers.** Those that are already open share it. A cursor holds the replay queue while it waits,
-so without that, 10,000 resuming streams would each wait for the same timeout in turn. I did not measure that.
+so without that, 10,000 resuming streams would each wait for the same timeout in turn. With one replica hung, 1,500 streams that resumed within 1.5 s
+waited 50 ms at the median, against 2 ms with 0.4.0, and 175 ms against 183 ms at p99.
 
 ## Repeats after a cursor
 

@@ -237,7 +237,14 @@ func (p *gatewayProcess) readHistory(spec *duty.ChainSpec, slot duty.Slot) ([]re
 			return true
 		})
 	}
-	sendRequests(p.shuffleVoters(replicas.ListHistorySources(&status)), p.getRequestTime(slot))
+	requestTime := p.getRequestTime(slot)
+	sendRequests(p.shuffleVoters(replicas.ListHistorySources(&status)), requestTime)
+	// The timeouts of a slot that is read ahead have run since its request too.
+	for age := p.now - requestTime; age > 0; age -= historyPollInterval {
+		if rebuild.GetWait(p.machine.GetLiveSlot(), p.readWallClock().Add(-age)) <= 0 {
+			break
+		}
+	}
 	for regainedCount := p.regainedCount; ; {
 		if regainedCount != p.regainedCount {
 			sendRequests(failed, p.now)
