@@ -70,7 +70,7 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	}
 	unfenced, fenced := splitValidators(&receipt)
 	reload := actor.Reload{Validators: slices.Concat(s.listEntries(selection.Names{}, false), unfenced, fenced)}
-	reload.Origin = actor.OriginAcceptance
+	reload.Origin, reload.Accepted = actor.OriginAcceptance, selection.ListNames(receipt.Validators)
 	reload.Handover = appendHandoverFence(nil, unfenced, receipt.DependentRoot, receipt.FirstSlot, spec)
 	reload.Handover = appendHandoverFence(reload.Handover, fenced, duty.Root{}, receipt.FirstSlot, spec)
 	var fences []firing.FenceStatus

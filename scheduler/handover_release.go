@@ -166,14 +166,7 @@ func (s *Scheduler) removeValidators(
 ) (released actor.Released, err error) {
 	registry := s.actor.GetSnapshot().Registry
 	var indices []duty.ValidatorIndex
-	var names []duty.Validator
 	for _, validator := range validators {
-		if validator.Index != nil {
-			names = append(names, duty.Validator{Index: *validator.Index})
-		}
-		if !validator.PublicKey.IsZero() {
-			names = append(names, duty.Validator{PublicKey: validator.PublicKey})
-		}
 		if index, isConfirmed := registry.FindIndex(selection.GetName(validator)); isConfirmed {
 			indices = append(indices, index)
 		}
@@ -186,7 +179,7 @@ func (s *Scheduler) removeValidators(
 	release := actor.Release{
 		Context:   ctx,
 		Moved:     registry.SelectValidators(indices),
-		Names:     names,
+		Names:     selection.ListNames(validators),
 		Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false),
 		Done:      func(released actor.Released, err error) { results <- result{released, err} },
 	}

@@ -39,6 +39,9 @@ func (s *Scheduler) waitForRelease(
 		release, isRepeated, err := s.ensureRelease(ctx, request, spec)
 		waitsForList := (errors.Is(err, errStillListed) || errors.Is(err, errUnreadable)) && time.Since(start) < wait
 		waitsForLookup := errors.Is(err, errLookupPending) && time.Since(start) < wait+idleTimeoutSlots*spec.SlotDuration
+		if wait == 0 && errors.Is(err, errStillListed) {
+			s.handovers.abortUnfinished(request.Ticket)
+		}
 		if !waitsForList && !waitsForLookup {
 			return release, isRepeated, err
 		}
@@ -66,6 +69,14 @@ func (s *Scheduler) finishRelease(validators []duty.Validator) {
 	}
 	if err != nil {
 		s.config.Logger.Warn("a poll removes the validators of an interrupted handover without a release")
+	}
+}
+
+// abortUnfinished keeps a later removal from becoming the release of ticket, whose command reports that nothing has
+// moved.
+func (h *handoverState) abortUnfinished(ticket duty.HandoverTicket) {
+	if unfinished := h.unfinished.Load(); unfinished != nil && unfinished.request.Ticket == ticket {
+		h.unfinished.CompareAndSwap(unfinished, nil)
 	}
 }
 

@@ -44,17 +44,22 @@ func (n releasedNames) filterList(validators []duty.Validator, base *dutyset.Reg
 	})
 }
 
-// removeInUse returns n without the names that registry has. That is n itself if it has none.
-func (n releasedNames) removeInUse(registry *dutyset.Registry) releasedNames {
+// removeInUse returns n without the names that registry or accepted has. That is n itself if they have none.
+func (n releasedNames) removeInUse(registry *dutyset.Registry, accepted []duty.Validator) releasedNames {
 	if n.fence == nil {
 		return n
 	}
+	isAccepted := make(map[duty.Validator]bool, len(accepted))
+	for _, name := range accepted {
+		isAccepted[name] = true
+	}
+	hasReturned := func(name duty.Validator) bool { return isAccepted[name] || isInUse(registry, name) }
 	remaining := record.Fence{
 		Indices: slices.DeleteFunc(slices.Clone(n.fence.Indices), func(index duty.ValidatorIndex) bool {
-			return isInUse(registry, duty.Validator{Index: index})
+			return hasReturned(duty.Validator{Index: index})
 		}),
 		PublicKeys: slices.DeleteFunc(slices.Clone(n.fence.PublicKeys), func(publicKey duty.PublicKey) bool {
-			return isInUse(registry, duty.Validator{PublicKey: publicKey})
+			return hasReturned(duty.Validator{PublicKey: publicKey})
 		}),
 	}
 	switch {

@@ -47,6 +47,9 @@ type Reload struct {
 	SourceDigest [32]byte
 	// Handover is firing.ListChange.Handover. It must cover every added validator.
 	Handover []record.Fence
+	// Accepted has both names of the validators that a handover adds, of which Validators has only one. Neither counts
+	// as released any more.
+	Accepted []duty.Validator
 	// Done is called by a later Step, once the machine uses the list and a removal is stored.
 	// After an error the old list stays in use. It must not block, and is not called after Stop.
 	Done func(duty.ValidatorChanges, error)
@@ -123,7 +126,7 @@ func (a *Actor) buildListChange() {
 		change, err := newListChange(base, validators)
 		var removed *record.Fence
 		if err == nil {
-			released = released.removeInUse(change.registry)
+			released = released.removeInUse(change.registry, reload.Accepted)
 			for _, set := range sets {
 				set.Duties.Prepare(change.registry)
 			}

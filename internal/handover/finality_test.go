@@ -1,11 +1,13 @@
 package handover_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
@@ -165,6 +167,38 @@ func TestReleasedValidatorsReturnOnlyByAReloadOrAHandover(t *testing.T) {
 		a.addToSource("cluster-1")
 		a.restartProcess(crash, "")
 		assertState(validatorCount, false)
+	})
+}
+
+func TestAcceptanceEndsTheReleaseOfBothNames(t *testing.T) {
+	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+		a, b := f.nodes[0], f.nodes[1]
+		f.moveCluster(a, b, "cluster-0")
+		b.removeFromSource("cluster-0")
+		_, err := runCommand(b, a, "cluster-0")
+		require.NoError(t, err)
+		a.restartProcess(crash, "") // The list lacks the validators, so this removes them.
+		for index := range duty.ValidatorIndex(clusterSize) {
+			a.source = append(a.source, duty.Validator{PublicKey: beacontest.GetPublicKey(index), Cluster: "cluster-0"})
+		}
+		a.pollList()
+		a.assertValidatorCount(validatorCount)
+	})
+}
+
+func TestRemovalAfterAnAbortedCommandIsNoRelease(t *testing.T) {
+	runWithFleet(t, fleetOptions{hasOverlappingCalls: true}, func(t *testing.T, f *fleet) {
+		a := f.nodes[0]
+		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+		defer cancel()
+		move := newWaitingMove(a, f.nodes[1])
+		_, err := move.Run(ctx)
+		assertErrorContains(t, err, "interrupted, and nothing was moved")
+		a.removeFromSource("cluster-1")
+		a.pollList()
+		a.addToSource("cluster-1")
+		a.pollList()
+		a.assertValidatorCount(validatorCount)
 	})
 }
 

@@ -490,6 +490,17 @@ func TestRefusedMoveChangesNothing(t *testing.T) {
 	}
 }
 
+func TestOldNodeWhoseDiskFillsBeforeTheLastDutyKeepsItsValidators(t *testing.T) {
+	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+		a := f.nodes[0]
+		time.AfterFunc(time.Second, func() { a.setFaults(`{"disk_full": true}`) })
+		a.removeFromSource("cluster-1")
+		_, err := runCommand(a, f.nodes[1], "cluster-1")
+		assertErrorContains(t, err, "no instant without outstanding duties")
+		a.assertValidatorCount(validatorCount)
+	})
+}
+
 func TestOldNodeWithoutAnIdleInstantKeepsItsValidators(t *testing.T) {
 	for name, options := range map[string]fleetOptions{
 		"full disk": {}, "long commit lead": {commitLead: 11 * time.Second},

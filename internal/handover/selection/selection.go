@@ -65,6 +65,19 @@ func GetName(validator duty.ValidatorStatus) duty.Validator {
 	return duty.Validator{PublicKey: validator.PublicKey, Cluster: validator.Cluster}
 }
 
+// ListNames returns an element for each index and each public key of validators.
+func ListNames(validators []duty.ValidatorStatus) (names []duty.Validator) {
+	for _, validator := range validators {
+		if validator.Index != nil {
+			names = append(names, duty.Validator{Index: *validator.Index})
+		}
+		if !validator.PublicKey.IsZero() {
+			names = append(names, duty.Validator{PublicKey: validator.PublicKey})
+		}
+	}
+	return names
+}
+
 // SelectValidators returns the selected elements of validators. The error names a part of request that matches none.
 func SelectValidators(
 	validators iter.Seq[duty.ValidatorStatus], request duty.Selection,
