@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -112,5 +113,30 @@ func TestTimedOutQueryKeepsItsConnection(t *testing.T) {
 	harness.WaitUntil(t, "a resolved query", func() bool {
 		result, err := g.ReadDuties(t.Context(), duty.Attester, slot, "cluster")
 		return err == nil && result.Status == duty.NotAssigned
+	})
+}
+
+// Hosts b and c send no history, so each rebuild takes longer than a subscription lasts.
+func TestShortSubscriptionsReceiveATimedOutRebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{}
+		g, _ := startGateway(t, f)
+		f.update(func() {
+			f.histories = map[string][]duty.Event{"a": f.newHistory(duty.ReasonDeadline, f.newVote(pastSlot))}
+		})
+		const subscriptionCount = 2
+		for range subscriptionCount {
+			subscription, err := g.OpenSubscription(t.Context(), duty.SubscribeOptions{FromSlot: new(pastSlot)})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err = subscription.Next(ctx)
+			cancel()
+			subscription.Close()
+			if err == nil {
+				return
+			}
+			time.Sleep(4 * time.Second) // The rebuild times out after 3 s.
+		}
+		t.Errorf("%d subscriptions have received no event, expected one after the rebuild's timeout", subscriptionCount)
 	})
 }

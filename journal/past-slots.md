@@ -46,7 +46,8 @@ Of 1,000 seeds from 76,000,001, which nobody traced, none fails at the gateway. 
 suspended and another sends no slots, so a replayed slot waits 500 ms. A subscriber that reconnected every 567 ms never caught up. That was the simulator's
 error: it ran the timeouts of four slots in turn, which a gateway runs at once. With two replicas paused, such a subscriber replayed 15 slots from a real
 gateway in 9.6 s, against 14.2 s with 0.4.0. The plan is `reconnecting-replay-beside-two-silent-replicas`. One that reconnected every 300 ms got only 4 slots
-in 20 s, and all 15 in 14.7 s with 0.4.0: no connection outlasts the timeout, and each new one discards the undecided slots. That is open.
+in 20 s, and all 15 in 14.7 s with 0.4.0: no connection outlasted the timeout, and each new one discarded the undecided slots.
+[A result now stays](bugs/short-connections-never-get-a-slot.md) until one subscriber has read it.
 
 A tester's recorder ran real processes under random faults, for 4 minutes per seed and on a saturated host. With 0.4.0, two seeds had 22,278 changed events and one
 skipped event at a gateway. With these rules, ten seeds had neither. A gateway took up to 56 ms for 7 queries, and over 3 s for two validator lists. One query was

@@ -37,6 +37,8 @@ type slotEvents struct {
 	// err is set if records is incomplete because of a failure, and isPruned if the store no longer has all of them.
 	err      error
 	isPruned bool
+	// hasReader is nil unless the events were read for the cache. It is set once a cursor of a gateway has loaded them.
+	hasReader *atomic.Bool
 }
 
 // slotCache holds the slots that were last read from the archive, and evicts the least recently used.
@@ -65,6 +67,7 @@ func (c *slotCache) readSlot(slot duty.Slot) slotEvents {
 		events.err, events.isPruned = nil, true
 	}
 	if len(records) > 0 {
+		events.hasReader = new(atomic.Bool)
 		c.addSlot(events, generation)
 	}
 	return events
@@ -83,12 +86,17 @@ func (l *Log) DropCachedSlots() {
 }
 
 // dropInconclusiveSlots makes a new cursor of a gateway ask the replicas again. The cursors that are already open share
-// such a result, because each would otherwise wait for the same timeout in turn.
+// such a result, because each would otherwise wait for the same timeout in turn. A result that no cursor has
+// loaded stays, or a subscriber whose connections are shorter than that timeout would never get one.
 func (c *slotCache) dropInconclusiveSlots(opened *Cursor) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for slot, element := range c.elements {
-		records := element.Value.(slotEvents).records
+		events := element.Value.(slotEvents)
+		if !events.hasReader.Load() {
+			continue
+		}
+		records := events.records
 		if slices.ContainsFunc(records, record.IsInconclusive) || (records[0].IsOrderUnknown && opened.resumesInSlot(slot)) {
 			c.removeElement(element)
 		}

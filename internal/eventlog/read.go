@@ -154,6 +154,9 @@ func (b *batch) loadSlot(ctx context.Context) error {
 		if b.resumesInUnknownSlot() {
 			b.events.records = b.log.listUnknownMisses(slot)
 		}
+		if b.log.isPerValidator && events.hasReader != nil {
+			events.hasReader.Store(true)
+		}
 		if b.log.isPerValidator && b.events.err == nil {
 			b.position.rebuilt = new(b.events)
 		}
