@@ -46,9 +46,9 @@ func TestNoBacklogOccupiesTheConnectionsOfAnotherUpstreamOrClass(t *testing.T) {
 
 func TestLargeSettingsDisplaceOnlyThoseOfTheirOwner(t *testing.T) {
 	log, body := settingLog{byteCounts: map[string]int{}}, make([]byte, maxRequestBytes)
-	victim, _ := log.addSetting(newPostCall(preparationResource, []byte("[]"), "alpha"), time.Hour, nil)
+	victim, _ := log.addSetting(newPostCall(preparationResource, []byte("[]"), "alpha"), settingTargets{}, time.Hour, nil)
 	for length := range 2 * maxSettingBytes / maxRequestBytes {
-		log.addSetting(newPostCall(preparationResource, body[:length], "beta"), time.Hour, nil)
+		log.addSetting(newPostCall(preparationResource, body[:length], "beta"), settingTargets{}, time.Hour, nil)
 	}
 	if log.entries[0] != victim || log.totalBytes > maxSettingBytes {
 		t.Errorf("the log has %d bytes and starts with an entry of %q", log.totalBytes, log.entries[0].owner)

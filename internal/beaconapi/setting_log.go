@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -35,9 +36,11 @@ type settingLog struct {
 	hasWorker  bool
 }
 
-// setting is one entry of a settingLog. call and sequence are immutable.
+// setting is one entry of a settingLog. call, resource, targets and sequence are immutable.
 type setting struct {
 	call     *call
+	resource string
+	targets  settingTargets
 	sequence uint64
 	// owner is the resource and the client's clusters.
 	owner     string
@@ -70,14 +73,14 @@ func (s *setting) getSize() int { return max(cap(s.call.body), firstBufferBytes)
 // addSetting replaces an equal entry, and counts an attempt for each candidate. After needsWorker, the caller must call
 // removeExpired until that returns false.
 func (l *settingLog) addSetting(
-	c *call, retention time.Duration, candidates []candidate,
+	c *call, targets settingTargets, retention time.Duration, candidates []candidate,
 ) (_ *setting, needsWorker bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastSequence++
 	entry := &setting{
-		call: c, sequence: l.lastSequence, owner: c.getResource() + " " + strings.Join(c.clusterIDs, ","),
-		expiresAt:   time.Now().Add(retention),
+		call: c, resource: c.getResource(), targets: targets, sequence: l.lastSequence,
+		owner: c.getResource() + " " + strings.Join(c.clusterIDs, ","), expiresAt: time.Now().Add(retention),
 		generations: map[*beaconhttp.Client]uint64{}, attemptCounts: map[*beaconhttp.Client]int{},
 	}
 	for _, candidate := range candidates {
@@ -159,10 +162,10 @@ func (l *settingLog) recordAttempt(s *setting, client *beaconhttp.Client, genera
 		s.isAccepted = true
 	}
 	for _, later := range slices.Backward(l.entries) { // s can have overridden those that the upstream took before it.
-		if later.sequence <= s.acceptedSequence {
+		if later.sequence <= s.acceptedSequence || s.targets.isEmpty() {
 			break
 		}
-		if later.call.getResource() == s.call.getResource() {
+		if later.resource == s.resource && later.targets.overlaps(s.targets) {
 			delete(later.generations, client)
 		}
 	}
@@ -186,8 +189,9 @@ func (l *settingLog) startReplay(
 ) *setting {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, s := range l.entries {
-		if s.sequence > sequence && isSelected(s, client) && s.call.getResource() == resource {
+	firstIndex := sort.Search(len(l.entries), func(index int) bool { return l.entries[index].sequence > sequence })
+	for _, s := range l.entries[firstIndex:] {
+		if s.resource == resource && isSelected(s, client) {
 			s.attemptCounts[client]++
 			return s
 		}
@@ -200,15 +204,17 @@ func (l *settingLog) listMissingResources(client *beaconhttp.Client) (resources 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.entries {
-		if isMissing(s, client) && !slices.Contains(resources, s.call.getResource()) {
-			resources = append(resources, s.call.getResource())
+		if !slices.Contains(resources, s.resource) && isMissing(s, client) {
+			resources = append(resources, s.resource)
 		}
 	}
 	return resources
 }
 
 func (l *settingLog) lacksFeeRecipient(client *beaconhttp.Client) bool {
-	return slices.ContainsFunc(l.listMissingResources(client), func(resource string) bool {
-		return slices.Contains(feeResources, resource)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.entries, func(s *setting) bool {
+		return slices.Contains(feeResources, s.resource) && isMissing(s, client)
 	})
 }

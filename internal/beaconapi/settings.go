@@ -16,7 +16,7 @@ const maxSettingConnections = 16
 // on, also if the client leaves. An upstream that misses or loses the setting gets it again from replaySettings.
 func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
 	retention := settingRetentionEpochs * view.getEpochDuration()
-	entry, needsWorker := h.settings.addSetting(c, retention, candidates)
+	entry, needsWorker := h.settings.addSetting(c, h.parseSettingTargets(c), retention, candidates)
 	if needsWorker {
 		go h.replaySettings()
 	}
