@@ -13,6 +13,9 @@ const (
 	// blockWaitHedgeDelays bounds the wait for the block of a preferred upstream of the same standing. That is enough
 	// for a builder's bid, and leaves the other upstream's block 1 s before the attestations of Gloas.
 	blockWaitHedgeDelays = 2
+	// parentWaitHedgeDelays bounds the wait for a better upstream's block at half a slot, if the only answer is an error
+	// or a block on an old parent. A late block can become canonical, and one that skips a timely block cannot.
+	parentWaitHedgeDelays = 6
 	// unansweredDelayDivisor shortens the hedge delay of an upstream that has outlasted a client's timeout. It fits
 	// into a timeout of 1/24 slot, and lets an upstream that has recovered answer first.
 	unansweredDelayDivisor = 8
@@ -32,6 +35,8 @@ type read struct {
 	completions chan attempt
 	// preferenceEnd is nil unless an answer waits for an earlier upstream of the same standing.
 	preferenceEnd <-chan time.Time
+	// parentWaitEnd is nil unless the call builds a block, and parentWaitHedgeDelays have not passed.
+	parentWaitEnd <-chan time.Time
 }
 
 func (h *handler) sendRead(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
@@ -54,19 +59,18 @@ func (h *handler) sendRead(ctx context.Context, c *call, view *View, candidates 
 
 // waitForAnswer returns nil after the end of ctx, or if every attempt has failed.
 func (r *read) waitForAnswer(ctx context.Context, view *View) *attempt {
-	maxWait := maxWaitHedgeDelays * view.getHedgeDelay()
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		maxWait = min(maxWait, time.Until(deadline)*3/4)
-	}
 	if r.call.isProduction {
 		r.preferenceEnd = time.After(blockWaitHedgeDelays * view.getHedgeDelay())
+		r.parentWaitEnd = startWaitTimer(ctx, parentWaitHedgeDelays*view.getHedgeDelay())
 	}
-	waitEnd, hedgeTimeout := time.After(maxWait), r.startAttempt(ctx, view)
+	waitEnd, hedgeTimeout := startWaitTimer(ctx, maxWaitHedgeDelays*view.getHedgeDelay()), r.startAttempt(ctx, view)
 	for {
 		var viewChange <-chan struct{}
 		if answer := r.findBestAnswer(); answer != nil {
 			current := r.handler.Node.GetView()
-			if waitEnd == nil || !r.hasBetterPendingAttempt(&current, answer) {
+			isStale := !answer.isSuccess() || r.candidates[answer.index].standing.lagSlots > 0
+			canWait := waitEnd != nil || (isStale && r.parentWaitEnd != nil)
+			if !canWait || !r.hasBetterPendingAttempt(&current, answer) {
 				return answer
 			}
 			viewChange = current.Superseded
@@ -76,7 +80,7 @@ func (r *read) waitForAnswer(ctx context.Context, view *View) *attempt {
 		select {
 		case result := <-r.completions:
 			r.results[result.index] = &result
-			if !result.isFinal() || (!result.isSuccess() && r.isBuilderNext()) {
+			if !result.isFinal() || r.isRefusedDataToSign(&result) || (!result.isSuccess() && r.isBuilderNext()) {
 				hedgeTimeout = r.startAttempt(ctx, view)
 			}
 		case <-hedgeTimeout:
@@ -88,11 +92,27 @@ func (r *read) waitForAnswer(ctx context.Context, view *View) *attempt {
 			waitEnd = nil
 		case <-r.preferenceEnd:
 			r.preferenceEnd = nil
+		case <-r.parentWaitEnd:
+			r.parentWaitEnd = nil
 		case <-viewChange:
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// startWaitTimer shortens duration, so that an answer can still be sent before the deadline of ctx.
+func startWaitTimer(ctx context.Context, duration time.Duration) <-chan time.Time {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		duration = min(duration, time.Until(deadline)*3/4)
+	}
+	return time.After(duration)
+}
+
+// isRefusedDataToSign reports whether any upstream's success is better than result. An older release refuses the
+// version or the method of a route with status 400 or 405.
+func (r *read) isRefusedDataToSign(result *attempt) bool {
+	return !result.isSuccess() && (r.call.isProduction || (r.call.isUrgent && r.call.segments[1] == "validator"))
 }
 
 // startAttempt asks the next upstream, if there is one, and returns the end of its hedge delay.
@@ -139,7 +159,9 @@ func (r *read) findBestAnswer() (best *attempt) {
 			best = result
 		}
 		order := compareStandings(r.candidates[index].standing, r.candidates[best.index].standing)
-		if order < 0 || (order == 0 && !best.isSuccess() && result.isSuccess()) {
+		switch {
+		case r.isRefusedDataToSign(result) && best.isSuccess():
+		case order < 0, result.isSuccess() && (r.isRefusedDataToSign(best) || (order == 0 && !best.isSuccess())):
 			best = result
 		}
 	}
@@ -157,7 +179,7 @@ func (r *read) hasBetterPendingAttempt(view *View, answer *attempt) bool {
 		}
 		order := compareStandings(r.findStanding(view, index), r.candidates[answer.index].standing)
 		winsTie := !answer.isSuccess() || (r.preferenceEnd != nil && index < answer.index)
-		if order < 0 || (order == 0 && winsTie) {
+		if order < 0 || (order == 0 && winsTie) || r.isRefusedDataToSign(answer) {
 			return true
 		}
 	}
