@@ -45,7 +45,8 @@ beside a lagging second. A first node refuses an attestation for a block that it
 | A log of whole requests, replayed in order (chosen) | No parser. Equal requests share an entry. |
 
 A replayed or slow entry can override a later one. So when an upstream takes an entry, it counts as lacking all that arrived after that entry's first
-acceptance. Limiting this to one client's entries was wrong, because a validator can move between clients.
+acceptance. Limiting this to one client's entries was wrong, because a validator can move between clients. Applying it to all validators was wrong
+too, so [the log now parses them](bugs/concurrent-settings-delay-blocks.md).
 
 The log does not know of other processes. If a validator moves to another dutyd on the same beacon node and changes its fee recipient, a restart of
 that beacon node within three epochs can restore the old one until the client's next request.
@@ -66,12 +67,32 @@ from other jobs. A cell counts the lost or wrong duties.
 | Three restarts of dutyd between the data and the signed attestations | Does not apply | Not run | None |
 
 In the first row dutyd lost one more slot's sync messages. In Gloas, that first node needed 1.01 s for a block whose attestations were due at 1 s, in
-both modes, and different blocks were orphaned. The one further message with the gate was not traced.
+both modes, and different blocks were orphaned. The cause was [a block on an old parent](bugs/stale-block-precedes-timely-block.md). The one further
+message with the gate was not traced.
 
 The suite's own Lodestar test has 2 s slots. It failed twice with these rules at load averages of 60 to 85, and passed once. Release 0.4.0, run
 beside the second of those, failed too, and lost more. The failures with these rules also had a gate's refusal of an aggregate after its deadline,
 which 0.4.0 would have delivered late. No run was on an idle machine. Such load could also explain the duties that earlier runs with a scoped token
 lost, but those were not traced.
+
+## Answers after the deadline
+
+A second model tester delayed one route at both beacon nodes, for four slots each, behind the gate. Slots had 4 s, and the delays are scaled to 12 s.
+Each cell is one run, and counts what the chain lacked.
+
+| Delayed route | 503 at the deadline (kept) | Late answer, as in 0.4.0 |
+|-|-|-|
+| Aggregate, 3.7 s | Nothing; the aggregates were refused | 4 of 8 attestations |
+| Aggregate, 5 s | Nothing; the aggregates were refused | 4 of 8 attestations |
+| Contribution, 3.6 s | 256 of 256 sync messages | 128 of 256 |
+| Attestation data, 8.5 s | 8 of 8 attestations | 4 of 8 |
+
+So the deadline does lose messages that the chain accepts. But Lodestar skips the next slot if a task outlasts its own, so a late answer moves the loss
+to that slot, and after an aggregate makes it larger. Promise 2 forbids the late answer, and the deadline stays.
+
+The same explains the suite's test. With both beacon nodes paused for 630 ms from 1.3 s into two slots, it failed on the refusal of a contribution and
+lost no duty. With 0.4.0 it failed on the attestations of both following slots. Without a pause it passed 6 of 6 subtests at load averages of 35 to 90.
+Neither rule passes such a stall, so the test needs idle processors or longer slots.
 
 ## What the gate cannot do
 
