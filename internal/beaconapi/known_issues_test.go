@@ -46,3 +46,26 @@ func TestSlowClientGetsEveryEventAfterAReconnect(t *testing.T) {
 		}
 	})
 }
+
+func TestGateDeliversAnAggregateThatWasRequestedInTime(t *testing.T) {
+	knownbug.ExpectFailure(t, "gate-drops-a-late-answer", `response is 503 .*deadline has passed.*expected 200`)
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const path = "/eth/v2/validator/aggregate_attestation"
+		f.upstreams[0].overridePath(path, respondAfter(slotDuration/3-hedgeDelay/4, "aggregate"))
+		f.expectResponse(f.sendRequest(fmt.Sprint(path, "?slot=", startSlot+2), ""), http.StatusOK, "aggregate")
+	})
+}
+
+func TestGatePublishesTheCorrectionOfARefusedSignature(t *testing.T) {
+	knownbug.ExpectFailure(t, "gate-keeps-a-refused-signature", `response is 400 .*has signed another.*expected 200`)
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const slot = startSlot + 2
+		body := encodeAttestations(false, slot, f.listAssigned(duty.Attester, slot)[0])
+		f.upstreams[0].overridePath(poolPath, respondWith(http.StatusBadRequest, "invalid signature"))
+		f.expectResponse(f.sendRequest(poolPath, strings.Replace(body, "0x00", "0x01", 1)), http.StatusBadRequest, "invalid")
+		f.upstreams[0].override.Store(nil)
+		f.expectResponse(f.sendRequest(poolPath, body), http.StatusOK, "beacon0.test")
+	})
+}
