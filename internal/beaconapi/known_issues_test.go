@@ -52,7 +52,8 @@ func TestGateDeliversAnAggregateThatWasRequestedInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newGatedFixture(t).startAndResolveDuties()
 		const path = "/eth/v2/validator/aggregate_attestation"
-		f.upstreams[0].overridePath(path, respondAfter(slotDuration/3-hedgeDelay/4, "aggregate"))
+		f.upstreams[0].overridePath(path, respondAfter(3*hedgeDelay-hedgeDelay/4, "aggregate"))
+		f.sleepUntil(startSlot+2, slotDuration-3*hedgeDelay)
 		f.expectResponse(f.sendRequest(fmt.Sprint(path, "?slot=", startSlot+2), ""), http.StatusOK, "aggregate")
 	})
 }
