@@ -46,11 +46,9 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "0x12"})
 	process, url = n.startDaemon(flags)
 	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
-	harness.SwapVolume(t, directory, nil)
-	n.runCommand("reload")
-	waitForState("dutyd_validator_poll_failed 0")
 
-	// The validators move while the node is down, and the host reboots.
+	// The validators move while the node is down, and the host reboots. The stop can precede the commit of this list, so
+	// the previous one must not be empty either: a node without stored validators exits for an invalid list.
 	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "1,beta\n"})
 	waitForState("dutyd_validator_poll_failed 0", "beta")
 	process.Stop(syscall.SIGTERM)
@@ -63,5 +61,12 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 		return strings.Contains(body, "list_unavailable")
 	})
 	harness.SwapVolume(t, directory, nil)
+	waitForState("dutyd_validator_poll_failed 0")
+
+	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "1,beta\n"})
+	waitForState("dutyd_validator_poll_failed 0", "beta")
+	harness.SwapVolume(t, directory, nil)
+	waitForState("dutyd_validator_poll_failed 1", "beta")
+	n.runCommand("reload")
 	waitForState("dutyd_validator_poll_failed 0")
 }
