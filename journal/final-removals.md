@@ -47,14 +47,47 @@ that two older mutants then had no trace, so only the new case has it.
 
 On 150 seeds of the deterministic simulation, which has no failing list, every total is the same before and after.
 
+## Conflicts that a node has seen
+
+The next section first listed an early edit of the new list and a repeated command without conditions. A second attempt
+asked in which of their traces a node does have another input. It found three, and each repeated on real processes. The
+rules passed the model before they were written in Go.
+
+| Trace | What a node has seen | Rule | Model |
+|-|-|-|-|
+| The new node's poll names the validators while the command waits | Their draft | The poll omits them | Safe in 937,023 states; 5 steps without the rule |
+| A killed move to B; a move to C is refused, and its error advises adding them by hand; the first command runs again | The old node: a request for another ticket | That refusal ends the release, once no receipt is valid | Safe in 69,295 states; 11 steps without |
+| A killed move to B; B gets them by a reload, and hands them to C; the first command runs again | B: its own release of them | That release revokes B's ticket | The same case; 13 steps without |
+
+Options that I rejected by reading, without a run:
+
+- **Revoke the ticket when B adds the validators.** The waiting command would end before the old node's release, so a step
+  4 that is a few seconds early would make both nodes fire for good, instead of for one slot.
+- **Fail the whole poll.** That delays the new node's removals for up to the hour of a wait.
+- **Omit the validators until a reload, like released ones.** A refused command would then block a later move by two
+  polls for ever. The minute ends that, and so leaves the repeat if the old node still fires after an aborted command.
+- **Refuse a reload too.** After a failed command, a reload is the documented way to give the validators a node.
+
+For the standby, the model has three stores:
+
+| The standby's store | Result |
+|-|-|
+| Its own | Repeats in 9 steps. Its source answers, so waiting for that changes nothing. |
+| A copy of the old node's from before the move | Repeats in the same 9 steps |
+| Each commit of the old node | Safe in 3,208 states. That needs synchronous replication, which dutyd does not have. |
+
+A standby that reads the old node's own list is the model's lost disk, which is safe. A search of the chain for the
+validators' attestations cannot replace these: the cluster's three other operators produce them anyway.
+
 ## What no rule can prevent
 
-In each of these, a node has the same input as in a case that needs the opposite action.
+In each of these, a node has the same input as in a case that needs the opposite action. The model's `limit` cases have
+the traces of the first three.
 
 | Case | Why |
 |-|-|
 | A standby of the old node still lists the moved validators | It has its own data directory and takes no part in the move. Its start equals a failover without a move. |
-| The new node's list is edited and applied before the command | That equals a plain addition. The command detects it afterwards, and refuses. |
+| The new node's list is applied before the command starts | That equals a plain addition. The command detects it afterwards, and refuses. |
 | A third node gets the validators by hand while a release is pending | That equals a plain addition there, and an ordinary second run at the two others. The release's expiry bounds it to one epoch. An expiry of 30 s would bound it further, but make a second run after a killed command useless. |
 | The command is killed between the release and the acceptance | The old node has the same input as after a finished move, so it cannot resume. The new node has none. |
 | The new node restarts before its list names the validators | Storing the acceptance repeats after a restore: [the model](handover.md#what-keeps-the-old-node-stopped) rejects it. |

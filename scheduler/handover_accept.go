@@ -26,7 +26,8 @@ func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceip
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.handovers.findTicket(draft.Ticket.ID) == nil {
+	ticket := s.handovers.findTicket(draft.Ticket.ID)
+	if ticket == nil {
 		return errUnknownTicket
 	}
 	if err := s.checkNewValidators(draft.Validators); err != nil {
@@ -47,6 +48,9 @@ func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceip
 	s.beaconClients.AssignClusters(draft.Validators)
 	_, added := splitValidators(&draft)
 	_, err = s.actor.GetSnapshot().Registry.ReplaceValidators(append(s.listEntries(selection.Names{}, false), added...))
+	if err == nil {
+		s.handovers.setExpected(ticket, draft.Validators)
+	}
 	return err
 }
 
@@ -96,6 +100,7 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 	s.handovers.mutex.Lock()
 	defer s.handovers.mutex.Unlock()
 	ticket.acceptance = &acceptance
+	ticket.expected = nil
 	s.config.Logger.Info("validators accepted from a handover", "count", len(receipt.Validators), "first_slot",
 		acceptance.FirstSlot, "fenced", acceptance.FencedCount, "unlisted", acceptance.UnlistedCount)
 	return acceptance, nil

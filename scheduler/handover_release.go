@@ -74,9 +74,14 @@ func (s *Scheduler) ensureRelease(
 	if release, err := s.findPendingRelease(request, spec); release != nil || err != nil {
 		return release, true, err
 	}
-	selected, err := s.selectValidators(request.Selection)
-	if err != nil {
+	if err := selection.CheckRequest(request.Selection); err != nil {
 		return nil, false, err
+	}
+	selected, err := s.selectValidators(request.Selection)
+	if errors.Is(err, errLookupPending) {
+		return nil, false, err
+	} else if err != nil {
+		return nil, false, s.refuseSelection(request, spec, err)
 	}
 	source, err := s.loadListWithout(selected)
 	if err == nil && request.WaitSeconds > 0 {
@@ -99,7 +104,9 @@ func (s *Scheduler) ensureRelease(
 	release.selection, release.lastFirstSlot = request.Selection, released.FirstSlot
 	h.releases = appendBounded(h.releases, release)
 	s.updateUnlistedCount(source, nil)
-	h.accepted = slices.DeleteFunc(h.accepted, selection.CollectNames(slices.Values(selected)).Contains)
+	names := selection.CollectNames(slices.Values(selected))
+	h.accepted = slices.DeleteFunc(h.accepted, names.Contains)
+	h.revokeTickets(names)
 	s.config.Logger.Info("validators released for a handover", "count", len(selected), "end_slot", released.EndSlot)
 	return release, false, nil
 }
@@ -142,23 +149,11 @@ func (r *finishedRelease) isExpired(spec *duty.ChainSpec, now time.Time) bool {
 }
 
 func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorStatus, error) {
-	if err := selection.CheckRequest(request); err != nil {
-		return nil, err
-	}
 	registry := s.actor.GetSnapshot().Registry
 	if registry.IsLookupPending() { // Until then, an index and a public key can name one validator.
 		return nil, errLookupPending
 	}
-	selected, err := selection.SelectValidators(registry.ListValidators(s.getMachineStatus().Epoch, nil), request)
-	if err != nil {
-		return nil, fmt.Errorf(
-			"%w, and no release is pending for this new node. Check the spelling. "+
-				"If a reload, a restart or another handover has removed it, "+
-				"and no other node fires it, add it to the new node's list and reload that node",
-			err,
-		)
-	}
-	return selected, nil
+	return selection.SelectValidators(registry.ListValidators(s.getMachineStatus().Epoch, nil), request)
 }
 
 func (s *Scheduler) removeValidators(

@@ -48,6 +48,10 @@ type issuedTicket struct {
 	key, id string
 	// acceptance is nil while the ticket is unused.
 	acceptance *duty.HandoverAcceptance
+	// expected has the validators of the last draft, while the ticket is unused.
+	expected []duty.ValidatorStatus
+	// requestedAt is when a command last asked for the ticket.
+	requestedAt time.Time
 }
 
 type unfinishedRelease struct {
@@ -82,6 +86,7 @@ func (s *Scheduler) IssueHandoverTicket(_ context.Context, key string) (duty.Han
 		h.tickets = appendBounded(h.tickets, &issuedTicket{key: key, id: rand.Text()})
 		index = len(h.tickets) - 1
 	}
+	h.tickets[index].requestedAt = time.Now()
 	return newHandoverTicket(h.tickets[index].id, spec), nil
 }
 

@@ -14,6 +14,7 @@ func (m *model) visitHandoverSteps(s *state, index int8, visit visitor) {
 		if ticket := s.nodes[other].ticket; other != index && ticket != 0 {
 			m.visitReleases(s, index, ticket, visit)
 			m.visitAnswers(s, index, ticket, visit)
+			m.visitRefusal(s, index, ticket, visit)
 		}
 	}
 	for _, answer := range s.answers {
@@ -43,6 +44,10 @@ func (m *model) visitReleases(s *state, index, ticket int8, visit visitor) {
 			released.memory.isAdopted, released.memory.isListed = false, false
 			released.isInSource, released.memory.isReleased = n.isInSource && m.ignoresSource, !m.forgetsRelease
 			released.hasRemovalFile = true
+			if !m.keepsTicketAfterRelease && !m.keepsTicket {
+				released.ticket = 0
+			}
+			released.isSuperseded = m.repeatsSupersededCommand && released.ticket != 0
 			if m.drainSlotCount > 0 {
 				released.drainEndSlot = s.slot + m.drainSlotCount
 			}
@@ -61,6 +66,33 @@ func (m *model) visitReleases(s *state, index, ticket int8, visit visitor) {
 			visit(&next, "node %d releases from slot %d", index, firstSlot)
 		}
 	}
+}
+
+// visitRefusal refuses the request of a second ticket, after which the operator adds the validator by hand. A release
+// ends once no receipt of it is valid.
+func (m *model) visitRefusal(s *state, index, ticket int8, visit visitor) {
+	release := s.nodes[index].released
+	if !m.repeatsSupersededCommand || release.ticket == 0 || release.ticket == ticket ||
+		s.isValid(release) || s.hasOtherValidAnswer(ticket) {
+		return
+	}
+	next := *s
+	if n := &next.nodes[index]; m.keepsReleaseAfterRefusal {
+		n.isSuperseded = true
+	} else {
+		n.released = receipt{}
+	}
+	visit(&next, "node %d refuses ticket %d", index, ticket)
+}
+
+// isSuperseded reports whether the old node or the issuer of ticket has seen a conflicting move.
+func (s *state) isSuperseded(oldIndex, ticket int8) bool {
+	for index := range s.nodes {
+		if n := &s.nodes[index]; n.isSuperseded && (index == int(oldIndex) && n.ticket == 0 || n.ticket == ticket) {
+			return true
+		}
+	}
+	return false
 }
 
 // getFirstSlot returns the first slot from cursorSlot in which no record and no fence of the old node blocks a duty.
@@ -129,7 +161,8 @@ func (m *model) visitAnswers(s *state, index, ticket int8, visit visitor) {
 	if isExpired && !m.keepsReleaseForever {
 		return
 	}
-	if m.isOwned(s, index) && !isExpired || s.hasOtherValidAnswer(ticket) {
+	ignoresOwner := isExpired || m.repeatsAnyCommand || s.isSuperseded(index, ticket)
+	if m.isOwned(s, index) && !ignoresOwner || s.hasOtherValidAnswer(ticket) {
 		return
 	}
 	answer.firstSlot = max(answer.firstSlot, s.slot+1)

@@ -35,6 +35,16 @@ func listCases() []testCase {
 	staleSource.hasStaleSource = true
 	oldCommand := bounds{usedNodeCount: 3, maxTickets: 1, maxEdits: 1, endSlot: slotCount, checksProposals: true}
 	oldCommand.repeatsOldCommand = true
+	superseded := bounds{usedNodeCount: 3, maxTickets: 2, maxEdits: 1, endSlot: slotCount, checksProposals: true}
+	anyCommand, earlyPoll := superseded, proposals
+	superseded.repeatsSupersededCommand, anyCommand.repeatsAnyCommand, earlyPoll.pollsDuringCommand = true, true, true
+	earlierPoll := earlyPoll
+	earlierPoll.pollsBeforeCommand = true
+	newStandbyModel := func(content standbyStore) model {
+		standby := drains
+		standby.usedNodeCount, standby.maxTickets, standby.standbyStore = 2, 1, content
+		return model{bounds: standby}
+	}
 	return []testCase{
 		{"in use: one move, two faults", true, model{bounds: oneMove}},
 		{"in use: a move and its return, one fault", true, model{bounds: returns}},
@@ -46,7 +56,12 @@ func listCases() []testCase {
 		{"in use: starts without a source, attestations", true, model{bounds: failingAttestations}},
 		{"in use: the source returns its earlier list", true, model{bounds: staleSource}},
 		{"in use: an old command is repeated", true, model{bounds: oldCommand}},
+		{"in use: a superseded command is repeated", true, model{bounds: superseded}},
+		{"in use: a poll names the validator during the command", true, model{bounds: earlyPoll}},
 
+		{"mutant: a ticket outlasts a move onward", false, model{rules{keepsTicketAfterRelease: true}, superseded}},
+		{"mutant: a release outlasts a refusal", false, model{rules{keepsReleaseAfterRefusal: true}, superseded}},
+		{"mutant: a poll adds what a ticket awaits", false, model{rules{pollsBesideTicket: true}, earlyPoll}},
 		{"mutant: the stored list fires after a downtime", false, model{rules{firesStoredList: true}, failingSource}},
 		{"mutant: the stored list outlasts its removal", false, model{rules{ignoresRemovalFile: true}, failingSource}},
 		{"mutant: a second start confirms the list", false, model{rules{confirmsByRestart: true}, failingSource}},
@@ -93,6 +108,11 @@ func listCases() []testCase {
 		{"rejected: the old node answers, and fires the next slot", false, model{rules{drainSlotCount: 2}, drains}},
 		{"not built: the old node answers, and finishes its slot", true, model{rules{drainSlotCount: 1}, drains}},
 		{"limit: a manual addition while a receipt is valid", false, model{bounds: manualStep}},
+		{"limit: a command is repeated after a move that neither node has seen", false, model{bounds: anyCommand}},
+		{"limit: a poll names the validator before the command", false, model{bounds: earlierPoll}},
+		{"limit: a standby with its own list and store", false, newStandbyModel(ownStore)},
+		{"rejected: the standby starts from a copy of the old node's store", false, newStandbyModel(earlierCopy)},
+		{"not built: the standby has each commit of the old node", true, newStandbyModel(synchronousCopy)},
 	}
 }
 

@@ -65,6 +65,9 @@ type node struct {
 	aheadSlot int8
 	ticket    int8
 	released  receipt
+	// isSuperseded is true once the node has seen a move that conflicts with its release or its ticket. Only the
+	// environment reads it.
+	isSuperseded bool
 	// drainEndSlot is the first slot without a proposal of a released validator, under rules.drainSlotCount.
 	drainEndSlot int8
 }
@@ -94,6 +97,11 @@ type rules struct {
 	// firesStoredList and ignoresRemovalFile fire the stored list of a start whose source fails: after a downtime, and
 	// after a removal that was not stored. confirmsByRestart does so at a second start without a downtime.
 	firesStoredList, ignoresRemovalFile, confirmsByRestart bool
+	// keepsTicketAfterRelease keeps an unused ticket although its node hands the validator on, and
+	// keepsReleaseAfterRefusal a release although another ticket has asked for the validator.
+	keepsTicketAfterRelease, keepsReleaseAfterRefusal bool
+	// pollsBesideTicket lets a poll add the validator while the node's ticket for it is unused.
+	pollsBesideTicket bool
 	// storesAdoption keeps an accepted validator that the source lacks across restarts.
 	storesAdoption bool
 	// drainSlotCount makes the old node answer at once, and still propose in that many slots from the true one on.
@@ -116,6 +124,14 @@ type bounds struct {
 	hasStaleSource bool
 	// repeatsOldCommand lets the operator repeat a command in a later epoch, although another node has the validator.
 	repeatsOldCommand bool
+	// repeatsSupersededCommand lets the operator repeat a command although another node has the validator, if one of
+	// its two nodes has seen that move. repeatsAnyCommand has no such condition.
+	repeatsSupersededCommand, repeatsAnyCommand bool
+	// pollsDuringCommand lets a poll of a node with a ticket read a list that names the validator too early, and
+	// pollsBeforeCommand that of any node.
+	pollsDuringCommand, pollsBeforeCommand bool
+	// standbyStore selects the store of a standby, whose own list still names the validator.
+	standbyStore standbyStore
 }
 
 type model struct {
@@ -142,6 +158,7 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 	}
 	for index := range m.usedNodeCount {
 		m.visitSourceFaults(s, index, visit)
+		m.visitSecondLists(s, index, visit)
 		n := &s.nodes[index]
 		if n.isDown {
 			continue

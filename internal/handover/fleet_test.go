@@ -133,11 +133,7 @@ func (n *node) setSourceError(err error) {
 	n.sourceError = err
 }
 
-func (n *node) pollList() {
-	_, err := n.getScheduler().
-		PollValidators(func() ([]duty.Validator, [32]byte, error) { return n.loadSource([32]byte{}) })
-	require.NoError(n.t, err)
-}
+func (n *node) pollList() { require.NoError(n.t, n.tryPoll()) }
 
 func (n *node) assertValidatorCount(expected int) {
 	n.t.Helper()

@@ -13,6 +13,7 @@ func listHandoverMutants() []handoverMutant {
 		firing     = "internal/core/firing/handover.go"
 		release    = "scheduler/handover_release.go"
 		wait       = "scheduler/handover_wait.go"
+		conflict   = "scheduler/handover_conflict.go"
 		accept     = "scheduler/handover_accept.go"
 		reorgTest  = "TestNoAttestationRepeatsAcrossAReorg"
 		repeatTest = "TestRepeatedAnswerCoversWhatAThirdNodeHasFired"
@@ -138,6 +139,18 @@ func listHandoverMutants() []handoverMutant {
 		{
 			"poll ignores a killed command", "TestPollReleasesTheValidatorsOfAKilledCommand", "no release is pending",
 			replacement{"scheduler/poll.go", "s.finishRelease(validators)", ""},
+		},
+		{
+			"poll precedes a waiting command", "TestPollOfTheNewNodeDoesNotPrecedeAWaitingCommand", repeat,
+			replacement{conflict, "len(expected) == 0", "true"},
+		},
+		{
+			"ticket outlasts a move onward", "TestCommandIsNotContinuedAfterAnotherMoveThatItsNodesHaveSeen", repeat,
+			replacement{release, "h.revokeTickets(names)", ""},
+		},
+		{
+			"release outlasts a refusal", "TestCommandIsNotContinuedAfterAnotherMoveThatItsNodesHaveSeen", repeat,
+			replacement{conflict, "h.releases = slices.DeleteFunc(h.releases, isSuperseded)", ""},
 		},
 		{
 			"store drops the fence's kind",

@@ -47,6 +47,14 @@ func (n Names) Contains(validator duty.ValidatorStatus) bool {
 	return validator.Index != nil && n.indices[*validator.Index] || n.publicKeys[validator.PublicKey]
 }
 
+// ContainsEntry reports whether n has the name by which a list has validator.
+func (n Names) ContainsEntry(validator duty.Validator) bool {
+	if validator.PublicKey.IsZero() {
+		return n.indices[validator.Index]
+	}
+	return n.publicKeys[validator.PublicKey]
+}
+
 // ListContained returns the elements of validators that n contains.
 func (n Names) ListContained(validators []duty.ValidatorStatus) (contained []duty.ValidatorStatus) {
 	for _, validator := range validators {
