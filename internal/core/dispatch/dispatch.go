@@ -180,9 +180,16 @@ func (d *Dispatcher) Dispatch(now clock.Instant, tasks []Task, changes *Changes)
 }
 
 // advanceTask follows the start of the epoch of j. An upstream can answer differently from then on, so neither the
-// backoff nor an attempt in flight may delay the next attempt. Retry-After still applies.
+// backoff nor an attempt in flight may delay the next attempt. Retry-After still applies, and the delay after a further
+// error keeps its length.
 func (d *Dispatcher) advanceTask(now clock.Instant, j *taskState) {
-	clear(j.backoffs)
+	for upstream := range j.backoffs {
+		if backoff := &j.backoffs[upstream]; backoff.followsSuccess {
+			*backoff = Backoff{}
+		} else {
+			backoff.retryAt = 0
+		}
+	}
 	if d.findLastAttempt(j) != nil {
 		j.advancedAt = now
 	}
