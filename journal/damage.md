@@ -9,12 +9,13 @@ every answer with the intact store's, showed three innocent explanations that we
 
 | Loss | Options | Choice |
 |-|-|-|
-| Zeros in a log | Any zeroed sector is a plain copy, as in 0.4.0; every loss is damage; only a log that ends with a whole frame and its free space is a copy | The last. The manual promises that a copy across a rotation restores with a warning, and that is its form. A hole from a slow copy has the bytes of a lost sector, so it is damage. `backup` fails for both. What stays: a disk that drops the last writes of an untrimmed log gets the warning from `records`. |
+| Zeros in a log | Any zeroed sector is a plain copy, as in 0.4.0; every loss is damage; only a log that ends with a whole frame and its free space is a copy | The last. That is the form of a copy across a rotation, whose slots read `no_record`. A hole from a slow copy has the bytes of a lost sector, so it is damage. `backup` fails for both. `records` first only warned of that form. It now exits 1 too, because a disk that drops the last writes of an untrimmed log leaves the same bytes. |
 | A missing log | Damage if an older log exists, which pruning would have deleted first; the retention in the manifest and a margin; the prune horizon in each frame; an empty file whose name is the horizon | The file. The first option was built and dropped: it misses the oldest logs, and a young store has hardly others. The second and third need a write before each deletion, or they raise false alarms, and pruning must free a full disk. An empty file needs no block. If it cannot be created, the old one is deleted, which withdraws the claim. The first version kept it, and listed the directory to find it, so a read error across a pruning gave a false alarm in 1 of 200 replica seeds (75000176). |
 | A missing or short `N.assignments` | Its length in the manifest; in the log | The log, because a backup copies the logs first, so they never refer to more than the copy has. An append to a shortened file leaves zeros up to the durable length, or the next restart would hide the loss. |
 
 The format stays 3. Release 0.4.0 skips the new entry and ignores the new file. A store without that file, as 0.4.0 leaves it, has
-no evidence, so a missing log counts as pruned until the first maintenance.
+no evidence, so a missing log counts as pruned until the first maintenance. [A rollback](bugs/pruned-files-read-as-damage.md) makes
+the file stale.
 
 ## What no reader can detect
 

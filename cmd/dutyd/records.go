@@ -3,13 +3,11 @@ package main
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/display"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/validatorfile"
@@ -27,7 +25,7 @@ func newRecordsCommand() *cobra.Command {
 		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
-			return errors.Join(printRecords(output, command.ErrOrStderr(), dataDir, filter, !isText), output.Flush())
+			return errors.Join(printRecords(output, dataDir, filter, !isText), output.Flush())
 		},
 	}
 	flags := command.Flags()
@@ -49,15 +47,11 @@ func newRecordsCommand() *cobra.Command {
 	return command
 }
 
-// printRecords prints every readable record, and returns the errors of the unreadable ones. What a plain copy of a
-// running node lacks is only a warning.
-func printRecords(output, warnings io.Writer, dataDir string, filter store.Filter, isJSON bool) error {
+// printRecords prints every readable record, and returns the errors of the unreadable ones.
+func printRecords(output io.Writer, dataDir string, filter store.Filter, isJSON bool) error {
 	var errs []error
 	for event, err := range store.ReadRecords(dataDir, filter) {
-		if errors.Is(err, store.ErrPartialCopy) {
-			_, err = fmt.Fprintln(display.NewEscapingWriter(warnings), "dutyd: warning:", err)
-			errs = append(errs, err)
-		} else if err != nil {
+		if err != nil {
 			errs = append(errs, err)
 		} else if err := printEvent(output, &event, isJSON); err != nil {
 			return err

@@ -50,7 +50,9 @@ type assignmentEntry struct {
 // scanAssignments returns the entries with a valid header, and the offset of the next one. A last entry that is cut off or
 // torn is a write that has not returned, unless it starts before durableLength. The error is codec.ErrCorrupt if the
 // file has other bytes.
-func (r *fileReader) scanAssignments(durableLength int64) (entries []assignmentEntry, endOffset int64, err error) {
+func (r *fileReader) scanAssignments(
+	file assignmentFile, durableLength int64,
+) (entries []assignmentEntry, endOffset int64, err error) {
 	isTorn := false // The bytes from endOffset on have a torn header.
 	for offset := int64(0); offset+assignmentHeaderSize <= r.size && r.readErr == nil; {
 		d := codec.NewBlockDecoder(r.readBytes(offset, assignmentHeaderSize))
@@ -60,7 +62,7 @@ func (r *fileReader) scanAssignments(durableLength int64) (entries []assignmentE
 		}
 		blockOffset, length := offset+assignmentHeaderSize, d.ReadUint64()
 		switch {
-		case d.CheckComplete() != nil:
+		case d.CheckComplete() != nil || getAssignmentFile(key.GapEndSlot) != file:
 			if offset == endOffset {
 				isTorn = r.mayBeTorn(offset, assignmentHeaderSize, durableLength)
 			}
@@ -111,8 +113,9 @@ func (c *catalog) readAssignmentFile(file assignmentFile, read func(*fileReader,
 
 // readAssignment returns the last assignment that matches query, or nil.
 func (c *catalog) readAssignment(query assignmentQuery) (assignment *miss.Assignment, err error) {
-	err = c.readAssignmentFile(getAssignmentFile(query.gapEndSlot), func(reader *fileReader, durableLength int64) error {
-		entries, _, err := reader.scanAssignments(durableLength)
+	file := getAssignmentFile(query.gapEndSlot)
+	err = c.readAssignmentFile(file, func(reader *fileReader, durableLength int64) error {
+		entries, _, err := reader.scanAssignments(file, durableLength)
 		for _, entry := range slices.Backward(entries) {
 			if query.matchesKey(entry.Key) {
 				assignment, err = decodeAssignment(entry.Key, reader.readBytes(entry.offset, entry.length))
@@ -130,7 +133,7 @@ func (c *catalog) readAssignment(query assignmentQuery) (assignment *miss.Assign
 // verifyAssignments checks the checksums of a file.
 func (c *catalog) verifyAssignments(file assignmentFile) error {
 	return c.readAssignmentFile(file, func(reader *fileReader, durableLength int64) error {
-		entries, _, err := reader.scanAssignments(durableLength)
+		entries, _, err := reader.scanAssignments(file, durableLength)
 		for _, entry := range entries {
 			err = cmp.Or(err, codec.NewBlockDecoder(reader.readBytes(entry.offset, entry.length)).GetError())
 		}
@@ -145,7 +148,7 @@ func (c *catalog) appendAssignment(assignment *miss.Assignment) error {
 	// A deleted or truncated file gets zeros up to its durable length, so that its loss stays visible.
 	name, offset := file.getName(), c.assignments.getDurableLength(file)
 	if err := d.readFile(name, func(reader *fileReader) error {
-		_, offset, _ = reader.scanAssignments(offset)
+		_, offset, _ = reader.scanAssignments(file, offset)
 		return nil
 	}); ignoreMissing(err) != nil {
 		return err
@@ -193,7 +196,7 @@ func (r *recovery) removeLaterAssignments() {
 // truncateAssignments keeps the entries before the first one whose gap ends after lastSlot.
 func (c *catalog) truncateAssignments(file assignmentFile, lastSlot duty.Slot) error {
 	return c.readAssignmentFile(file, func(reader *fileReader, durableLength int64) error {
-		entries, length, _ := reader.scanAssignments(durableLength)
+		entries, length, _ := reader.scanAssignments(file, durableLength)
 		if index := slices.IndexFunc(entries, func(e assignmentEntry) bool { return e.GapEndSlot > lastSlot }); index >= 0 {
 			length = entries[index].offset - assignmentHeaderSize
 		}

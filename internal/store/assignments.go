@@ -121,7 +121,7 @@ func (s *Store) LoadAssignmentKeys(firstSlot duty.Slot, list record.ListID) (key
 			continue
 		}
 		_ = s.catalog.readAssignmentFile(file, func(reader *fileReader, durableLength int64) error {
-			entries, _, err := reader.scanAssignments(durableLength)
+			entries, _, err := reader.scanAssignments(file, durableLength)
 			for _, entry := range entries {
 				if entry.GapEndSlot <= firstSlot || err != nil {
 					continue

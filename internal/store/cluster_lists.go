@@ -34,6 +34,11 @@ func getClusterListName(slot duty.Slot, digest record.ClusterKey) string {
 	return fmt.Sprintf("%d-%016x%s", getClusterListEnd(slot), uint64(digest), clusterListExtension)
 }
 
+func computeClusterListDigest(content []byte) record.ClusterKey {
+	sum := sha256.Sum256(content)
+	return record.ClusterKey(binary.LittleEndian.Uint64(sum[:]))
+}
+
 // saveClusterLists returns outcomes with references in place of long lists. A list that cannot be written is left out,
 // so that its record concerns every cluster.
 func (s *Store) saveClusterLists(outcomes []record.Record) []record.Record {
@@ -48,8 +53,7 @@ func (s *Store) saveClusterLists(outcomes []record.Record) []record.Record {
 			continue
 		}
 		content := codec.AppendChecksum(codec.AppendDeltas(nil, r.UnresolvedClusters), 0)
-		sum := sha256.Sum256(content)
-		digest := record.ClusterKey(binary.LittleEndian.Uint64(sum[:]))
+		digest := computeClusterListDigest(content)
 		r.UnresolvedClusters = []record.ClusterKey{digest, digest}
 		name := getClusterListName(r.Header.Slot, digest)
 		write := func(writer io.Writer) error {
@@ -75,7 +79,7 @@ func (r *recordReader) loadClusterLists(events []*locatedEvent) (err error) {
 		}
 		name := getClusterListName(event.Header.Slot, reference[0])
 		if _, isRead := listsByName[name]; !isRead {
-			listsByName[name], err = r.catalog.directory.readClusterList(name)
+			listsByName[name], err = r.catalog.directory.readClusterList(name, reference[0])
 			if ignoreCorruption(err) != nil {
 				return err
 			}
@@ -89,9 +93,11 @@ func (r *recordReader) loadClusterLists(events []*locatedEvent) (err error) {
 	return nil
 }
 
-func (d *dataDirectory) readClusterList(name string) (clusters []record.ClusterKey, err error) {
+func (d *dataDirectory) readClusterList(name string, digest record.ClusterKey) (clusters []record.ClusterKey, err error) {
 	err = d.readFile(name, func(reader *fileReader) error {
-		decoder := codec.NewBlockDecoder(reader.readBytes(0, reader.size))
+		content := reader.readBytes(0, reader.size)
+		decoder := codec.NewBlockDecoder(content)
+		decoder.RequireCondition(computeClusterListDigest(content) == digest)
 		clusters = codec.ReadDeltas[record.ClusterKey](decoder)
 		return decoder.CheckComplete()
 	})

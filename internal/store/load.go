@@ -21,7 +21,7 @@ import (
 const listHeaderSize = 2*sha256.Size + 2*8 + codec.ChecksumSize
 
 // Load returns what a start needs besides records. A damaged list or set is left out, and a failed read is an error.
-// It writes nothing.
+// It writes no data.
 func (s *Store) Load(ctx context.Context) (stored.Start, error) {
 	start := stored.Start{
 		Chain: s.state.Chain, LastEarliest: s.state.Earliest, HistoryLoss: s.historyLoss, ListOrigin: s.state.ListOrigin,
@@ -42,6 +42,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	if err != nil {
 		return err
 	}
+	s.loadPruneLimit(&m)
 	s.saver.manifest.syncedSequence, s.saver.inheritedTableIDs = m.sequence, m.KeyTables
 	chain := start.Chain
 	if m.Spec != nil {

@@ -184,8 +184,9 @@ func (s *Store) trimAbandonedLogs() error {
 func (s *Store) trimLog(trimmed *segment) error {
 	summary, index, err := s.catalog.loadIndex(trimmed)
 	name, length, hasOnlyZeros := fileID{summary.Number, logFile}.getName(), summary.DurableLength, false
-	if frames := index[logFile]; len(frames) > 0 && err == nil {
-		length = max(length, frames[len(frames)-1].GetEndOffset())
+	// The free space tells a partial copy from a corrupt log.
+	if frames := index[logFile]; len(frames) > 0 && err == nil && frames[len(frames)-1].GetEndOffset() >= length {
+		length = frames[len(frames)-1].GetEndOffset()
 		err = s.directory.readFile(name, func(reader *fileReader) error {
 			hasOnlyZeros = length < reader.size && reader.isZeroFrom(length)
 			return nil

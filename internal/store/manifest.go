@@ -53,6 +53,8 @@ type manifest struct {
 	ClosedRange     record.TimeRange `json:"closed_range,omitzero"`
 	// InvertsParity is set if an orphaned-sets file that could not be cleared has the parity of sequence.
 	InvertsParity bool `json:"inverts_parity,omitempty"`
+	// RaisesPruneLimit is false if the writer is release 0.4.0 or older, which prunes without raising that limit.
+	RaisesPruneLimit bool `json:"raises_prune_limit,omitempty"`
 
 	StalledBranches     []stored.LaggingBranch `json:"stalled_branches,omitempty"`
 	HasRefutedClaim     bool                   `json:"refuted_claim,omitempty"`

@@ -36,7 +36,7 @@ func parsePruneLimits(names []string) (limits []duty.Slot) {
 
 // mayBePruned reports whether pruning explains the absence of a file whose slots all precede endSlot. Call it after
 // finding the file missing, because a running node raises the limit before it deletes. Any file can be pruned in a
-// store without a limit, as release 0.4.0 or a disk fault leaves it.
+// store without a limit, as a disk fault leaves it, or with a stale one.
 func (d *dataDirectory) mayBePruned(endSlot duty.Slot) bool {
 	files, err := d.listFiles()
 	names := make([]string, len(files))
@@ -44,12 +44,37 @@ func (d *dataDirectory) mayBePruned(endSlot duty.Slot) bool {
 		names[index] = file.Name
 	}
 	limits := parsePruneLimits(names)
-	return err == nil && (len(limits) == 0 || endSlot <= slices.Max(limits))
+	if err != nil || len(limits) == 0 || endSlot <= slices.Max(limits) {
+		return err == nil
+	}
+	m, _ := readManifest(d) // The zero value after an error keeps the limit valid.
+	return m.isPruneLimitStale()
+}
+
+func (m *manifest) isPruneLimitStale() bool { return m.sequence > 0 && !m.RaisesPruneLimit }
+
+// loadPruneLimit deletes a stale limit, which the next manifest would make valid. Without a limit, the missing logs
+// before the oldest one count as pruned, because the earlier process can have had a shorter retention.
+func (s *Store) loadPruneLimit(m *manifest) {
+	limits := parsePruneLimits(s.directory.listOwnedNames())
+	if len(limits) > 0 && !m.isPruneLimitStale() {
+		return
+	}
+	for _, limit := range limits {
+		_ = s.directory.removeFile(getPruneLimitName(limit)) // raisePruneLimit tries again, and returns the error.
+	}
+	for _, oldest := range s.catalog.selectSegments(func(candidate *segment) bool { return !candidate.Slots.IsEmpty() }) {
+		if s.directory.isOwned(fileID{oldest.Number, logFile}.getName()) {
+			return
+		}
+		s.minPruneLimit = max(s.minPruneLimit, oldest.Slots.Last+1)
+	}
 }
 
 // raisePruneLimit makes a limit of at least pruneBefore durable. If the disk refuses that, it deletes the present limit,
 // which needs no space, and the next call tries again. Only Maintain calls it, and prunes only after a nil result.
 func (s *Store) raisePruneLimit(pruneBefore duty.Slot) (err error) {
+	pruneBefore = max(pruneBefore, s.minPruneLimit)
 	limit := (min(pruneBefore, math.MaxInt64) + pruneLimitSlots - 1) / pruneLimitSlots * pruneLimitSlots
 	if s.pruneLimit != nil && *s.pruneLimit >= limit {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 
@@ -32,6 +33,9 @@ func (c *catalog) readSlots(slots frame.SlotRange, detail rowDetail) ([]record.R
 	c.runLocked(func() {
 		isPruned = slots.First < c.prunedBefore
 	}) // This follows the read, because pruning can overtake it.
+	if errors.Is(reader.skippedErr, fs.ErrNotExist) && len(reader.listUnprunedErrors()) == 0 {
+		reader.skippedErr, isPruned = nil, true
+	}
 	if err == nil && (isPruned || reader.lacksRecords) {
 		err = record.ErrNoRecord
 	}

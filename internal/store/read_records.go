@@ -38,7 +38,7 @@ func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) i
 			isIterating = yield(event, nil)
 			return isIterating
 		})
-		// Each ErrPartialCopy is an element of its own, so that a caller can pass over it and still fail at the others.
+		// Each ErrPartialCopy is an element of its own, so that errors.Is tells it from the other damage.
 		var errs []error
 		for _, cause := range q.listDamage() {
 			if errors.Is(cause, ErrPartialCopy) {
@@ -71,7 +71,7 @@ type query struct {
 
 // listDamage returns the distinct errors of the damaged files that the query has read.
 func (q *query) listDamage() []error {
-	errs := slices.Concat(q.listCorruptionErrors(q.probeLogUnpruned), q.clusterListErrs, q.fileErrs)
+	errs := slices.Concat(q.listUnprunedErrors(), q.clusterListErrs, q.fileErrs)
 	return removeRepeatedErrors(append(errs, q.keyTableErr))
 }
 

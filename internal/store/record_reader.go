@@ -113,6 +113,14 @@ func (r *recordReader) probeLogUnpruned(segmentNumber uint64) bool {
 	return len(missing) > 0 && !r.catalog.directory.mayBePruned(missing[0].Slots.Last+1)
 }
 
+// listUnprunedErrors returns the errors of the segments that are not pruned, and closes the files. A log that is still
+// open can have been pruned together with its key tables.
+func (r *recordReader) listUnprunedErrors() []error {
+	r.closeFiles()
+	defer r.closeFiles()
+	return r.listCorruptionErrors(r.probeLogUnpruned)
+}
+
 // listCorruptionErrors returns the errors of the corruptions for whose segment number isRelevant is true.
 func (r *recordReader) listCorruptionErrors(isRelevant func(segmentNumber uint64) bool) (errs []error) {
 	for _, c := range r.corruptions {

@@ -74,6 +74,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed,
 		StalledBranches: state.LaggingBranches,
 	}
+	m.RaisesPruneLimit = true
 	m.MaxDrift = state.MaxDrift
 	m.ClosedRange = state.ClosedRange
 	m.HasRefutedClaim = state.HasRefutedClaim

@@ -64,6 +64,8 @@ type Store struct {
 
 	// pruneLimit is nil until Maintain has made one durable in the present directory.
 	pruneLimit *duty.Slot
+	// minPruneLimit covers the logs that an earlier process has pruned without a limit. Load sets it.
+	minPruneLimit duty.Slot
 
 	// shared is guarded by the mutex of catalog.
 	shared sharedState
