@@ -12,6 +12,19 @@ Each was examined again with the fixes of 0.4.1. The tests in `internal/actor/kn
 | Over 63 gaps | Each checkpoint has all ranges, so without a bound a crash loop takes quadratic space. The bound now drops the shortest runs. Recovering the merged gaps from `N.assignments` is possible, and was not built. |
 | A replaced `data-dir` | A deleted directory leaves nothing to copy. A moved or covered one still has its records, so a copy would save no data, and could read a directory that another process has locked since. It was not built. Readers now report the missing logs. |
 
+## Duties without a named miss
+
+The tests in `scheduler/known_record_bugs_test.go` show these. No fix was built for any of them.
+
+| Case | State |
+|-|-|
+| Moved attestations after a reboot | A restored store has the same bytes, and its successor can have attested. Rechecked with 12 and 600 validators, before and after Fulu, three times each: a downtime across the epoch's start, two reorgs and a restart with an addition left no validator without an event. An upgrade and a kill were not rechecked. |
+| A gap's older epochs | Possible, but real beacon nodes rebuild a state for each past epoch, for every process, just as they recover. |
+| A gap after a history loss | A lost record can have fired any of its duties, so a named miss could be false. |
+| A firing before a wipe reads `history_unknown` | The node has the same input as one whose disk was lost before the due time. |
+| An orphaned duty has no event | It is no duty of the canonical chain, and naming it was a defect of 0.3.0. After a wipe, nothing holds it. |
+| The backoff outlasts an outage | A test that required the first slot after an outage failed in 1 of 40 runs, and now allows that slot's loss. The loss is real, so it has a known issue. A shorter backoff would multiply the requests to a failing upstream; it was not tried. |
+
 ## Misses that the checker disputes
 
 Both plans of `wrong-clock-falsifies-misses` are now traced, and neither is a defect that the node could avoid.

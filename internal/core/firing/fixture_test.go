@@ -40,9 +40,10 @@ type fixture struct {
 	registry *dutyset.Registry
 	now      time.Duration
 
-	attesters          *dutyset.Set
-	isVerified         bool
-	hasConflictingRoot bool
+	attesters              *dutyset.Set
+	isVerified             bool
+	hasConflictingRoot     bool
+	hasUnknownAttesterRoot bool
 
 	// syncDuration is how long a commit takes. One that starts before syncsFailUntil fails.
 	syncDuration, syncsFailUntil time.Duration
@@ -199,7 +200,10 @@ func (f *fixture) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
 	return firing.Duties{Set: f.GetSet(dutyType, slot), IsComplete: true, IsVerified: f.isVerified}
 }
 
-func (f *fixture) GetRootState(_ duty.Type, _ duty.Slot, root duty.Root) firing.RootState {
+func (f *fixture) GetRootState(dutyType duty.Type, _ duty.Slot, root duty.Root) firing.RootState {
+	if f.hasUnknownAttesterRoot && dutyType == duty.Attester {
+		return firing.RootUnknown
+	}
 	if root == f.attesters.DependentRoot {
 		return firing.RootInUse
 	}

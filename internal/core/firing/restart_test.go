@@ -1,12 +1,14 @@
 package firing_test
 
 import (
+	"slices"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -83,4 +85,20 @@ func TestRecoveredFiringWaitsForTheLookupOfItsValidators(t *testing.T) {
 	f.registry = confirmed
 	f.runUntil(7 * second)
 	f.assertEvents([]string{"attester 0 fired at 4s", "attester 0 fired at 6s"})
+}
+
+// The attestation's root is unknown until 9 s, and the aggregation is due at 8 s.
+func TestRecoveredFiringIsDeliveredOnceItsRootIsKnown(t *testing.T) {
+	knownbug.ExpectFailure(t, "recovered-record-expires-after-a-wait", "attester 0 expired")
+	f := newFixture(t, 0, 0)
+	f.startProcess(f.newStart(f.now), 0)
+	f.runUntil(5 * second)
+	f.hasUnknownAttesterRoot = true
+	f.startProcess(f.newStart(f.now), 0)
+	f.runUntil(9 * second)
+	f.hasUnknownAttesterRoot = false
+	f.runUntil(10 * second)
+	if !slices.Contains(f.events, "attester 0 fired at 9s") {
+		t.Errorf("the events are %q, expected a second delivery of the attestation at 9 s", f.events)
+	}
 }
