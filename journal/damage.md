@@ -22,6 +22,12 @@ the file stale.
 The loss of the newest log, or of its last frames, leaves exactly the store of an earlier instant, which is a valid backup. Only the
 marker tells them apart, and it is outside the store.
 
+A last frame that a power loss tears inside a sector has the bytes of a delivered frame that was corrupted since. Devices write whole
+sectors, so readers report it. The simulated disk tears at any byte, and seed 72001062 (`--wrong-clocks --slots 100`) fails with
+`unreadable store`: its newest log's only frame has a run of 45 zeros, where others have runs of 33. Accepting frames that start or end with
+a zero, or have 64 in a row, was built and dropped: it does not cover that seed, and no length covers every tear. Ignoring each invalid last
+frame, as `records` of 0.4.0 did, would silently omit a delivered record after a flipped bit.
+
 ## Changed tests
 
 `TestPlainCopyOfARunningNodeIsNotCorruptInAnyOrder` and `TestPlainCopyOfALogInMidWriteIsNotCorrupt` required the mild report for holes and

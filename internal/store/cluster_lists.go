@@ -93,7 +93,9 @@ func (r *recordReader) loadClusterLists(events []*locatedEvent) (err error) {
 	return nil
 }
 
-func (d *dataDirectory) readClusterList(name string, digest record.ClusterKey) (clusters []record.ClusterKey, err error) {
+func (d *dataDirectory) readClusterList(
+	name string, digest record.ClusterKey,
+) (clusters []record.ClusterKey, err error) {
 	err = d.readFile(name, func(reader *fileReader) error {
 		content := reader.readBytes(0, reader.size)
 		decoder := codec.NewBlockDecoder(content)

@@ -7,4 +7,4 @@
   - A start trimmed such a log, so its slots changed from `no_record` to `store_error`.
 - **Fix:** Readers check the digest and the gap's end slot against the name. `records` exits 1 for each loss. A log that lacks frames keeps its free space.
 - **Cost:** `records` also exits 1 for a plain copy that lacks records, where 0.4.0 warned.
-- **Tests:** The last two in `internal/store/prune_limit_test.go`.
+- **Tests:** The last two in `internal/store/prune_limit_test.go`, and `TestRecordsFailsForAClosedLogThatEndsAtAFrame` in `cmd/dutyd`.
