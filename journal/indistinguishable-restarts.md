@@ -3,7 +3,7 @@
 ## Problem
 
 The known issues listed several ways in which a duty fires twice around a restart, most of them without a test. Each now has a fix, or a pair of situations with equal
-inputs and a test that fails every time. A model wrote the pairs, and no other has checked them.
+inputs and a test that fails every time. A model wrote the pairs, and a second has [reviewed them](#review).
 
 ## What the plans show
 
@@ -67,6 +67,23 @@ between two restarts. The four repeats of the handover plans were not traced.
 
 The last one repeats nothing, and no fence can prevent it: a fence blocks slots that have begun, and these duties fire early. For the same reason, no fence explains the three
 commits of the [soak runs](soak.md) that preceded their due time. A fence only blocks or delays.
+
+## Review
+
+The verdicts are model-labelled. The two fixes and plan 79000395 were run; the rest is reasoning.
+
+| Test | Verdict |
+|-|-|
+| `two-nodes-with-the-same-keys` | Holds. The chain's liveness data is no channel, because the other operators keep the validators live. |
+| `standby-under-an-unseen-root` | Holds, since the standby can have its own upstream and signer. It now includes [a root that the primary left before its stop](bugs/earlier-reorg-fences-a-restart.md), which 0.4.0 fenced. |
+| `initialized-standby-after-a-reorg` | **Fails.** The inputs are equal only because `init` stores no root, and a restart across a reorg is fenced too. Blocking the epoch at a first start alone passes this test and the 6 s test, so the 2,126 firings below are not its cost. That would cost each new node an epoch, and a root from `init` only those that meet a reorg. |
+| `standby-with-earlier-due-times` | Holds. |
+| `slightly-fast-standby` | **Fails.** The inputs are equal, but only the manual requires a duty within 6 s of a start, and `margin_across_slots` passes the test. It is a trade-off up to an error of 4.5 s. |
+| `standby-with-a-wrong-clock` | Holds for a shared error or no `Date`. Plan 79000395 has **no such pair**: all its `Date` headers are right, so its twin has only faulty upstreams. It is now the test `empty-slots-outlast-the-date-lead`. |
+| `snapshot-with-memory` | Holds. After the upstream's next answer, the twin is a paused machine. A hypervisor's generation ID would tell them apart, where there is one. |
+| `first-of-two-shares-a-fast-clock` | Holds, because no fault of the second upstream may cost a duty. |
+
+The three failures are now [open defects](../docs/known-issues.md#open-defects).
 
 ## Wider fences that were built
 

@@ -1,7 +1,7 @@
 # What a gateway without a store cannot do
 
 Five limits of [replicas](replicas.md) are repeats or lost reports. This page has the attempt to remove each.
-`internal/replicas/limits_test.go` shows what remains. No second model has checked these arguments.
+`internal/replicas/limits_test.go` shows what remains. A second model has [reviewed](#review) these arguments.
 
 ## A replica votes twice
 
@@ -41,3 +41,15 @@ The input is one vote, one miss and one replica without records. Whether the thi
 A slot is `no_record` if two replicas do not send it in time. I tried waiting for stalled replicas without that timeout. None of 250 seeds failed at the gateway,
 but the checker requires no catching up without two replicas. A signer that resumes would get no slot and no miss for the whole outage, and never if two hosts
 are lost. I kept the timeout: the answer says that the slot is unknown, and is not cached for a later replay.
+
+## Review
+
+The verdicts are model-labelled, and come from reading the code. The two failures are now [open defects](../docs/known-issues.md#open-defects).
+
+| Case | Verdict |
+|-|-|
+| A replica votes twice | **Fails as stated.** A fork of replica 2 alone has another input: replica 1 has neither a new ID nor a wrong clock. The gateway already measures that clock, for the state `wrong_clock`. It could refuse such a replica's vote for a validator with one earlier vote. An equal input needs a further fault, such as a reboot that corrects the clock. |
+| A signer switches | **Fails for a signer with a cursor**, which is the tested case: its first request has a node's ID. The gateway could refuse that request until the next epoch, and so never give it a cursor of its own. It holds for a signer without a cursor. |
+| Two signers | Holds. Closing the older connection would make both reconnect in turn. |
+| A cursor repeats its slot | Holds while a cursor is the event's ID, as the API promises. A cursor with a position for each replica would tell the two histories apart, while those replicas answer. |
+| A replay lacks a voter | Holds. A slow replica equals a lost one until the timeout. |
