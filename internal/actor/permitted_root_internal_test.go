@@ -8,6 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // newHostAfterDowntime returns a stopped host in slot 2, which has stored a set with attestations in slot 5 before the
@@ -171,4 +172,22 @@ func TestNodeWithoutValidatorsIsReadyAfterADowntimeAcrossAnEpochStart(t *testing
 		h.runUntil(6 * slotDuration)
 		h.assertEvents(duty.Attester, "5 missed history_unknown [1]")
 	}
+}
+
+// No upstream answers the restarted primary, so its set is unverified and it sees no fork.
+func TestForkIsNotForgottenAtARestartInAnOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-forgets-a-fork", repeatedAttestation)
+	h := newHost(t, func(h *host) { h.now = -5 * slotDuration })
+	h.script.attesterSlot, h.script.hasForkedUpstream = 5, true
+	h.runUntil(-3 * slotDuration)
+	h.killProcess()
+	h.script.hasForkedUpstream, h.script.waitingSince = false, 1
+	h.runUntil(-2 * slotDuration)
+	primary := h.switchFileSystem(memfs.New(2))
+	h.script.attesterSlot, h.script.waitingSince = 1, 0
+	h.runUntil(2 * slotDuration)
+	h.switchFileSystem(primary)
+	h.script.attesterSlot = 5
+	h.runUntil(6 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
 }

@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -253,5 +254,24 @@ func TestProcessThatHasUsedThePathDuringAPauseCausesAFence(t *testing.T) {
 			fenceOtherWriter(t, n, 5)
 			require.NoError(t, n.Commit(record.Commit{Uptime: resumedAt + time.Minute}))
 		})
+	}
+}
+
+func TestMarkerThatIsDeletedDuringAPauseCausesAFence(t *testing.T) {
+	knownbug.ExpectFailure(t, "deleted-marker-hides-a-process", "the commit after the pause has succeeded")
+	const pausedAt, resumedAt = time.Hour, time.Hour + minTakeoverGap
+	n := newDiskNode(t)
+	n.fireSlots(4, 4)
+	require.NoError(t, n.RefreshMarker(pausedAt))
+	former := n.replaceDirectory(t.TempDir())
+	other, err := Open(t.Context(), n.options)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(other.Commit(newFenceCommit(4)), other.Close()))
+	n.replaceDirectory(former)
+	for name := range readDirectory(t, n.options.RuntimeDir) {
+		require.NoError(t, os.Remove(filepath.Join(n.options.RuntimeDir, name)))
+	}
+	if n.Commit(record.Commit{Uptime: resumedAt}) == nil {
+		t.Error("the commit after the pause has succeeded, expected errDirectoryChanged")
 	}
 }
