@@ -48,6 +48,19 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	assertRecord(clock.Record{})
 }
 
+// Release 0.4.0 reads the first 116 bytes, and overwrites them without truncating the file.
+func TestClockRecordSurvivesARollbackAndTheNextUpgrade(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	require.NoError(t, n.WriteClockRecord(clock.Record{ID: 3, State: clock.Accepted, EarlyHeadOffset: time.Hour}))
+	block, err := n.clockRecord.readContent(116)
+	require.NoError(t, err)
+	require.NoError(t, codec.NewBlockDecoder(block).GetError())
+	require.NoError(t,
+		n.clockRecord.overwriteContent(codec.AppendUint64s(n.clockRecord.bootDigest[:], 5, 7, 9, 1, 2, 0, 0, 0, 0, 0)))
+	expected := clock.Record{ID: 5, Offset: 7, ValidAt: 9, State: clock.Accepted}
+	requireEqual(t, "ReadClockRecord()", n.ReadClockRecord(), expected)
+}
+
 func TestEvidenceOnTheSlotTimesIsLoaded(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 2)
 	state.SlotTime = record.SlotTime{GenesisUnixSeconds: 1_600_000_000, Slot: 352, StartUnixNanos: 1_600_004_224e9}

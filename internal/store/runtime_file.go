@@ -96,13 +96,17 @@ func (f *runtimeFile) getModifiedTime() (time.Time, error) {
 	return reader.GetModifiedTime()
 }
 
-// overwriteContent writes content and its checksum at the start of the file. It does not truncate the file.
-func (f *runtimeFile) overwriteContent(content []byte) error {
+// overwriteContent writes each block and its checksum from the start of the file. It does not truncate the file.
+func (f *runtimeFile) overwriteContent(blocks ...[]byte) error {
+	var content []byte
+	for _, block := range blocks {
+		content = codec.AppendChecksum(append(content, block...), len(content))
+	}
 	writer, err := f.openWriter()
 	if err != nil {
 		return err
 	}
-	return errors.Join(writer.WriteBuffers(0, codec.AppendChecksum(content, 0)), writer.Close())
+	return errors.Join(writer.WriteBuffers(0, content), writer.Close())
 }
 
 // writeLength makes f a sparse file of length bytes. A full copy-on-write file system refuses even an overwrite, but
