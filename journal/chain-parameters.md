@@ -50,6 +50,23 @@ So the aim of none is missed. In 600 more plans from 71000201, ten failed, and t
 with a wrong duration. In three, a wrong change to shorter slots had moved the cursor ahead before a standby or a restart. Both are known issues. A smaller
 tolerance would shorten that lead, but a real change followed by one late block would then stop every node.
 
+### A second attempt
+
+| Plans with a repeat, and with a lost record | 400 from 72000001, now debugged | 400 from 72002001, not traced |
+|-|-|-|
+| Before | 5, 6 | 3, 4 |
+| [A minority's heads and a proven change cause no conflict](bugs/real-change-is-taken-for-postponed.md) | 6, 6 | |
+| Also [a majority on the slot times at a first start](bugs/first-start-binds-unproven-slot-times.md), and [a vote per change and the slot time in the manifest](bugs/split-vote-and-reboot-keep-a-wrong-schedule.md) | 4, 3 | 3, 4 |
+
+The untraced range shows no gain: one plan stopped failing, and another began. Five debugged plans remain:
+
+- 72000155 and 72000311 have a standby beside frozen upstreams with slots that are too long. Only the full proof, which was rejected above, excludes that input.
+- 72000125 has a wipe, then no upstream, then a reboot. A store without a spec has no manifest, so the reboot deletes the only slot time. Writing a manifest without a spec was not built.
+- In 72000241 and 72000335, the vote's winners announce a change to shorter slots that does not take place. In the second, the upstreams also lag, so no head is on time under either schedule. Keeping
+  the former times until a head proves the change was not built: at a real change from 12 s to 10 s it delays each further proposal by 2 s more, and in an outage it loses stored duties.
+
+### Earlier seeds
+
 The plans of the seeds 2000579 and 2005364, which once repeated a slot and lost a record, pass with their own and 20 other seeds. So do the seeds 2005574, 2007809
 and 186, but the generator has changed since they failed, so that does not show their cause.
 

@@ -29,6 +29,7 @@ func (m *Machine) startIdentity() {
 		LastSlotTime:        cmp.Or(m.config.ClockRecord.SlotTime, m.savedState.SlotTime),
 		HasHistoryLoss:      m.config.Start.HistoryLoss != "",
 		HadScheduleConflict: m.savedState.HasScheduleConflict,
+		ProvenChangeEpoch:   m.savedState.ProvenChangeEpoch,
 		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool {
 			return set.Endpoint == dutyset.ProposerEndpoint
 		}),
@@ -205,12 +206,15 @@ func (m *Machine) saveState() {
 		m.firer.MarkSetsOfDowntime(sets)
 	}
 	next.Spec, next.IsSpecConfirmed = reported, isConfirmed
-	if !m.identity.IsBound() {
+	if !m.identity.IsBound() || m.identity.HasSlotTimeOfAChange() {
 		next.SlotTime = m.now.Record.SlotTime
 	}
 	next.HasScheduleConflict = m.identity.HasScheduleConflict(&m.now)
+	next.ProvenChangeEpoch = m.identity.GetProvenChangeEpoch()
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed ||
-		next.HasScheduleConflict != m.savedState.HasScheduleConflict
+		next.HasScheduleConflict != m.savedState.HasScheduleConflict ||
+		next.ProvenChangeEpoch != m.savedState.ProvenChangeEpoch ||
+		next.SlotTime.Slot != 0 && next.SlotTime != m.savedState.SlotTime
 	// The clock check of a start uses only the head's epoch.
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)
 	next.HasRefutedClaim = m.hasRefutedClaim()

@@ -27,6 +27,13 @@ func TestOldHeadDoesNotMoveTheSlotOfANewHostAhead(t *testing.T) {
 		"advance 343+0s", "expect-missed proposer none")
 }
 
+// The input is that of a postponed change that only the first upstream still announces, under which duties are early.
+func TestSecondUpstreamWithoutAChangeOfTheSlotDurationLosesNoDuty(t *testing.T) {
+	knownbug.ExpectFailure(t, "second-upstream-misses-shorter-slots", `actual \[352=a319\S*\]`)
+	(&host{}).runLines("nodes 2", "set 0 slot-change=11:11s", "start", "import 351 0,1:a", "branch d a351", "reset",
+		"import 356 1:d", "expect-fired proposer 352..356=a319")
+}
+
 // Until slot 356, the heads are those of a chain with the change, and with blocks that arrive late.
 func TestNothingFiresEarlyUnderAPostponedChangeToShorterSlots(t *testing.T) {
 	knownbug.ExpectFailure(t, "postponed-shorter-slots-fire-early", `actual \[352=a319\S* 353=a319\S* 354=`)

@@ -64,10 +64,11 @@ func TestClockRecordSurvivesARollbackAndTheNextUpgrade(t *testing.T) {
 func TestEvidenceOnTheSlotTimesIsLoaded(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 2)
 	state.SlotTime = record.SlotTime{GenesisUnixSeconds: 1_600_000_000, Slot: 352, StartUnixNanos: 1_600_004_224e9}
-	state.HasScheduleConflict = true
+	state.HasScheduleConflict, state.ProvenChangeEpoch = true, 11
 	n.commitState(state)
 	n.reopenStore()
 	start := n.loadStart()
 	requireEqual(t, "SlotTime", start.SlotTime, state.SlotTime)
 	requireEqual(t, "HasScheduleConflict", start.HasScheduleConflict, true)
+	requireEqual(t, "ProvenChangeEpoch", start.ProvenChangeEpoch, 11)
 }

@@ -54,7 +54,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.LaggingBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
 	start.HasRefutedClaim = m.HasRefutedClaim
 	start.SlotTime = m.SlotTime
-	start.HasScheduleConflict = m.HasScheduleConflict
+	start.HasScheduleConflict, start.ProvenChangeEpoch = m.HasScheduleConflict, m.ProvenChangeEpoch
 	// After a history loss, the logs can lack a commit that the manifest has followed.
 	if start.HistoryLoss == "" && m.ClosedRange.Start.Equal(start.UnreportedSince) {
 		start.UnreportedSince = m.ClosedRange.End

@@ -60,6 +60,7 @@ type manifest struct {
 	HasRefutedClaim     bool                   `json:"refuted_claim,omitempty"`
 	SlotTime            record.SlotTime        `json:"slot_time,omitzero"`
 	HasScheduleConflict bool                   `json:"schedule_conflict,omitempty"`
+	ProvenChangeEpoch   duty.Epoch             `json:"proven_change_epoch,omitzero"`
 }
 
 // manifestLookup dates the lookup results of one list.

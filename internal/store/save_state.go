@@ -79,7 +79,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	m.ClosedRange = state.ClosedRange
 	m.HasRefutedClaim = state.HasRefutedClaim
 	m.SlotTime = state.SlotTime
-	m.HasScheduleConflict = state.HasScheduleConflict
+	m.HasScheduleConflict, m.ProvenChangeEpoch = state.HasScheduleConflict, state.ProvenChangeEpoch
 	var sets []stored.Set
 	for _, set := range state.Sets {
 		var setErr error

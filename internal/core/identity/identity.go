@@ -39,6 +39,8 @@ type Config struct {
 	HasHistoryLoss bool
 	// HadScheduleConflict is the previous process's last result of HasScheduleConflict.
 	HadScheduleConflict bool
+	// ProvenChangeEpoch is the previous process's last result of GetProvenChangeEpoch.
+	ProvenChangeEpoch duty.Epoch
 	// StoredHeadSlot is zero unless IsSlotDurationProven was true.
 	StoredHeadSlot duty.Slot
 	// LastFiring is stored.Start.LastFiring.
@@ -87,6 +89,7 @@ type Tracker struct {
 	// epoch is the epoch of the last UpdateParameters, which also sets possibleGloasEpoch and hasScheduleConflict.
 	epoch, possibleGloasEpoch duty.Epoch
 	hasScheduleConflict       bool
+	provenChangeEpoch         duty.Epoch
 	// slotTime is the last result of UpdateSlotTime. mayLackFirings is true while it is from before a history loss.
 	slotTime       record.SlotTime
 	mayLackFirings bool
@@ -123,7 +126,7 @@ func New(config Config, startedAt clock.Instant) *Tracker {
 		if t.err == nil {
 			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot
 			t.newestForkSlot = config.StoredHeadSlot
-			t.hasScheduleConflict = config.HadScheduleConflict
+			t.hasScheduleConflict, t.provenChangeEpoch = config.HadScheduleConflict, config.ProvenChangeEpoch
 			t.isBound = t.isConfirmed || config.IsStoreBound
 			t.isSlotDurationProven = t.isBound && config.StoredHeadSlot > 0
 		}

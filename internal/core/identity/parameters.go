@@ -102,10 +102,26 @@ func (t *Tracker) voteOnParameters(base *duty.ChainSpec, getVote func(upstream i
 	voted.AltairForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.AltairForkEpoch })
 	voted.FuluForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.FuluForkEpoch })
 	voted.GloasForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.GloasForkEpoch })
-	voted.SlotSchedule = selectValue(votes, func(s *duty.ChainSpec) duty.SlotSchedule { return s.SlotSchedule })
+	voted.SlotSchedule = selectSchedule(slices.Clone(votes))
 	voted.Offsets = selectValue(votes, func(s *duty.ChainSpec) offsets { return s.Offsets })
 	voted.GloasOffsets = selectValue(votes, func(s *duty.ChainSpec) offsets { return s.GloasOffsets })
 	return &voted
+}
+
+// selectSchedule votes on each difference between the schedules, the earliest first. Upstreams that differ only in a
+// later change therefore do not split their votes on an earlier one. It modifies votes.
+func selectSchedule(votes []*duty.ChainSpec) duty.SlotSchedule {
+	for {
+		epoch := duty.FarFutureEpoch
+		for _, vote := range votes {
+			epoch = min(epoch, findFirstDifference(vote, votes[0]))
+		}
+		if epoch == duty.FarFutureEpoch {
+			return votes[0].SlotSchedule
+		}
+		duration := selectValue(votes, func(s *duty.ChainSpec) time.Duration { return s.GetSlotDuration(epoch) })
+		votes = slices.DeleteFunc(votes, func(s *duty.ChainSpec) bool { return s.GetSlotDuration(epoch) != duration })
+	}
 }
 
 // selectValue returns the value of most votes, or in a tie the first one.

@@ -158,20 +158,23 @@ func (t *Tracker) useNamedNetwork(now *clock.Reading) {
 // selectUnboundChain follows the leader once a majority has reported it or the wait for one is over. Nothing has been
 // published under another chain, so a change costs nothing.
 func (t *Tracker) selectUnboundChain(e election, now *clock.Reading) (isReplaced bool) {
-	isNamed, hasMajority := NewChain(e.leader) == t.config.Required, t.isMajority(e.chainCount)
+	voted, hadSpec := t.voteOnChainParameters(e, now), t.reported != nil
+	isNamed, hasMajority := NewChain(e.leader) == t.config.Required, t.isMajority(len(t.listSpecs(func(n *node) bool {
+		return NewChain(n.spec) == NewChain(voted) && n.spec.HasSameSlots(voted, now.Latest)
+	})))
 	isWaitOver := t.hasReached(now, t.selectionDeadline) || !slices.ContainsFunc(t.nodes, func(n node) bool {
 		return t.isPending(&n, e, now)
 	})
 	isDecided := hasMajority
 	if isNamed {
-		isDecided = !hasChangedSlotDuration(e.leader, now) || e.fit == exactFit
+		isDecided = !hasChangedSlotDuration(voted, now) || hasMajority && e.fit == exactFit
 	}
 	if !isDecided && !isWaitOver {
 		return false
 	}
-	voted, hadSpec := t.voteOnChainParameters(e, now), t.reported != nil
-	if isNamed && hasChangedSlotDuration(voted, now) && t.findBestFit(voted, now) < exactFit {
-		voted.SlotSchedule = duty.SlotSchedule{} // The name proves no change. UpdateParameters waits for a head.
+	hasUnprovenChange := isNamed && hasChangedSlotDuration(voted, now) && t.findBestFit(voted, now) < exactFit
+	if hasUnprovenChange {
+		voted.SlotSchedule = duty.SlotSchedule{} // The name proves neither the change nor its absence. A head decides.
 	}
 	hasOtherSlots := t.spec != nil && (NewChain(voted) != NewChain(t.spec) || !t.spec.HasSameSlots(voted, now.Latest))
 	if !hadSpec || hasOtherSlots {
@@ -184,7 +187,11 @@ func (t *Tracker) selectUnboundChain(e election, now *clock.Reading) (isReplaced
 		}
 		isReplaced = hasOtherSlots
 	}
-	t.isBound = isNamed || t.canBindChain(hasMajority, now)
+	if hasUnprovenChange {
+		t.isBound = t.hasProofOfSlotTimes(t.spec, nil, now)
+	} else {
+		t.isBound = isNamed || t.canBindChain(hasMajority, now)
+	}
 	return isReplaced
 }
 
@@ -287,10 +294,14 @@ func (t *Tracker) adoptSpec(reported *duty.ChainSpec) error {
 		return nil
 	}
 	spec, err := dutytable.ApplyOffsets(*reported, t.config.DutyOffsets, t.config.MaxDrift)
-	if err == nil {
-		t.reported, t.spec = reported, &spec
+	if err != nil {
+		return err
 	}
-	return err
+	if t.reported != nil && findFirstDifference(reported, t.reported) <= t.provenChangeEpoch {
+		t.provenChangeEpoch = 0
+	}
+	t.reported, t.spec = reported, &spec
+	return nil
 }
 
 // GetError returns why the configuration cannot work on the chain, or nil.

@@ -40,6 +40,13 @@ func (t *Tracker) hasSlotTime() bool {
 	return t.slotTime.Slot != 0 && t.slotTime.GenesisUnixSeconds == t.spec.GenesisTime.Unix()
 }
 
+// HasSlotTimeOfAChange reports whether the last result of UpdateSlotTime follows a change of the slot duration. It
+// requires a spec.
+func (t *Tracker) HasSlotTimeOfAChange() bool {
+	unchanged := duty.ChainSpec{GenesisTime: t.spec.GenesisTime, SlotDuration: t.spec.GetSlotDuration(0)}
+	return t.hasSlotTime() && record.NewSlotTime(&unchanged, t.slotTime.Slot) != t.slotTime
+}
+
 // UpdateSlotTime returns the slot time for the clock's record. It requires a spec. Duties fire early under a change of
 // the slot duration that has not taken place, so after a change it is the end of each epoch, and never moves back.
 func (t *Tracker) UpdateSlotTime(now *clock.Reading) record.SlotTime {
@@ -90,32 +97,68 @@ func (t *Tracker) findScheduleConflict(getVote voteGetter, now *clock.Reading) b
 	if now.Ambiguous || !hasHead {
 		return t.hasScheduleConflict
 	}
+	former := removeLastChange(t.spec, now)
+	if former != nil && now.Confirmed && slices.ContainsFunc(t.nodes, func(n node) bool {
+		return n.hasGenesisOf(t.spec) && isPast(n.head, t.spec, now) && !isPast(n.head, former, now)
+	}) {
+		t.provenChangeEpoch = findFirstDifference(former, t.spec)
+	}
 	for upstream := range t.nodes {
 		n := &t.nodes[upstream]
 		hasOtherSchedule := n.hasCurrentHead(now) && n.spec.SlotSchedule != t.spec.SlotSchedule
-		if hasOtherSchedule && getVote(upstream) != nil && t.doHeadsPrefer(n.spec, now) {
+		if hasOtherSchedule && getVote(upstream) != nil && t.doHeadsPrefer(n.spec, getVote, now) {
 			return true
 		}
 	}
-	changeCount := countChangesBefore(t.spec, t.spec.SlotAt(now.Latest)+1)
-	if changeCount == 0 {
-		return false
-	}
-	former := *t.spec
-	clear(former.SlotSchedule[changeCount:])
-	return t.doHeadsPrefer(&former, now)
+	return former != nil && t.doHeadsPrefer(former, getVote, now)
 }
 
-// doHeadsPrefer reports whether a head has arrived on time under other since that spec differs from the one in use,
-// while no upstream with the slot duration in use has such a head under it.
-func (t *Tracker) doHeadsPrefer(other *duty.ChainSpec, now *clock.Reading) bool {
-	epoch := findFirstDifference(other, t.spec)
-	supports := func(n node, spec *duty.ChainSpec) bool {
-		return n.hasGenesisOf(spec) && spec.EpochOf(n.head.slot) >= epoch && hasArrivedOnTime(n.head, spec, now)
+// removeLastChange returns spec without the last change that has started, or nil if none has.
+func removeLastChange(spec *duty.ChainSpec, now *clock.Reading) *duty.ChainSpec {
+	changeCount := countChangesBefore(spec, spec.SlotAt(now.Latest)+1)
+	if changeCount == 0 {
+		return nil
 	}
-	supportsSpecInUse := func(n node) bool { return supports(n, t.spec) && findFirstDifference(n.spec, t.spec) > epoch }
-	return slices.ContainsFunc(t.nodes, func(n node) bool { return supports(n, other) }) &&
-		!slices.ContainsFunc(t.nodes, supportsSpecInUse)
+	former := *spec
+	clear(former.SlotSchedule[changeCount:])
+	return &former
+}
+
+// GetProvenChangeEpoch returns the epoch of the last change to shorter slots that a head has proven, or zero. Such a
+// head is early without the change. Later heads that seem late are then those of empty slots or of a lagging upstream.
+func (t *Tracker) GetProvenChangeEpoch() duty.Epoch { return t.provenChangeEpoch }
+
+// doHeadsPrefer reports whether a head has arrived on time under other since that spec differs from the one in use,
+// while no upstream with the slot duration in use has such a head under it. If those upstreams are a majority, only
+// their heads count: one that has missed a change imports blocks in the slots that are empty on the canonical chain.
+func (t *Tracker) doHeadsPrefer(other *duty.ChainSpec, getVote voteGetter, now *clock.Reading) bool {
+	epoch := findFirstDifference(other, t.spec)
+	if epoch == t.provenChangeEpoch {
+		return false
+	}
+	var voteCount int
+	var isOtherSupported, hasDissent bool
+	for upstream := range t.nodes {
+		n := &t.nodes[upstream]
+		if !n.hasGenesisOf(t.spec) {
+			continue
+		}
+		supports := func(spec *duty.ChainSpec) bool {
+			return spec.EpochOf(n.head.slot) >= epoch && hasArrivedOnTime(n.head, spec, now)
+		}
+		if findFirstDifference(n.spec, t.spec) <= epoch {
+			hasDissent = hasDissent || supports(other)
+			continue
+		}
+		if supports(t.spec) {
+			return false
+		}
+		isOtherSupported = isOtherSupported || supports(other)
+		if getVote(upstream) != nil {
+			voteCount++
+		}
+	}
+	return isOtherSupported || hasDissent && !t.isMajority(voteCount)
 }
 
 // findFirstDifference returns the first epoch in which two specs of one chain have different slot durations, or

@@ -18,10 +18,13 @@ type State struct {
 	// HeadSlot is the slot of a head in the epoch of the newest head that was seen.
 	HeadSlot duty.Slot
 	Sets     []Set
-	// SlotTime is that of the clock's record while Spec is unproven, because a reboot deletes that record.
+	// SlotTime is that of the clock's record, which a reboot deletes. It is set while Spec is unproven, and after a
+	// change of the slot duration.
 	SlotTime record.SlotTime
 	// HasScheduleConflict is true if the heads have contradicted the slot times of Spec.
 	HasScheduleConflict bool
+	// ProvenChangeEpoch is the epoch of the last change to shorter slots in Spec that a head has proven, or zero.
+	ProvenChangeEpoch duty.Epoch
 	// List is written if it differs from the last one. It is the store's list only once a commit names it.
 	List List
 	// LookupTimestamp is loaded only with the List that it was saved with.
