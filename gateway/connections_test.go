@@ -18,7 +18,8 @@ import (
 
 func TestStatusRequestsDoNotWaitBehindHungQueries(t *testing.T) {
 	const connectionLimit = 256
-	var statusCount, hungCount atomic.Int64
+	var statusCount atomic.Int64
+	hungRequests := make(chan struct{}, 2*connectionLimit)
 	var config gateway.Config
 	for index := range 3 {
 		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -29,7 +30,7 @@ func TestStatusRequestsDoNotWaitBehindHungQueries(t *testing.T) {
 				statusCount.Add(1)
 				_ = json.NewEncoder(writer).Encode(duty.NodeStatus{ReplicaID: "id"}) // The gateway can have stopped.
 			default:
-				hungCount.Add(1)
+				hungRequests <- struct{}{}
 				<-request.Context().Done()
 			}
 		})
@@ -49,8 +50,15 @@ func TestStatusRequestsDoNotWaitBehindHungQueries(t *testing.T) {
 			_, _ = g.ListValidators(ctx, fmt.Sprint(index))
 			hasTimedOut.Store(true)
 		})
+		// One list at a time connects. On a busy host, a burst of 800 connections exceeds the gateway's dial timeout.
+		if index < connectionLimit {
+			select {
+			case <-hungRequests:
+			case <-time.After(time.Minute):
+				t.Fatalf("list %d has not reached the replica", index)
+			}
+		}
 	}
-	harness.WaitUntil(t, "all connections for queries", func() bool { return hungCount.Load() >= connectionLimit })
 	start, expectedCount := time.Now(), statusCount.Load()+2
 	harness.WaitUntil(t, "two status requests", func() bool { return statusCount.Load() >= expectedCount })
 	if hasTimedOut.Load() {
