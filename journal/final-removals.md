@@ -82,15 +82,16 @@ validators' attestations cannot replace these: the cluster's three other operato
 ## What no rule can prevent
 
 In each of these, a node has the same input as in a case that needs the opposite action. The model's `limit` cases have
-the traces of the first three.
+the traces of the first three. A second model has reviewed the rows by reading, and corrected the last one's pair.
 
 | Case | Why |
 |-|-|
 | A standby of the old node still lists the moved validators | It has its own data directory and takes no part in the move. Its start equals a failover without a move. |
 | The new node's list is applied before the command starts | That equals a plain addition. The command detects it afterwards, and refuses. |
 | A third node gets the validators by hand while a release is pending | That equals a plain addition there, and an ordinary second run at the two others. The release's expiry bounds it to one epoch. An expiry of 30 s would bound it further, but make a second run after a killed command useless. |
+| They go back by hand while a receipt is valid | The old node cannot know whether that receipt has been used, so that equals a correct return. |
 | The command is killed between the release and the acceptance | The old node has the same input as after a finished move, so it cannot resume. The new node has none. |
-| The new node restarts before its list names the validators | Storing the acceptance repeats after a restore: [the model](handover.md#what-keeps-the-old-node-stopped) rejects it. |
+| The new node restarts before its list names the validators | Its list also lacks them if the operator has moved them on by hand while it was down, and it has read no list in between. The first pair named here was a restored backup, which [the model](handover.md#what-keeps-the-old-node-stopped) rejects. That equals only a reboot, because the marker tells it from a restart. |
 
 I tried to let the old node refuse a reload that takes validators back while their receipt is valid. It cannot know
 whether that receipt has been used, so it also refused correct returns: four of the random chains of moves failed. It
