@@ -31,6 +31,10 @@ had, reasoning that its release had not happened. The model repeats with that: t
 commit, its start completes the removal, and a poll then reads the earlier list. A name is now deleted only when a
 *resulting* list has it.
 
+A release that is refused after that write keeps the names, so a plain removal that follows is final too, and a poll
+does not undo it. I tried to restore the previous names at a refusal. `TestReleaseThatAStartCompletesIsFinal` then
+failed: a start applies the edit, the operator takes step 4, and an outdated list would make both nodes fire. I dropped it.
+
 The file does not replace the edit of the old list. A lost disk has no such file, and the model still rejects that design.
 
 ## The model's results
