@@ -48,9 +48,11 @@ type controller struct {
 	// pollInterval is the least delay between two polls, which is drawn up to twice as long. A rejection doubles it,
 	// and a success takes off a sixteenth, so the processes that share a rate limit leave most of it unused.
 	pollInterval time.Duration
-	// rateLimitCount is the number of responses in a row with status 429. No task has an attempt before pausedUntil.
-	rateLimitCount int
-	pausedUntil    clock.Instant
+	// rateLimitCount is the number of responses in a row with status 429, and isRouteRateLimited marks their routes.
+	// Those have no attempt before pausedUntil.
+	rateLimitCount     int
+	isRouteRateLimited [exchange.RequestKindCount][dutyset.EndpointCount]bool
+	pausedUntil        clock.Instant
 	// isUnresponsive is true from a request without a response until the next response.
 	isUnresponsive bool
 	// retryAfter holds the ends of Retry-After delays. Each applies to one route, so that it cannot hold up other duty
@@ -81,16 +83,22 @@ func (c *controller) addRejection() {
 	c.pollInterval = min(2*c.pollInterval, maxPollInterval)
 }
 
-// updateRateLimit follows each response. Once more have had status 429 than can be in flight together, the upstream
-// refuses retries too. All its tasks then share one backoff, so that the request rate does not grow with their number.
-func (c *controller) updateRateLimit(now clock.Instant, random *rand.Rand, isRateLimited bool) {
+// addRateLimit follows a response to request with status 429. Once more have had it than can be in flight together, the
+// upstream refuses retries too. The tasks of the rejected routes then share one backoff, so that the request rate does
+// not grow with their number.
+func (c *controller) addRateLimit(now clock.Instant, random *rand.Rand, request *exchange.Request) {
 	c.rateLimitCount++
-	if !isRateLimited {
-		c.rateLimitCount = 0
-		c.pausedUntil = 0
-	} else if c.rateLimitCount > maxConcurrency {
+	c.isRouteRateLimited[request.Kind][request.Endpoint] = true
+	if c.rateLimitCount > maxConcurrency {
 		c.pausedUntil = now.Add(drawDelay(random, maxBackoff))
 	}
+}
+
+// resetRateLimit follows any other response.
+func (c *controller) resetRateLimit() {
+	c.rateLimitCount = 0
+	c.pausedUntil = 0
+	clear(c.isRouteRateLimited[:])
 }
 
 // getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream

@@ -452,3 +452,16 @@ func TestTasksOfARateLimitedUpstreamShareOneBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestRateLimitedRouteDelaysNoOtherRoute(t *testing.T) {
+	f := newFixture(1)
+	syncTask := newTask(1, 0)
+	syncTask.Request.Endpoint = dutyset.SyncEndpoint
+	f.setTasks(syncTask)
+	for range 20 {
+		f.waitForRequest()
+		f.completeRequest(0, exchange.StatusTooManyRequests)
+	}
+	f.setTasks(syncTask, newTask(2, 0))
+	f.assertSentCount(t, 1)
+}

@@ -118,7 +118,11 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
 		c.addRejection()
 	}
-	c.updateRateLimit(now, d.random, response.StatusCode == exchange.StatusTooManyRequests)
+	if response.StatusCode == exchange.StatusTooManyRequests {
+		c.addRateLimit(now, d.random, &attempt.Request)
+	} else {
+		c.resetRateLimit()
+	}
 	if response.RetryAfter > 0 {
 		c.retryAfter[attempt.Kind][attempt.Endpoint] = now.Add(min(response.RetryAfter, maxRetryAfter))
 	}

@@ -48,7 +48,10 @@ func (d *Dispatcher) getAttemptTime(
 // getAllowedTime returns when the backoff and the limits of upstream allow any attempt at the task.
 func (d *Dispatcher) getAllowedTime(now clock.Instant, task *Task, j *taskState, upstream int) clock.Instant {
 	c := &d.controllers[upstream]
-	allowedAt := max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], c.pausedUntil)
+	allowedAt := max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint])
+	if c.isRouteRateLimited[j.key.kind][j.key.endpoint] {
+		allowedAt = max(allowedAt, c.pausedUntil)
+	}
 	allowedAt = max(allowedAt, d.getConcurrencyWaitEnd(now, upstream, task.DueAt, c.concurrencyLimit))
 	if now < task.YieldsUntil {
 		waitEnd := d.getConcurrencyWaitEnd(now, upstream, clock.Never, yieldingConcurrency)
