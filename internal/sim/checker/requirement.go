@@ -98,7 +98,8 @@ func (m *model) evaluateWindow(
 		return result
 	}
 	if key.hasRoot() && t.upstreamFaults.overlaps(period) {
-		waits := t.upstreams.listDissentWaits(m.truth.getBoundary(key), root.root, period, 2*m.plan.RequestBound+eventLatency)
+		head := getTimedValue(m.truth.heads, max(period.start, root.start)).head
+		waits := t.upstreams.listDissentWaits(m.truth.getBoundary(key), head, period, 2*m.plan.RequestBound+eventLatency)
 		if _, hasFit := usable.subtract(waits).findFirstFit(-infinity, length); !hasFit {
 			result.exemption = "unanswered_dissent"
 			return result

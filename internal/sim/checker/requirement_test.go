@@ -102,6 +102,8 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 			duty.Attester,
 			"135-163 unsettled_upstream_fault"},
 		{"two of three down", secondNode + "hang, slot: 120}," + firstNode + "cut_off, slot: 120}", three, duty.Attester, ""},
+		{"second of two lags by over an epoch", secondNode + "lagging, delay: 96s, slot: 40}", two, duty.Attester, ""},
+		{"third of three catches up", thirdNode + "restarted, depth: 90, slot: 135, duration: 90s}", three, duty.Attester, dissent},
 		{"sole upstream lags by five slots", firstNode + "lagging, slot: 100}", "", duty.Attester, ""},
 		{"first of two on an optimistic fork", firstNode + "optimistic_fork, depth: 70, slot: 135}", two, duty.Attester, dissent},
 		{

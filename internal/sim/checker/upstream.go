@@ -293,21 +293,34 @@ func (l *upstreamList) announcesRoot(boundary duty.Epoch, root duty.Root, instan
 	})
 }
 
-// listDissentWaits returns the periods of probeTime, near period, that start when a member moves to another root than
-// root as R(boundary). Until the other members have answered, that move gives the input of a reorg.
+// listDissentWaits returns the periods of probeTime, near period, that start when a member moves to another R(boundary)
+// than that of canonicalHead. Until the other members have answered, that move gives the input of a reorg. A member
+// that only catches up with canonicalHead starts none.
 func (l *upstreamList) listDissentWaits(
-	boundary duty.Epoch, root duty.Root, period interval, probeTime time.Duration,
+	boundary duty.Epoch, canonicalHead beacontest.Block, period interval, probeTime time.Duration,
 ) (waits intervalSet) {
+	if len(l.members) == 1 {
+		return nil
+	}
 	for _, u := range l.members {
 		states := selectTimedValues(u.states, interval{period.start - probeTime, period.end})
 		for index := 1; index < len(states); index++ {
-			former, next := states[index-1].listRoots(boundary).imported, states[index].listRoots(boundary).imported
-			if next != former && next != root {
-				waits = mergeIntervals(waits, []interval{{states[index].start, states[index].start + probeTime}})
+			former, next := states[index-1], states[index]
+			root := next.listRoots(boundary).imported
+			if root == former.listRoots(boundary).imported || root == next.chain.GetBoundaryRoot(canonicalHead, boundary) {
+				continue
+			}
+			if !next.isAncestorOf(canonicalHead) || !former.isAncestorOf(next.ImportedHead) {
+				waits = mergeIntervals(waits, []interval{{next.start, next.start + probeTime}})
 			}
 		}
 	}
 	return waits
+}
+
+// isAncestorOf reports whether the imported head is block or one of its ancestors.
+func (s *upstreamState) isAncestorOf(block beacontest.Block) bool {
+	return !s.hasOtherGenesis && s.chain.GetAncestor(block, s.ImportedHead.Slot).Root == s.ImportedHead.Root
 }
 
 // describeStates returns each member's head, root and faults at instant.
