@@ -195,8 +195,8 @@ func TestPrimaryThatSeesTheRootOfItsStandbyRepeatsNothing(t *testing.T) {
 		unannouncedCount += min(outcome.Report.UnannouncedStandbyRepeatCount, 1)
 		return true
 	})
-	if unannouncedCount > seedCount/4 {
-		t.Errorf("%d of %d seeds repeat an attestation after an unannounced standby, expected at most a quarter",
+	if unannouncedCount > seedCount/10 {
+		t.Errorf("%d of %d seeds repeat an attestation after an unannounced standby, expected at most a tenth",
 			unannouncedCount, seedCount)
 	}
 }
