@@ -49,6 +49,22 @@ These come from reading, unless a run is named. None has been rechecked since th
 - 24 submissions of 32 MiB took RSS to 1.0 GiB in one run.
 - Nimbus can take the gate's status 400 for an incompatible node. Payload data is released at the broadcast deadline.
 
+**From the testers of the fixes**
+
+Nine further models each tried one area's fixes for about 30 minutes. The fixes that they wrote had a shorter trial or none.
+
+- A gateway's `explain` said `unknown` for 1,267 of 35,324 delivered duties.
+- With 1,000,000 validators, the slowest status request during a reload rose from 130 to 267 ms. `countFenced` passes over
+  all validators once per slot of a fence.
+- With one replica down, each resuming stream rebuilds its slot again, which took ten times the replicas' CPU in a storm.
+- A gateway that starts on a fast clock before two replicas' clocks are confirmed probably takes the wrong slot.
+- A valid first half of a configuration file still removes the tokens of a loopback listener.
+- `released_validators` has no alert. A damaged `.released` file fails `dutyd backup` until the next handover.
+- A publication that the best upstream refuses with 400 never reaches a lagging one. Three random histories of the Beacon
+  API had stale or missing heads.
+- Seed 92100243 (`--replicas --wrong-clocks --slots 100`) has `unresolved_without_cause`, and passes in 0.4.0. Seed 92100168
+  repeats a duty in both.
+
 **Operator's tools**
 
 - `handover` and `maintenance` recognize a replica only while its gateway is connected.

@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -146,6 +147,19 @@ func TestCorruptLastCommitIsReportedUnlessItIsTorn(t *testing.T) {
 	clear(files[name][(length-1)/sectorSize*sectorSize:])
 	n.disk.RestoreSnapshot(testDataDir, files)
 	_, err = collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
+	require.NoError(t, err)
+}
+
+func TestLastCommitThatIsTornInsideASectorIsNoDamage(t *testing.T) {
+	knownbug.ExpectFailure(t, "torn-sector-reads-as-damage", "corrupt or missing data")
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 2)
+	name, length := fileID{n.active.segment.Number, logFile}.getName(), n.active.length
+	require.NoError(t, n.Close())
+	files := n.disk.TakeSnapshot(testDataDir)
+	clear(files[name][length-16 : length-1])
+	n.disk.RestoreSnapshot(testDataDir, files)
+	_, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 	require.NoError(t, err)
 }
 

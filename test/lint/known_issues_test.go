@@ -3,6 +3,7 @@ package lint
 import (
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,5 +35,22 @@ func TestEachKnownIssueHasAMarkedTest(t *testing.T) {
 	}
 	if len(names) == 0 {
 		t.Error("docs/known-issues.md names no known issue")
+	}
+}
+
+// issueHeadingPattern matches the heading of an entry, or of a group of entries.
+var issueHeadingPattern = regexp.MustCompile(`(?m)^(#{3,4}) (.+)$`)
+
+func TestReadmeHasARowForEachKnownIssue(t *testing.T) {
+	_, rows, _ := strings.Cut(harness.ReadFile(t, "../../README.md"), "\n## Known issues\n")
+	headings := issueHeadingPattern.FindAllStringSubmatch(harness.ReadFile(t, "../../docs/known-issues.md"), -1)
+	for index, heading := range headings {
+		isGroup := index+1 < len(headings) && len(headings[index+1][1]) > len(heading[1])
+		if !isGroup && !strings.Contains(rows, "["+heading[2]+"](") {
+			t.Errorf("the known issues of README.md lack the row %q", heading[2])
+		}
+	}
+	if len(headings) == 0 {
+		t.Error("docs/known-issues.md has no entry")
 	}
 }
