@@ -31,7 +31,7 @@ The restart plans also have 3 repeated attestations under a root that the primar
 | [A set of the lock's root](bugs/root-replaces-a-locked-set.md) | Only the lock's digest counts. | Safe in 7.5 million states |
 | [Two processes on a path that is replaced twice](bugs/second-process-in-a-pause.md) | The marker is read after a pause. | Not modelled |
 
-All of these together with the [narrower rule for earlier reorgs](bugs/earlier-reorg-fences-a-restart.md), on plans from seed 80000001:
+All of these together with the [narrower rule for earlier reorgs](bugs/earlier-reorg-fences-a-restart.md), which was undone later, on plans from seed 80000001:
 
 | Before → after | Failing | With a repeat | Canonical firings | Under another root | Stale answers | Early | Late |
 |-|-|-|-|-|-|-|-|
@@ -75,7 +75,7 @@ The verdicts are model-labelled. The two fixes and plan 79000395 were run; the r
 | Test | Verdict |
 |-|-|
 | `two-nodes-with-the-same-keys` | Holds. The chain's liveness data is no channel, because the other operators keep the validators live. |
-| `standby-under-an-unseen-root` | Holds, since the standby can have its own upstream and signer. It now includes [a root that the primary left before its stop](bugs/earlier-reorg-fences-a-restart.md), which 0.4.0 fenced. |
+| `standby-under-an-unseen-root` | Holds, since the standby can have its own upstream and signer. [A root that the primary left before its stop](bugs/earlier-reorg-fences-a-restart.md) is fenced, as in 0.4.0. |
 | `initialized-standby-after-a-reorg` | **Fails.** The inputs are equal only because `init` stores no root, and a restart across a reorg is fenced too. Blocking the epoch at a first start alone passes this test and the 6 s test, so the 2,126 firings below are not its cost. That would cost each new node an epoch, and a root from `init` only those that meet a reorg. |
 | `standby-with-earlier-due-times` | Holds. |
 | `slightly-fast-standby` | **Fails.** The inputs are equal, but only the manual requires a duty within 6 s of a start, and `margin_across_slots` passes the test. It is a trade-off up to an error of 4.5 s. |

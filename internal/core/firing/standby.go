@@ -37,9 +37,6 @@ type markerState struct {
 	storedRoots map[duty.Epoch]duty.Root
 	// storedEpochs holds each epoch of which the store had an attester set, in use or not.
 	storedEpochs map[duty.Epoch]bool
-	// earlierOrphans holds the attester sets that were replaced before the epoch's first downtime, and that no upstream
-	// has served since.
-	earlierOrphans map[attesterSetKey]bool
 }
 
 // measureDowntime runs in the first step. The time between an init and the first start counts as a downtime too.
@@ -146,8 +143,7 @@ func (f *fencer) hasEmptyLists() bool {
 // moves the attestation to slot 7. The new fence is stored no later than a record under B, so it still applies after
 // the set of A is deleted, and after restarts.
 //
-// A root that was replaced before the downtime counts only if that contains the epoch's start. A standby that takes over
-// later is fenced for the epoch, unless it has kept a marker of its own and its upstream still serves that root.
+// A root that was replaced before the downtime counts too, because a standby's upstream can have missed that reorg.
 func (f *fencer) fenceMovedAttestations() {
 	for index := range f.fences {
 		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.blocksEveryRoot(standby) {
@@ -158,9 +154,6 @@ func (f *fencer) fenceMovedAttestations() {
 			isOfFencedEpoch := set.Endpoint == dutyset.AttesterEndpoint && set.Epoch == standby.LastEpoch &&
 				set.Epoch >= f.getEpoch()
 			if !isOfFencedEpoch || !f.isReplaced(set) || slices.Contains(standby.checkedSets, set.Duties) {
-				continue
-			}
-			if !f.coversEpoch(standby) && f.isEarlierOrphan(set) {
 				continue
 			}
 			standby.checkedSets = append(standby.checkedSets, set.Duties)

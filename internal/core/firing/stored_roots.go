@@ -1,35 +1,20 @@
 package firing
 
 import (
-	"slices"
-
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// attesterSetKey identifies an attester set independently of the validator list.
-type attesterSetKey struct {
-	epoch duty.Epoch
-	root  duty.Root
-}
-
 // newMarkerState classifies the stored attester sets by their flags, which MarkSetsOfDowntime has completed.
 func newMarkerState(sets []stored.Set) markerState {
-	m := markerState{
-		storedRoots: map[duty.Epoch]duty.Root{}, storedEpochs: map[duty.Epoch]bool{},
-		earlierOrphans: map[attesterSetKey]bool{},
-	}
+	m := markerState{storedRoots: map[duty.Epoch]duty.Root{}, storedEpochs: map[duty.Epoch]bool{}}
 	for _, set := range sets {
 		if set.Endpoint != dutyset.AttesterEndpoint {
 			continue
 		}
 		m.storedEpochs[set.Epoch] = true
-		switch {
-		case set.IsOfDowntime:
-		case set.IsOrphaned:
-			m.earlierOrphans[attesterSetKey{set.Epoch, set.Root}] = true
-		default:
+		if !set.IsOfDowntime && !set.IsOrphaned {
 			m.storedRoots[set.Epoch] = set.Root
 		}
 	}
@@ -50,26 +35,12 @@ func (f *fencer) isSetOfDowntime(set *stored.Set) bool {
 	// After a crash before the fence is durable or the takeover delay has ended, the next process counts this run as
 	// downtime.
 	isDowntime := !f.canRefreshMarker() || f.getTakeoverDelay() > 0
-	if set.IsOrphaned {
-		followsDowntime := isDowntime || slices.ContainsFunc(f.fences, func(fence fence) bool {
-			return fence.IsDueOnly && fence.LastEpoch == set.Epoch
-		})
-		return !f.isEarlierOrphan(*set) && (followsDowntime || f.hasSecondRoot(set.Epoch))
-	}
-	delete(f.marker.earlierOrphans, attesterSetKey{set.Epoch, set.Root})
 	if isDowntime && set.Root != f.marker.storedRoots[set.Epoch] {
 		return true
 	}
 	// A standby that takes over before the epoch can elect an upstream's other root, which can be gone by the next start.
 	precedesEpoch := f.spec != nil && f.now.Accepted.Earliest.Before(f.spec.EpochStart(set.Epoch))
-	return precedesEpoch && f.hasSecondRoot(set.Epoch)
-}
-
-// isEarlierOrphan reports whether another root had replaced that of set before the downtime, and no upstream serves a
-// second root now.
-func (f *fencer) isEarlierOrphan(set stored.Set) bool {
-	_, hasStoredRoot := f.marker.storedRoots[set.Epoch]
-	return hasStoredRoot && f.marker.earlierOrphans[attesterSetKey{set.Epoch, set.Root}] && !f.hasSecondRoot(set.Epoch)
+	return precedesEpoch && !set.IsOrphaned && f.hasSecondRoot(set.Epoch)
 }
 
 // hasSecondRoot reports whether an upstream serves another root than that of the attester set in use.
