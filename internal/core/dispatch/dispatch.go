@@ -180,14 +180,12 @@ func (d *Dispatcher) Dispatch(now clock.Instant, tasks []Task, changes *Changes)
 }
 
 // advanceTask follows the start of the epoch of j. An upstream can answer differently from then on, so neither the
-// backoff nor an attempt in flight may delay the next attempt. Retry-After still applies, and the delay after a further
-// error keeps its length.
+// backoff nor an attempt in flight may delay the next attempt. Retry-After still applies. So does the backoff after an
+// error, except for proposers, because only a proposal is due at the epoch's start.
 func (d *Dispatcher) advanceTask(now clock.Instant, j *taskState) {
 	for upstream := range j.backoffs {
-		if backoff := &j.backoffs[upstream]; backoff.followsSuccess {
-			*backoff = Backoff{}
-		} else {
-			backoff.retryAt = 0
+		if j.backoffs[upstream].followsSuccess || j.key.endpoint == dutyset.ProposerEndpoint {
+			j.backoffs[upstream] = Backoff{}
 		}
 	}
 	if d.findLastAttempt(j) != nil {
