@@ -64,6 +64,13 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
   API had stale or missing heads.
 - Seed 92100243 (`--replicas --wrong-clocks --slots 100`) has `unresolved_without_cause`, and passes in 0.4.0. Seed 92100168
   repeats a duty in both.
+- With 1,000 slots, seeds 85000001 to 85000300 have no repeat, lost record or wrong result after the fixes. Ten fail, and are not
+  traced: 85000047, -079, -090, -098, -107, -117, -136, -143, -265 and -285. Nor are 79000233 and 79000315, which fail in 0.4.0 too.
+- The wrong runs of the balancer's empty payload committee rose from 2 to 9 of 90 in one plan. That is not traced.
+- A second upstream that changes its fork in every slot causes up to 50% more requests to the healthy first.
+- A majority's correction to longer slots waits for a new block, so duties fire early in empty slots.
+- `TestStockClientLosesNoDutyWhileABeaconNodeIsKilled` fails if both beacon nodes stall for 630 ms, as in 0.4.0.
+- A gateway's firings have no `fired_at`, which a checker of clients' histories must accept.
 
 **Operator's tools**
 

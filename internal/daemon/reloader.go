@@ -106,7 +106,7 @@ func (r *reloader) readNextPolicy() (access.Policy, error) {
 func (r *reloader) addWarnings(status *duty.NodeStatus) {
 	if r.listPoller.hasFailed.Load() {
 		status.Warnings = append(slices.Clip(status.Warnings), duty.Warning{
-			Kind: duty.WarningPollFailed, Message: "the last poll of the validator list is not fully applied; the log has the cause",
+			Kind: duty.WarningPollFailed, Message: "the polled list is not fully applied; the log has the cause",
 		})
 	}
 	if r.hasFailed.Load() {

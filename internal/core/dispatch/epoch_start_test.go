@@ -17,13 +17,13 @@ func TestStartOfTheEpochRestartsTheBackoffAfterErrorsOnlyForProposers(t *testing
 		f.setTasks(task)
 		for range 10 {
 			f.waitForRequest()
-			f.completeRequest(0, 400)
+			f.completeRequest(0, 500)
 		}
 		task.DueAt = 1
 		f.setTasks(task)
 		totalDelay := f.waitForRequest()
 		for range 4 {
-			f.completeRequest(0, 400)
+			f.completeRequest(0, 500)
 			totalDelay += f.waitForRequest()
 		}
 		if (totalDelay <= 1500*time.Millisecond) != isRestarted {
