@@ -72,6 +72,16 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 - `TestStockClientLosesNoDutyWhileABeaconNodeIsKilled` fails if both beacon nodes stall for 630 ms, as in 0.4.0.
 - A gateway's firings have no `fired_at`, which a checker of clients' histories must accept.
 
+**From a review of the changed checks**
+
+- `gateway-omits-a-miss` and `added-validator-reads-as-unlisted` were not compared with 0.4.0, so they may be regressions.
+- The plan `standby_attests_under_the_root_of_a_forked_backend` permitted no repeat on one seed. Its test now permits an
+  unannounced standby's repeat in 2 of 20 seeds, which may include that seed.
+- Three mutants remove a second, redundant rule too, and so are easier to catch: "one vote is enough", "events are counted
+  instead of replicas" and "split ends no other lease".
+- The simulated gateway's read-ahead credit never expires and is shared by subscribers, so its replays can be too fast.
+- No test shows the repeat for which the fix of `earlier-reorg-fences-a-restart` was undone.
+
 **Operator's tools**
 
 - `handover` and `maintenance` recognize a replica only while its gateway is connected.

@@ -40,7 +40,7 @@ func TestPollFollowsASwappedDirectoryAndKeepsItsListAcrossARestart(t *testing.T)
 	harness.SwapVolume(t, directory, nil)
 	waitForState("dutyd_validator_poll_failed 1", "beta", "gamma", "gamma")
 
-	harness.AssertContains(t, n.runCommand("status"), "poll_failed: the previous validator list stays in use")
+	harness.AssertContains(t, n.runCommand("status"), "poll_failed: the polled list is not fully applied")
 
 	process.Stop(syscall.SIGTERM)
 	harness.SwapVolume(t, directory, map[string]string{"beta.csv": "0x12"})

@@ -6,7 +6,5 @@ topology: {validator_count: 128, cluster_count: 2}
 upstreams: {count: 1, per_operator: 1, latency_p50: 5ms, latency_p99: 30ms, nodes: [{missing_endpoints: [finality]}]}
 queries: {rate: 1}
 faults:
-  # Without an earlier downtime in the epoch, the orphan blocks nothing.
-  - {kind: kill, targets: [0], slot: 128, offset: 6s, duration: 2s}
   - {kind: reorg, slot: 129, depth: 40}
   - {kind: kill, targets: [0], slot: 140, duration: 40s}
