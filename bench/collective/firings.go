@@ -58,6 +58,7 @@ func (r *recordedRun) printFirings(output io.Writer) {
 	nodeReceipts, signerReceipts := indexReceipts(r.nodeEvents), indexReceipts(r.signerEvents)
 	var medianReceipts, p90Receipts, lastReceipts, all, wakeTimes, nodeTimes, gatewayTimes []time.Duration
 	lastCounts := make([]int, len(r.servers.Operators))
+	slotLines := ""
 	for _, slot := range r.listSlots() {
 		var completions []completion
 		for operator, receipts := range signerReceipts {
@@ -75,9 +76,10 @@ func (r *recordedRun) printFirings(output io.Writer) {
 				getQuantile(durations, 0.9))
 			lastReceipts, all = append(lastReceipts, getQuantile(durations, 1)), append(all, durations...)
 			lastCounts[completions[len(completions)-1].operator]++
+			slotLines += fmt.Sprintf("  slot %d: %s\n", slot, formatPhase(durations))
 		}
 	}
-	fmt.Fprintf(output, "\nAttestations, from the due time to the signer (%d slots)\n", len(lastReceipts))
+	fmt.Fprintf(output, "\nAttestations, from the due time to the signer (%d slots)\n%s", len(lastReceipts), slotLines)
 	for _, row := range []struct {
 		name     string
 		fraction float64

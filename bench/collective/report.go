@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -35,11 +36,12 @@ func printReport(directory string) error {
 		}
 	}
 	r.printFirings(output)
-	fmt.Fprintf(output, "\nQueries: %s; %d failed\nExits: %s\n",
-		formatRequests(r.queryTimes), r.failedQueryCount, formatRequests(r.exitTimes))
+	fmt.Fprintf(output, "\nQueries: %s; %d failed\n", formatRequests(r.queryTimes), r.failedQueryCount)
+	r.printAnswers(output)
+	fmt.Fprintf(output, "Exits: %s\n", formatRequests(r.exitTimes))
 	fmt.Fprintf(output, "Mean of a node's upstream requests: %s\n",
 		formatRequests(r.listMeans("dutyd_upstream_request_duration_seconds")))
 	fmt.Fprintf(output, "Lateness of the clients' own timers, worst per second: %s\nUncertainty of true time: %s\n",
 		formatRequests(r.lateness), formatRequests(r.clockUncertainties))
-	return result.getError()
+	return errors.Join(result.getError(), r.answers.getError())
 }

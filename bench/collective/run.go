@@ -27,6 +27,7 @@ type recordedRun struct {
 	failedQueryCount                int
 	clockUncertainties              []time.Duration
 	requests                        []history.UpstreamRequests
+	answers                         answerTotals
 }
 
 type recordedShard struct {
@@ -44,7 +45,7 @@ func readRun(directory string) (*recordedRun, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recordedRun{}
+	r := &recordedRun{answers: answerTotals{unresolvedCounts: map[duty.Slot]int{}}}
 	isReplicated := slices.ContainsFunc(files, func(file history.File) bool { return file.Manifest.IsGateway })
 	r.nodes, err = expandPlan(scenario, isReplicated)
 	if err != nil {
@@ -118,6 +119,7 @@ func (r *recordedRun) addQuery(query *history.Query) {
 		r.failedQueryCount++
 	default:
 		r.queryTimes = append(r.queryTimes, query.ReceivedAt-query.SentAt)
+		r.checkAnswer(query)
 	}
 }
 
