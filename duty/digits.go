@@ -22,10 +22,15 @@ func appendHex(buffer, value []byte) []byte {
 		word = (word | word<<16) & 0x0000ffff0000ffff
 		word = (word | word<<8) & 0x00ff00ff00ff00ff
 		nibbles := (word>>4 | word<<8) & (0x0f * eachByte)
-		isLetter := (nibbles + 6*eachByte) >> 4 & eachByte
-		buffer = binary.LittleEndian.AppendUint64(buffer, nibbles+'0'*eachByte+isLetter*('a'-'0'-10))
+		buffer = binary.LittleEndian.AppendUint64(buffer, formatNibbles(nibbles))
 	}
 	return hex.AppendEncode(buffer, value)
+}
+
+// formatNibbles replaces each byte, which is less than 16, with its lowercase hex digit.
+func formatNibbles(nibbles uint64) uint64 {
+	isLetter := (nibbles + 6*eachByte) >> 4 & eachByte
+	return nibbles + '0'*eachByte + isLetter*('a'-'0'-10)
 }
 
 // appendUint is strconv.AppendUint in base 10. It can overwrite up to 7 bytes of the spare capacity.
@@ -42,4 +47,34 @@ func appendUint(buffer []byte, value uint64) []byte {
 	zeroCount := min(bits.TrailingZeros64(digits)/8, 7)
 	buffer = binary.LittleEndian.AppendUint64(buffer, (digits+'0'*eachByte)>>(8*zeroCount))
 	return buffer[:len(buffer)-zeroCount]
+}
+
+// parseDigits returns the value and the count of the decimal digits in the low bytes of word, up to the first other
+// character.
+func parseDigits(word uint64) (value uint64, digitCount int) {
+	word ^= '0' * eachByte
+	isOther := (word | (word + (0x80-10)*eachByte)) & (0x80 * eachByte) // Only a byte that is no digit carries.
+	digitCount = bits.TrailingZeros64(isOther) / 8
+	word <<= uint(64 - 8*digitCount)
+	word = word * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
+	word = word * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
+	return word * (10000<<32 + 1) >> 32, digitCount
+}
+
+// parseLowercaseHex fills target, whose length is a multiple of 4, and reports whether text starts with that many pairs
+// of lowercase hex digits.
+func parseLowercaseHex(target, text []byte) bool {
+	if len(text) < 2*len(target) {
+		return false
+	}
+	var difference uint64
+	for ; len(target) >= 4 && len(text) >= 8; target, text = target[4:], text[8:] {
+		word := binary.LittleEndian.Uint64(text)
+		nibbles := (word&(0x0f*eachByte) + 9*(word>>6&eachByte)) & (0x0f * eachByte)
+		difference |= word ^ formatNibbles(nibbles)
+		pairs := (nibbles<<4 | nibbles>>8) & 0x00ff00ff00ff00ff
+		pairs = (pairs | pairs>>8) & 0x0000ffff0000ffff
+		binary.LittleEndian.PutUint32(target, uint32(pairs|pairs>>16))
+	}
+	return difference == 0
 }

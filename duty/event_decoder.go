@@ -2,17 +2,15 @@ package duty
 
 import (
 	"bytes"
-	"errors"
 	"slices"
-
-	"github.com/go-faster/jx"
 )
 
 // The keys at which EventDecoder splits an event. No JSON string can contain them, because their quotes are unescaped.
-var (
-	idKey          = []byte(`,"id":"`)
-	clusterKeysKey = []byte(`,"cluster_keys":[`)
-	validatorsKey  = []byte(`,"validators":[`)
+const (
+	idKey          = `,"id":"`
+	clusterKeysKey = `,"cluster_keys":[`
+	validatorsKey  = `,"validators":[`
+	definitionsKey = `,"definitions":[`
 )
 
 // EventDecoder decodes the events of one stream as Event.UnmarshalJSON does, but does not decode two kinds of bytes
@@ -25,8 +23,7 @@ type EventDecoder struct {
 	// upcoming holds the last upcoming notice of each type.
 	upcoming [TypeCount]decodedRows
 
-	decoder jx.Decoder
-	object  []byte
+	object []byte
 }
 
 type decodedRows struct {
@@ -50,7 +47,8 @@ func (d *EventDecoder) Decode(data []byte, event *Event) error {
 	if event.UnmarshalJSON(d.object) != nil { // The key is in a nested object, or data is invalid.
 		return event.UnmarshalJSON(data)
 	}
-	if beforeID, rest, hasID := bytes.Cut(header, idKey); hasID && bytes.HasPrefix(rest, []byte(event.ID.String()+`"`)) {
+	beforeID, rest, hasID := bytes.Cut(header, []byte(idKey))
+	if hasID && bytes.HasPrefix(rest, []byte(event.ID.String()+`"`)) {
 		d.header = *event
 		d.beforeID = append(append(d.beforeID[:0], beforeID...), idKey...)
 		d.afterID = append(d.afterID[:0], rest[bytes.IndexByte(rest, '"'):]...)
@@ -65,10 +63,10 @@ func (d *EventDecoder) Decode(data []byte, event *Event) error {
 func findRows(data []byte) int {
 	const maxHeaderBytes = 1024
 	header := data[:min(len(data), maxHeaderBytes)]
-	if index := bytes.Index(header, clusterKeysKey); index >= 0 {
+	if index := bytes.Index(header, []byte(clusterKeysKey)); index >= 0 {
 		return index
 	}
-	return bytes.Index(header, validatorsKey)
+	return bytes.Index(header, []byte(validatorsKey))
 }
 
 // decodeWithLastHeader reports whether data is d.header with another ID and rows, and has been decoded.
@@ -79,7 +77,7 @@ func (d *EventDecoder) decodeWithLastHeader(data []byte, event *Event) bool {
 		return false
 	}
 	rows, hasSameHeader := bytes.CutPrefix(rest[idLength:], d.afterID)
-	if !hasSameHeader || !bytes.HasPrefix(rows, validatorsKey) {
+	if !hasSameHeader || !bytes.HasPrefix(rows, []byte(validatorsKey)) {
 		return false
 	}
 	*event = d.header
@@ -92,7 +90,7 @@ func (d *EventDecoder) decodeRows(rows []byte, event *Event) bool {
 	index := slices.IndexFunc(d.upcoming[:], func(known decodedRows) bool { return bytes.Equal(known.encoded, rows) })
 	if index >= 0 {
 		decoded = d.upcoming[index]
-	} else if d.decodeOnlyRows(rows, &decoded) != nil {
+	} else if !decodeRowsLayout(rows, &decoded) {
 		return false
 	}
 	event.ClusterKeys = decoded.clusterKeys
@@ -104,23 +102,4 @@ func (d *EventDecoder) decodeRows(rows []byte, event *Event) bool {
 		d.upcoming[event.Type] = decoded
 	}
 	return true
-}
-
-// decodeOnlyRows fails at any other key, so that its result depends on nothing but rows.
-func (d *EventDecoder) decodeOnlyRows(rows []byte, decoded *decodedRows) error {
-	d.object = append(append(d.object[:0], '{'), rows[1:]...)
-	d.decoder.ResetBytes(d.object)
-	return d.decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) (err error) {
-		switch string(key) {
-		case "cluster_keys":
-			decoded.clusterKeys, err = decodeDecimals[ClusterKey](decoder, "cluster key")
-		case "validators":
-			decoded.validators, err = decodeDecimals[ValidatorIndex](decoder, "validator index")
-		case "definitions":
-			decoded.definitions, err = decodeDefinitions(decoder, len(decoded.validators))
-		default:
-			err = errors.ErrUnsupported
-		}
-		return err
-	})
 }

@@ -1,6 +1,7 @@
 package duty
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/go-faster/jx"
@@ -46,6 +47,19 @@ func appendResultPrefix(buffer []byte, status Status, reason Reason, root *Root)
 
 // UnmarshalJSON decodes what MarshalJSON encodes and ignores unknown keys.
 func (r *SetResult) UnmarshalJSON(data []byte) error {
+	if header, rest, found := bytes.Cut(data, []byte(definitionsKey)); found {
+		reader := layoutReader{text: rest}
+		definitions := reader.readDefinitions()
+		// The key is in a nested object unless header is an open object.
+		if reader.isAtClosingBrace() && r.decodeObject(slices.Concat(header, []byte(`,"definitions":[]}`))) == nil {
+			r.Definitions = WrapDefinitions(definitions)
+			return nil
+		}
+	}
+	return r.decodeObject(data)
+}
+
+func (r *SetResult) decodeObject(data []byte) error {
 	decoder := jx.DecodeBytes(data)
 	if decoder.Next() == jx.Null {
 		return decoder.Null()
