@@ -40,21 +40,22 @@ func (m *Machine) recordAttestation(added *report) {
 
 func (m *Machine) removeAttestationsBefore(epoch duty.Epoch) {
 	maps.DeleteFunc(m.attesters, func(key slotRoot, _ replicaSet) bool { return m.spec.EpochOf(key.slot) < epoch })
-	m.firedAttestations = slices.DeleteFunc(m.firedAttestations, func(fired firedAttestation) bool {
-		return m.spec.EpochOf(fired.slot) < epoch
-	})
+	maps.DeleteFunc(m.firedAttestations, func(key epochRoot, _ validatorBitset) bool { return key.epoch < epoch })
 }
 
-type firedAttestation struct {
-	slotRoot
-	validators []duty.ValidatorIndex
+type epochRoot struct {
+	epoch duty.Epoch
+	root  duty.Root
 }
 
 func (m *Machine) recordFiredAttestations(records []record.Record) {
 	for _, fired := range records {
 		if header := &fired.Header; header.Type == duty.Attester {
-			m.firedAttestations = append(m.firedAttestations,
-				firedAttestation{slotRoot{header.Slot, header.DependentRoot}, fired.Rows.Validators})
+			key := epochRoot{m.spec.EpochOf(header.Slot), header.DependentRoot}
+			if m.firedAttestations[key] == nil {
+				m.firedAttestations[key] = validatorBitset{}
+			}
+			m.firedAttestations[key].addValidators(fired.Rows.Validators)
 		}
 	}
 }
@@ -62,18 +63,9 @@ func (m *Machine) recordFiredAttestations(records []record.Record) {
 // markSpentAttestations keeps this process from firing a second attestation in an epoch, for which a wiped replica with
 // a wrong clock can vote. Under one root a validator has one slot, so an epoch without a reorg needs no comparison.
 func (m *Machine) markSpentAttestations(counted *tally, vote *report) {
-	for _, fired := range m.firedAttestations {
-		if fired.root == vote.DependentRoot || m.spec.EpochOf(fired.slot) != m.spec.EpochOf(vote.Slot) {
-			continue
-		}
-		remaining := fired.validators
-		for _, validator := range vote.Validators {
-			for len(remaining) > 0 && remaining[0] < validator {
-				remaining = remaining[1:]
-			}
-			if len(remaining) > 0 && remaining[0] == validator {
-				counted.spent = append(counted.spent, validator)
-			}
+	for key, fired := range m.firedAttestations {
+		if key.root != vote.DependentRoot && key.epoch == m.spec.EpochOf(vote.Slot) {
+			counted.spent = fired.appendMembers(counted.spent, vote.Validators)
 		}
 	}
 	slices.Sort(counted.spent)

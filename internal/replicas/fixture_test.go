@@ -34,7 +34,7 @@ var spec = &duty.ChainSpec{
 
 // fixture is a gateway with three connected replicas, and a subscriber.
 type fixture struct {
-	t       *testing.T
+	t       testing.TB
 	machine *replicas.Machine
 	log     *eventlog.Log
 	cursor  *eventlog.Cursor
@@ -45,7 +45,7 @@ type fixture struct {
 }
 
 // startFixture starts a gateway 2 s into firstSlot.
-func startFixture(t *testing.T, firstSlot duty.Slot) *fixture {
+func startFixture(t testing.TB, firstSlot duty.Slot) *fixture {
 	f := &fixture{t: t, now: spec.SlotStart(firstSlot).Add(2 * time.Second)}
 	f.machine = replicas.New(replicas.Config{Names: [...]string{"url0", "url1", "url2"}, MaxDrift: maxDrift})
 	f.log = eventlog.NewPerValidator(func() clock.Reading { return replicas.ReadClock(f.now, maxDrift) })
@@ -178,7 +178,7 @@ func describeEvent(event *duty.Event) string {
 	return strings.Join(strings.Fields(fmt.Sprintln(event.Type, event.Status, event.Reason, event.Validators)), " ")
 }
 
-func readEvents(t *testing.T, cursor *eventlog.Cursor) (events []duty.Event) {
+func readEvents(t testing.TB, cursor *eventlog.Cursor) (events []duty.Event) {
 	for {
 		event, found, err := cursor.Poll()
 		if !errors.Is(err, io.EOF) {
@@ -191,7 +191,7 @@ func readEvents(t *testing.T, cursor *eventlog.Cursor) (events []duty.Event) {
 	}
 }
 
-func expectEvents(t *testing.T, cursor *eventlog.Cursor, expected ...string) []duty.Event {
+func expectEvents(t testing.TB, cursor *eventlog.Cursor, expected ...string) []duty.Event {
 	t.Helper()
 	events := readEvents(t, cursor)
 	var actual []string

@@ -37,7 +37,7 @@ type Machine struct {
 	// attesters holds the replicas that have attested in each slot of the current epoch, under each root.
 	attesters map[slotRoot]replicaSet
 	// firedAttestations holds this process's firings of that type in the current epoch.
-	firedAttestations []firedAttestation
+	firedAttestations map[epochRoot]validatorBitset
 	// head is the last block that two replicas have announced as their head at the same time.
 	head duty.Block
 	// listVersions counts, by type and parity of the epoch, the notices that a replica repeats when its list changes.
@@ -63,6 +63,7 @@ type slotState struct {
 // New returns a machine that knows no replica's status yet.
 func New(config Config) *Machine {
 	m := &Machine{config: config, slots: map[duty.Slot]*slotState{}, attesters: map[slotRoot]replicaSet{}}
+	m.firedAttestations = map[epochRoot]validatorBitset{}
 	for index := range m.replicas {
 		m.replicas[index].Index = index
 	}

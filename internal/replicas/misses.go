@@ -1,7 +1,6 @@
 package replicas
 
 import (
-	"bytes"
 	"cmp"
 	"hash/fnv"
 	"maps"
@@ -81,61 +80,34 @@ func (e *evidence) getOutcome(known coverage, root duty.Root) outcome {
 	return result
 }
 
-type dutyKey struct {
-	validator duty.ValidatorIndex
-	cluster   record.ClusterKey
-	root      duty.Root
-}
-
-// collectEvidence also returns the evidence of the reports without validators, which are of unknown duties.
-func (t *tally) collectEvidence() (duties map[dutyKey]*evidence, unnamed evidence) {
-	duties = map[dutyKey]*evidence{}
-	for _, added := range t.reports {
-		if added.isOutdated {
-			continue
-		}
-		if len(added.Validators) == 0 {
-			unnamed.addReport(added)
-		}
-		for rowIndex, validator := range added.Validators {
-			if t.isAgreed(validator) {
-				continue
-			}
-			key := dutyKey{validator, added.ClusterKeys[rowIndex], added.DependentRoot}
-			if duties[key] == nil {
-				duties[key] = &evidence{}
-			}
-			duties[key].addReport(added)
-		}
-	}
-	return duties, unnamed
-}
-
 // listRemaining ends the count. It returns a record for every duty that addReport has not returned, unless it is
 // outvoted: it is then an error of one replica. header holds the slot and the type.
 func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record {
 	records := t.listExpired()
-	duties, unnamed := t.collectEvidence()
+	var unnamed evidence // Reports without validators are of unknown duties.
+	for _, added := range t.reports {
+		if len(added.Validators) == 0 && !added.isOutdated {
+			unnamed.addReport(added)
+		}
+	}
 	complete := known.complete
 	known.complete &^= unnamed.named
 	if unnamed.named != 0 {
 		known.forked = 0
 	}
 	known.unknown |= unnamed.possibleVotes
-	recordIndices := map[outcome]int{}
-	for _, key := range slices.SortedFunc(maps.Keys(duties), compareDutyKeys) {
-		if t.isOutvoted(duties[key].named, key.root, known) || duties[key].isReorgOfOneReplica() {
-			continue
+	rowsByOutcome := map[outcome]*record.Rows{}
+	t.distributeRemainingDuties(func(named *evidence, root duty.Root) *record.Rows {
+		if t.isOutvoted(named.named, root, known) || named.isReorgOfOneReplica() {
+			return nil
 		}
-		result := duties[key].getOutcome(known, key.root)
-		if _, found := recordIndices[result]; !found {
-			recordIndices[result] = len(records)
-			records = append(records, newMiss(header, result, &record.Rows{}))
+		result := named.getOutcome(known, root)
+		if rowsByOutcome[result] == nil {
+			rowsByOutcome[result] = &record.Rows{}
+			records = append(records, newMiss(header, result, rowsByOutcome[result]))
 		}
-		rows := records[recordIndices[result]].Rows
-		rows.Validators = append(rows.Validators, key.validator)
-		rows.Clusters = append(rows.Clusters, key.cluster)
-	}
+		return rowsByOutcome[result]
+	})
 	// One complete replica can be on a fork, so the type can have duties that no report names.
 	// Without upcoming notices, that also holds beside agreed duties: a slow replica can vote after the count.
 	isUnknown := func(unresolved replicaSet) bool {
@@ -200,11 +172,6 @@ func (t *tally) findForkedReplica() replicaSet {
 		return 0
 	}
 	return all &^ sharing
-}
-
-func compareDutyKeys(a, b dutyKey) int {
-	return cmp.Or(
-		cmp.Compare(a.validator, b.validator), bytes.Compare(a.root[:], b.root[:]), cmp.Compare(a.cluster, b.cluster))
 }
 
 // newMiss returns a record whose ID is a digest of result. Its sequence follows those of eventlog.NewDutyID, so that a

@@ -105,7 +105,7 @@ func (m *Machine) addProposal(sender *replica, added *report) {
 	if sender.proposals == nil {
 		sender.proposals = map[duty.Slot]*report{}
 	}
-	added.isMatched = make([]bool, len(added.Validators))
+	added.setRows(nil)
 	sender.proposals[added.Slot] = added
 	maps.DeleteFunc(sender.proposals, func(slot duty.Slot, _ *report) bool {
 		return max(slot, added.Slot)-min(slot, added.Slot) >= m.spec.FirstSlot(2)

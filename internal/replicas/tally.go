@@ -13,6 +13,8 @@ type report struct {
 	Voter
 	duty.Event
 	receivedAt time.Time
+	// rows has the content of the event's slices. Equal pointers imply equal content.
+	rows *record.Rows
 	// isMatched is parallel to Validators. In a vote, it is true where a distinct replica has cast the same vote.
 	isMatched []bool
 	// isOutdated is true in an upcoming notice if the replica's validator list has changed since. No notice replaces one
@@ -21,64 +23,6 @@ type report struct {
 }
 
 func (r *report) isVote() bool { return r.Status == duty.Fired || r.Status == duty.Expired }
-
-// isWellFormed reports whether the event's slices are parallel and sorted. Only a fired event needs definitions.
-func isWellFormed(event *duty.Event) bool {
-	rowCount := len(event.Validators)
-	hasDefinitions := len(event.Definitions) == rowCount
-	if len(event.ClusterKeys) != rowCount || !slices.IsSorted(event.Validators) {
-		return false
-	}
-	return hasDefinitions || (len(event.Definitions) == 0 && event.Status != duty.Fired)
-}
-
-// findCommonRows returns the indices in second of the duties that first has too, if their replicas are distinct. It
-// marks them as matched in both. An expired event has no definitions, so it matches any.
-func findCommonRows(first, second *report) (rowIndices []int) {
-	isDistinct := first.isDistinctFrom(second.Voter) && !isSameRecord(&first.Event, &second.Event)
-	if !isDistinct || first.DependentRoot != second.DependentRoot {
-		return nil
-	}
-	rowIndices = make([]int, 0, min(len(first.Validators), len(second.Validators)))
-	lacksDefinitions := len(first.Definitions) == 0 || len(second.Definitions) == 0
-	firstIndex := 0
-	for secondIndex, validator := range second.Validators {
-		for firstIndex < len(first.Validators) && first.Validators[firstIndex] < validator {
-			firstIndex++
-		}
-		switch {
-		case firstIndex == len(first.Validators):
-			return rowIndices
-		case first.Validators[firstIndex] != validator:
-		case first.ClusterKeys[firstIndex] != second.ClusterKeys[secondIndex]:
-		case lacksDefinitions || first.Definitions[firstIndex].Equal(&second.Definitions[secondIndex]):
-			rowIndices = append(rowIndices, secondIndex)
-			first.isMatched[firstIndex] = true
-			second.isMatched[secondIndex] = true
-		}
-	}
-	return rowIndices
-}
-
-// selectRows returns the report's rows at rowIndices, which are increasing. It shares the slices if that is all.
-func (r *report) selectRows(rowIndices []int) *record.Rows {
-	return &record.Rows{
-		Validators:  selectElements(r.Validators, rowIndices),
-		Clusters:    selectElements(r.ClusterKeys, rowIndices),
-		Definitions: selectElements(r.Definitions, rowIndices),
-	}
-}
-
-func selectElements[T any](elements []T, indices []int) []T {
-	if len(elements) == 0 || len(indices) == len(elements) {
-		return elements
-	}
-	selected := make([]T, len(indices))
-	for position, index := range indices {
-		selected[position] = elements[index]
-	}
-	return selected
-}
 
 // tally counts the votes for the duties of one type and slot.
 type tally struct {
@@ -100,7 +44,7 @@ func (t *tally) hasReport(added *report) bool {
 
 // addReport returns the duties that get their second fired vote, and the time since the first equal vote.
 func (t *tally) addReport(added *report) (fired []record.Record, lag time.Duration) {
-	added.isMatched = make([]bool, len(added.Validators))
+	added.setRows(t.reports)
 	for _, earlier := range t.reports {
 		if !added.isVote() || !earlier.isVote() {
 			continue
@@ -120,9 +64,9 @@ func (t *tally) addReport(added *report) (fired []record.Record, lag time.Durati
 // appendAgreed appends a record of the rowIndices of second that no earlier record has had. It is expired unless both
 // votes are fired.
 func (t *tally) appendAgreed(records []record.Record, first, second *report, rowIndices []int) []record.Record {
+	agreed, spent := sortedCursor(t.agreed), sortedCursor(t.spent)
 	rowIndices = slices.DeleteFunc(rowIndices, func(rowIndex int) bool {
-		_, isSpent := slices.BinarySearch(t.spent, second.Validators[rowIndex])
-		return isSpent || t.isAgreed(second.Validators[rowIndex])
+		return agreed.advanceTo(second.Validators[rowIndex]) || spent.advanceTo(second.Validators[rowIndex])
 	})
 	if len(rowIndices) == 0 {
 		return records
@@ -144,11 +88,6 @@ func (t *tally) appendAgreed(records []record.Record, first, second *report, row
 		Late: first.Late || second.Late, Verified: first.Verified || second.Verified,
 	}
 	return append(records, record.Record{Header: header, Rows: rows})
-}
-
-func (t *tally) isAgreed(validator duty.ValidatorIndex) bool {
-	_, found := slices.BinarySearch(t.agreed, validator)
-	return found
 }
 
 // listExpired returns the duties that have two votes only if expired events count.

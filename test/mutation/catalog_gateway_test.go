@@ -5,6 +5,7 @@ func listGatewayMutants() []mutant {
 	const (
 		answers, machine = "internal/replicas/answers.go", "internal/replicas/machine.go"
 		tally, log       = "internal/replicas/tally.go", "internal/eventlog/per_validator.go"
+		rows             = "internal/replicas/rows.go"
 		mergeResults     = "func MergeResults(answers []Answer[duty.Result]) (result duty.Result, isAgreed bool) {"
 		hasTwoFirings    = "earlier.Status == duty.Fired && added.Status == duty.Fired"
 	)
@@ -15,7 +16,7 @@ func listGatewayMutants() []mutant {
 		}
 	}
 	ignoreVoters := replacement{"internal/replicas/doc.go", "v.Index != other.Index && v.ID != other.ID", "true"}
-	ignoreCopies := replacement{tally, " && !isSameRecord(&first.Event, &second.Event)", ""}
+	ignoreCopies := replacement{rows, " && !isSameRecord(&first.Event, &second.Event)", ""}
 	oneVote := newMutant("one vote is enough", "P2/fired_without_quorum", ignoreVoters, ignoreCopies,
 		replacement{tally, "_, earlier := range t.reports {", "_, earlier := range append(t.reports, added) {"})
 	oneVote.scenario, oneVote.rule = "replicas", "P2 fired_without_quorum"
@@ -24,8 +25,8 @@ func listGatewayMutants() []mutant {
 		newMutant("events are counted instead of replicas", "P2/fired_without_quorum", ignoreVoters, ignoreCopies,
 			replacement{machine, "counted.hasReport(added)", "false"}),
 		newMutant("a vote has no root or definition", "P2/fired_without_quorum",
-			replacement{tally, " || first.DependentRoot != second.DependentRoot", ""},
-			replacement{tally, "case lacksDefinitions || ", "case true || lacksDefinitions || "}),
+			replacement{rows, " || first.DependentRoot != second.DependentRoot", ""},
+			replacement{rows, "case lacksDefinitions || ", "case true || lacksDefinitions || "}),
 		newMutant("IDs name their process", "P2/performed_twice",
 			replacement{log, "l.isPerValidator = true", "l.isPerValidator = true\n\tprocessCount++"},
 			replacement{log, "uint64(validator) + 1,", "uint64(validator) + 1 + processCount<<32,"},
