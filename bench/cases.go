@@ -51,6 +51,7 @@ func listExclusiveCases() []benchmarkCase {
 		{"peak-400k-tls", 400_000, 1, measurePeakWithTLS},
 		{"peak-gateway-120k", 120_000, 1, measureGatewayPeak},
 		{"peak-gateway-400k", 400_000, 1, measureGatewayPeak},
+		{"peak-gateway-1m", 1_000_000, 1, measureGatewayPeak},
 		{"peak-beacon-120k", 120_000, 1, measureBeaconAPIPeak},
 		{"peak-beacon-400k", 400_000, 1, measureBeaconAPIPeak},
 		{"peak-1m", 1_000_000, 1, measurePeak},

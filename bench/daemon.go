@@ -42,6 +42,8 @@ type daemon struct {
 	exitCode          int
 	address           string
 	peakResidentBytes atomic.Uint64
+	// replicaURLs is set in a gateway.
+	replicaURLs []string
 }
 
 // initDaemon writes the validator list and creates the store.

@@ -51,6 +51,8 @@ type peakConfig struct {
 	Instance instance
 	Chain    beacontest.ChainConfig
 	Address  string
+	// ReplicaURLs is empty unless Address is that of a gateway.
+	ReplicaURLs []string
 }
 
 func (c *peakConfig) getLastSlot() duty.Slot {
@@ -110,7 +112,7 @@ func (w *worker) measurePeakNode() {
 	if slot := w.getCurrentSlot(); slot >= peakFirstSlot-1 {
 		log.Fatalf("the daemon was ready in slot %d, expected it before slot %d", slot, peakFirstSlot-1)
 	}
-	config := peakConfig{w.instance, w.chain.GetConfig(), address}
+	config := peakConfig{w.instance, w.chain.GetConfig(), address, d.replicaURLs}
 	var scraper sync.WaitGroup
 	scraper.Go(func() { w.repeatScrapes(d, &config) })
 	w.applyPeak("node/", &config, d.process.GetID())

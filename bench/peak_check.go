@@ -28,6 +28,7 @@ type peakChecker struct {
 	statusCounts map[string]float64
 	// attestations holds the fired ones.
 	attestations map[attestationKey]bool
+	lateQuorums  map[firingKey]time.Time
 }
 
 type attestationKey struct {
@@ -40,6 +41,7 @@ type attestationKey struct {
 func (w *worker) checkPeakStreams(config *peakConfig, streams []recordedStream) {
 	c := &peakChecker{worker: w, lastSlot: config.getLastSlot(), lags: map[broadcast][]float64{}}
 	c.attestations = map[attestationKey]bool{}
+	c.lateQuorums = readLateQuorums(config)
 	c.statusCounts = map[string]float64{"slot_late": 0, "duty_expired": 0, "duty_missed": 0}
 	for index := range streams {
 		if err := c.checkStream(&streams[index]); err != nil {
@@ -154,7 +156,7 @@ func (c *peakChecker) checkAfterReorg(event *duty.Event, assigned []duty.Validat
 }
 
 // addEvent judges the status at the subscriber, because a socket hides delay from the daemon. The lag of a duty that
-// resolved after its due time counts from its firing.
+// resolved after its due time counts from its firing, which at a gateway is the second replica's.
 func (c *peakChecker) addEvent(event *duty.Event, receivedAt time.Time) {
 	key, dueAt, status := broadcast{"slot", event.Slot}, c.getDueTime(duty.Proposer, event.Slot), event.Status
 	if event.Kind == duty.DutyEvent {
@@ -162,6 +164,10 @@ func (c *peakChecker) addEvent(event *duty.Event, receivedAt time.Time) {
 	}
 	if event.Late && c.isAfterReorg(event.Slot) {
 		dueAt = event.FiredAt
+	}
+	firedAt, isLate := c.lateQuorums[firingKey{event.Type, event.Slot, event.DependentRoot}]
+	if isLate && event.Kind == duty.DutyEvent && c.isAfterReorg(event.Slot) {
+		dueAt = firedAt
 	}
 	switch {
 	case status == duty.OnTime && receivedAt.Sub(dueAt) > duty.LateThreshold:
