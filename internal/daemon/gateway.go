@@ -76,6 +76,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	go d.reloader.accessPoller.pollUntilCancelled(groupContext, options.AccessPollInterval,
 		d.reloader.tokenClusters.wrapPoll(d.pollCredentials))
 	go d.checkClustersOnceReady(groupContext)
+	go collectBeforeDueTimes(groupContext, d.gateway.GetStatus, collectIfNear)
 	go handleSignals(groupContext, signals.faults, func() { d.reloader.logFaultReload(d.gateway.ReloadFaults()) })
 	if err := notifyReady(); err != nil {
 		logger.Error("notify the service manager", "error", err)
