@@ -45,6 +45,8 @@ type Cursor struct {
 	wakeup    chan struct{}
 	tryResume func() bool
 	resume    func()
+	// savedSelection is nil unless the last batch has ended among the per-validator events of a record.
+	savedSelection *rowSelection
 	// noticeSequence is that of the last notice that was delivered or filtered out.
 	noticeSequence uint64
 	// proposals holds the last proposer_preferences notice of each future slot.

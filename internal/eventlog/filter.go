@@ -85,16 +85,21 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 type rowBuffer struct {
 	validators  []duty.ValidatorIndex
 	definitions []duty.Definition
-	// indices holds the selected rows of indexedRows, which is nil at the start of a batch.
-	indices     []int
-	indexedRows *record.Rows
+	rowSelection
+}
+
+// rowSelection caches the indices of the rows that a filter keeps. Rows and sets of clusters are immutable, so it is
+// valid for as long as both pointers are the same.
+type rowSelection struct {
+	indices         []int
+	indexedRows     *record.Rows
+	indexedClusters *clusterset.Set
 }
 
 // selectIndices returns the indices of the rows of clusters, in increasing order.
-func (b *rowBuffer) selectIndices(clusters *clusterset.Set, rows *record.Rows) []int {
-	if b.indexedRows != rows {
-		b.indices = clusters.AppendRowIndices(b.indices[:0], rows)
-		b.indexedRows = rows
+func (s *rowSelection) selectIndices(clusters *clusterset.Set, rows *record.Rows) []int {
+	if s.indexedRows != rows || s.indexedClusters != clusters {
+		*s = rowSelection{clusters.AppendRowIndices(s.indices[:0], rows), rows, clusters}
 	}
-	return b.indices
+	return s.indices
 }

@@ -161,7 +161,7 @@ func (l *Log) PrepareRows(rows *record.Rows) {
 	if l.notifier.clusterCursorCount.Load() > 0 {
 		rows.GetClusterIndex()
 	}
-	if len(rows.Definitions) > 0 && l.encodedCursorCount.Load() > 0 {
+	if len(rows.Definitions) > 0 && l.encodedCursorCount.Load() > 0 && !l.isPerValidator {
 		getJSONSuffix(rows)
 	}
 }

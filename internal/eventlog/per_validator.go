@@ -109,6 +109,22 @@ func (b *batch) findNextRow(stored *record.Record, rowIndex int) int {
 	return -1
 }
 
+// saveSelection keeps the selected rows for the cursor's next batch. A batch can be a single event, so selecting them
+// again would take time that is quadratic in the record's rows.
+func (b *batch) saveSelection() {
+	if b.log.isPerValidator && len(b.rows.indices) > 1 && b.rows.indexedRows != nil {
+		b.savedSelection = new(b.rows.rowSelection)
+		b.rows.rowSelection = rowSelection{}
+	}
+}
+
+func (b *batch) restoreSelection() {
+	if b.savedSelection != nil {
+		b.rows.rowSelection = *b.savedSelection
+		b.savedSelection = nil
+	}
+}
+
 // repeatsSlot reports whether a requested cursor does not tell which of its slot's events the subscriber has. That
 // holds for a miss too: another process can have reported a duty after it that has two votes here.
 func (b *batch) repeatsSlot() bool {
@@ -162,7 +178,11 @@ func (b *batch) generateValidatorEvent() (found bool, err error) {
 	} else if p.lastRow.getID(records) != p.lastID {
 		p.lastRow = b.locateVisibleEvent(p.lastID)
 	}
-	for next := p.lastRow; next.recordIndex < len(records); {
+	next := p.lastRow
+	if isInMemory && p.passedClusters == b.filter.clusters && p.passedRecordCount > next.recordIndex {
+		next = rowPosition{p.passedRecordCount, -1}
+	}
+	for next.recordIndex < len(records) {
 		stored := &records[next.recordIndex]
 		next.rowIndex = b.findNextRow(stored, next.rowIndex)
 		if next.rowIndex < 0 {
@@ -181,6 +201,10 @@ func (b *batch) generateValidatorEvent() (found bool, err error) {
 		}
 		b.generateRowEvent(stored, next.rowIndex, isSameRecord && p.lastID.Sequence > 0)
 		return true, nil
+	}
+	if isInMemory {
+		p.passedRecordCount = len(records)
+		p.passedClusters = b.filter.clusters
 	}
 	return false, nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -20,6 +21,9 @@ type position struct {
 	lastID duty.EventID
 	// lastRow is where a per-validator log has last found lastID.
 	lastRow rowPosition
+	// The slot's first passedRecordCount records in memory have no further event of passedClusters.
+	passedRecordCount int
+	passedClusters    *clusterset.Set
 	// fromMemory is the progress through the slot's records in memory. The archive can order them differently.
 	fromMemory progress
 	// rebuilt is nil unless a per-validator log has read the slot from the archive. Another read can have other

@@ -54,19 +54,23 @@ func (c *Cursor) readBatch(
 	b := c.log.batches.Get().(*batch)
 	defer func() {
 		*b = batch{rows: b.rows}
-		b.rows.indexedRows = nil
+		b.rows.rowSelection = rowSelection{indices: b.rows.indices}
 		c.log.batches.Put(b)
 	}()
 	b.Cursor, b.current, b.groupEnd = c, current, groupEnd
+	b.restoreSelection()
 	if err := b.readEvent(ctx); err != nil {
 		if errors.Is(err, duty.ErrStoreRead) {
 			b.recordFailedRead()
 		}
 		return err
 	}
-	for hasEvent := true; hasEvent; {
+	for hasEvent := true; hasEvent; hasEvent = b.readEvent(ctx) == nil {
 		c.tracker.StageEvent(&b.delivery.Event)
-		hasEvent = consume(&b.delivery) && b.readEvent(ctx) == nil
+		if !consume(&b.delivery) {
+			b.saveSelection()
+			break
+		}
 	}
 	return nil
 }

@@ -73,6 +73,9 @@ func (e *Effects) Apply(log *eventlog.Log, rebuild RebuildFunc) {
 	log.Publish(e.Publish)
 	if e.notices != nil {
 		log.SetNotices(e.notices.spec, e.notices.notices, e.notices.queryUpcoming)
+		for _, upcoming := range e.notices.upcoming {
+			log.PrepareRows(upcoming.rows)
+		}
 	}
 }
 
