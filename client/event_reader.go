@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/rowreference"
 )
 
 const (
@@ -28,8 +29,9 @@ var (
 // eventReader parses the daemon's server-sent events, each of which has one data line that includes its ID and kind.
 // A general SSE library would copy that line, which can have megabytes, several times.
 type eventReader struct {
-	reader  *bufio.Reader
-	decoder duty.EventDecoder
+	reader     *bufio.Reader
+	decoder    duty.EventDecoder
+	references rowreference.Table
 	// longLine holds a line that exceeds the buffer of reader.
 	longLine []byte
 	// kind is from the last event field.
@@ -113,6 +115,9 @@ func (r *eventReader) decodeEvent(data []byte, event *duty.Event) error {
 	if event.Kind != r.kind || event.ID.IsZero() != r.kind.IsNotice() {
 		return fmt.Errorf("%w: data %.100q is not a %s event with an id, or a notice without one",
 			ErrProtocol, data, r.kind)
+	}
+	if err := r.references.RestoreRows(data, event); err != nil {
+		return fmt.Errorf("%w: %s", ErrProtocol, err.Error())
 	}
 	return nil
 }

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/rowreference"
 	"bifrost.internal/dutyd/internal/timeout"
 )
 
@@ -90,6 +92,9 @@ func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptio
 	}
 	request.Header.Set("Accept", "text/event-stream")
 	request.Header.Set("Accept-Encoding", "identity") // A compressing proxy would buffer events.
+	if slices.Contains(options.Notices, duty.UpcomingNotice) {
+		request.Header.Set(rowreference.RequestHeader, "true")
+	}
 	if !options.Cursor.IsZero() {
 		request.Header.Set("Last-Event-ID", options.Cursor.String())
 	}

@@ -1,9 +1,6 @@
 package duty
 
-import (
-	"bytes"
-	"slices"
-)
+import "bytes"
 
 // The keys at which EventDecoder splits an event. No JSON string can contain them, because their quotes are unescaped.
 const (
@@ -13,24 +10,14 @@ const (
 	definitionsKey = `,"definitions":[`
 )
 
-// EventDecoder decodes the events of one stream as Event.UnmarshalJSON does, but does not decode two kinds of bytes
-// twice: the header that a gateway's events of one batch share, and the rows of a fired event that an upcoming notice
-// has announced. The zero value is ready for use. See journal/gateway-events.md.
+// EventDecoder decodes the events of one stream as Event.UnmarshalJSON does, but faster: it compares the header that a
+// gateway's events of one batch share, and reads rows by their layout. The zero value is ready for use. See
+// journal/gateway-events.md.
 type EventDecoder struct {
 	// header is the event that the bytes before and after an ID, up to the rows, have last been decoded to.
 	header            Event
 	beforeID, afterID []byte
-	// upcoming holds the last upcoming notice of each type.
-	upcoming [TypeCount]decodedRows
-
-	object []byte
-}
-
-type decodedRows struct {
-	encoded     []byte
-	clusterKeys []ClusterKey
-	validators  []ValidatorIndex
-	definitions []Definition
+	object            []byte
 }
 
 // Decode sets event, whose slices can be shared with other results. It does not retain data.
@@ -53,7 +40,7 @@ func (d *EventDecoder) Decode(data []byte, event *Event) error {
 		d.beforeID = append(append(d.beforeID[:0], beforeID...), idKey...)
 		d.afterID = append(d.afterID[:0], rest[bytes.IndexByte(rest, '"'):]...)
 	}
-	if !d.decodeRows(rows, event) {
+	if !decodeRowsLayout(rows, event) {
 		return event.UnmarshalJSON(data)
 	}
 	return nil
@@ -81,25 +68,5 @@ func (d *EventDecoder) decodeWithLastHeader(data []byte, event *Event) bool {
 		return false
 	}
 	*event = d.header
-	return event.ID.UnmarshalText(rest[:idLength]) == nil && d.decodeRows(rows, event)
-}
-
-// decodeRows reports whether it has added the rest of an object, which starts with a comma, to event.
-func (d *EventDecoder) decodeRows(rows []byte, event *Event) bool {
-	var decoded decodedRows
-	index := slices.IndexFunc(d.upcoming[:], func(known decodedRows) bool { return bytes.Equal(known.encoded, rows) })
-	if index >= 0 {
-		decoded = d.upcoming[index]
-	} else if !decodeRowsLayout(rows, &decoded) {
-		return false
-	}
-	event.ClusterKeys = decoded.clusterKeys
-	event.Validators = decoded.validators
-	event.Definitions = decoded.definitions
-	if event.Kind == UpcomingNotice {
-		decoded.encoded = d.upcoming[event.Type].encoded
-		decoded.encoded = append(decoded.encoded[:0], rows...)
-		d.upcoming[event.Type] = decoded
-	}
-	return true
+	return event.ID.UnmarshalText(rest[:idLength]) == nil && decodeRowsLayout(rows, event)
 }

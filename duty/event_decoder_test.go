@@ -46,16 +46,3 @@ func FuzzEventDecoderMatchesUnmarshalJSON(f *testing.F) {
 		}
 	})
 }
-
-func TestEventDecoderReusesTheRowsOfAnUpcomingNotice(t *testing.T) {
-	var decoder duty.EventDecoder
-	var events [2]duty.Event
-	for index := range events {
-		if err := decoder.Decode(listStreamLines()[index], &events[index]); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if &events[0].Definitions[0] != &events[1].Definitions[0] {
-		t.Error("the fired event's definitions were decoded again")
-	}
-}

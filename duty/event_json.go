@@ -108,7 +108,7 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 		return decoder.Null()
 	}
 	*e = Event{Kind: SlotEvent}
-	return decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) error {
+	return decodeWholeObject(decoder, func(decoder *jx.Decoder, key []byte) error {
 		if err := e.decodeField(decoder, key); err != nil {
 			return fmt.Errorf("decode event field %.40q: %w", key, err)
 		}

@@ -2,6 +2,8 @@ package duty
 
 import (
 	"encoding"
+	"errors"
+	"io"
 	"time"
 
 	"github.com/go-faster/jx"
@@ -53,6 +55,17 @@ func appendTime(buffer []byte, prefix string, value time.Time) []byte {
 
 func appendDependentRoot(buffer []byte, root *Root) []byte {
 	return append(appendHex(append(buffer, `,"dependent_root":"`...), root[:]), '"')
+}
+
+// decodeWholeObject refuses text after the object, which jx would ignore.
+func decodeWholeObject(decoder *jx.Decoder, decodeField func(*jx.Decoder, []byte) error) error {
+	if err := decoder.ObjBytes(decodeField); err != nil {
+		return err
+	}
+	if decoder.Skip() != io.EOF { //nolint:errorlint // A wrapped io.EOF is that of a truncated value.
+		return errors.New("unexpected text after the JSON object")
+	}
+	return nil
 }
 
 func decodeText(decoder *jx.Decoder, target encoding.TextUnmarshaler) error {

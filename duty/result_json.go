@@ -65,7 +65,7 @@ func (r *SetResult) decodeObject(data []byte) error {
 		return decoder.Null()
 	}
 	*r = SetResult{}
-	return decoder.ObjBytes(r.decodeField)
+	return decodeWholeObject(decoder, r.decodeField)
 }
 
 func (r *SetResult) decodeField(decoder *jx.Decoder, key []byte) (err error) {

@@ -14,23 +14,18 @@ type layoutReader struct {
 	hasFailed bool
 }
 
-// decodeRowsLayout reports whether it has decoded rows, the members that end an event and its closing brace.
-func decodeRowsLayout(rows []byte, decoded *decodedRows) bool {
+// decodeRowsLayout reports whether it has set the event's rows to the members that end its object, with the brace.
+func decodeRowsLayout(rows []byte, event *Event) bool {
 	reader := layoutReader{text: rows}
-	var result decodedRows
 	if reader.skipPrefix(clusterKeysKey) {
-		result.clusterKeys = readDecimalArray[ClusterKey](&reader)
+		event.ClusterKeys = readDecimalArray[ClusterKey](&reader)
 	}
 	reader.requirePrefix(validatorsKey)
-	result.validators = readDecimalArray[ValidatorIndex](&reader)
+	event.Validators = readDecimalArray[ValidatorIndex](&reader)
 	if reader.skipPrefix(definitionsKey) {
-		result.definitions = reader.readDefinitions()
+		event.Definitions = reader.readDefinitions()
 	}
-	if !reader.isAtClosingBrace() {
-		return false
-	}
-	*decoded = result
-	return true
+	return reader.isAtClosingBrace()
 }
 
 func (r *layoutReader) isAtClosingBrace() bool { return !r.hasFailed && string(r.text) == "}" }

@@ -14,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/deliveries"
+	"bifrost.internal/dutyd/internal/rowreference"
 )
 
 // ErrWouldBlock is returned by TryNextBatch if the next event needs NextBatch.
@@ -45,6 +46,8 @@ type Cursor struct {
 	wakeup    chan struct{}
 	tryResume func() bool
 	resume    func()
+	// references is nil unless EnableRowReferences is called.
+	references *rowreference.Table
 	// savedSelection is nil unless the last batch has ended among the per-validator events of a record.
 	savedSelection *rowSelection
 	// noticeSequence is that of the last notice that was delivered or filtered out.
@@ -107,6 +110,9 @@ func (c *Cursor) EnableEncoding() {
 		c.log.encodedCursorCount.Add(1)
 	}
 }
+
+// EnableRowReferences declares that the subscriber writes every delivery, with its NoticeNumber, to one connection.
+func (c *Cursor) EnableRowReferences() { c.references = &rowreference.Table{} }
 
 // SetResumeFuncs lets the cursor wait without a goroutine: a read returns ErrParked instead of waiting for an event or
 // for another replay. For a new event the dispatcher calls tryResume, which must not block, and returns true once

@@ -14,6 +14,8 @@ type Delivery struct {
 	// HasSameHeader is true if Event differs from the previous delivery of this batch only in its ID, Validators and
 	// Definitions.
 	HasSameHeader bool
+	// NoticeNumber is 0, or that of the upcoming notice with the rows that Event lacks. See package rowreference.
+	NoticeNumber uint64
 	// sharedRows is set if Event has all of its validators and definitions.
 	sharedRows *record.Rows
 	// slotRecords is set in a slot event, and holds the records that its slot has so far.
@@ -34,6 +36,17 @@ func getJSONSuffix(rows *record.Rows) []byte {
 		event := duty.Event{Kind: duty.DutyEvent, Validators: rows.Validators, Definitions: rows.Definitions}
 		return event.AppendJSONSuffix(nil)
 	})
+}
+
+// removeAnnouncedRows must be called for each upcoming notice.
+func (c *Cursor) removeAnnouncedRows(delivery *Delivery) {
+	if c.references == nil {
+		return
+	}
+	delivery.NoticeNumber = c.references.RemoveRows(&delivery.Event)
+	if delivery.NoticeNumber != 0 {
+		delivery.sharedRows = nil
+	}
 }
 
 // setDeliveryStatus sets the event's Deadline and Status as of reading. A slot event arrives with status Missed.

@@ -89,7 +89,9 @@ func (c *Cursor) deliverNotice(consume func(*Delivery) bool) bool {
 			if entry.Kind == duty.ProposerPreferencesNotice {
 				c.noticeSequence-- // The entry can have further proposals.
 			}
-			consume(&Delivery{Event: event})
+			delivery := Delivery{Event: event}
+			c.removeAnnouncedRows(&delivery)
+			consume(&delivery)
 			return true
 		}
 	}
@@ -180,6 +182,10 @@ func (c *Cursor) buildAssignment(list *noticeList, notice Notice) (event duty.Ev
 	result := c.queryDuties(list, notice)
 	event = newNoticeEvent(list.spec, notice.Kind, notice.Slot)
 	event.Type, event.Status, event.DependentRoot = notice.Type, result.Status, result.DependentRoot
+	event.Validators = slices.Grow(event.Validators, result.Definitions.Len())
+	if !c.filter.omitDefinitions {
+		event.Definitions = slices.Grow(event.Definitions, result.Definitions.Len())
+	}
 	for definition := range result.Definitions.Values() {
 		event.Validators = append(event.Validators, definition.ValidatorIndex)
 		if !c.filter.omitDefinitions {

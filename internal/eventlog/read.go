@@ -253,6 +253,7 @@ func (b *batch) generateRecordEvent(next *record.Record) error {
 	if b.filter.clusters == nil && len(event.Definitions) > 0 {
 		b.delivery.sharedRows = next.Rows
 	}
+	b.removeAnnouncedRows(&b.delivery)
 	return nil
 }
 

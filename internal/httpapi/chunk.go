@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/rowreference"
 )
 
 const (
@@ -76,6 +77,7 @@ func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
 		c.buffer = event.AppendJSONPrefix(append(c.buffer, "\ndata: "...))
 		c.beforeID, c.afterID, _ = bytes.Cut(c.buffer[start:], id)
 	}
+	c.buffer = rowreference.AppendMember(c.buffer, delivery.NoticeNumber)
 	switch shared := delivery.GetSharedJSONSuffix(); {
 	case len(shared) >= targetChunkBytes:
 		c.shared = shared

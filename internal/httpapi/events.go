@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/rowreference"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -31,6 +32,9 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		cursor.Close()
 		writer.WriteHeader(http.StatusNoContent) // Any other status makes an EventSource reconnect or fail.
 		return nil
+	}
+	if request.Header.Get(rowreference.RequestHeader) == "true" {
+		cursor.EnableRowReferences()
 	}
 	accepted := getConnection(request)
 	opened := s.newStream(accepted, cursor, &options, request.ProtoAtLeast(1, 1))

@@ -25,7 +25,7 @@ func (r *report) setRows(earlier []*report) {
 	}
 }
 
-// hasSameSlices holds for a vote and its replica's upcoming notice, whose rows duty.EventDecoder reuses.
+// hasSameSlices holds for a vote and the upcoming notice, to which it refers. See package rowreference.
 func (r *report) hasSameSlices(other *report) bool {
 	return isSameSlice(r.Validators, other.Validators) && isSameSlice(r.ClusterKeys, other.ClusterKeys) &&
 		isSameSlice(r.Definitions, other.Definitions)
