@@ -16,7 +16,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// RequestHeader, with the value "true", asks for references. A server that does not know it sends all rows.
+// RequestHeader asks for references with the value "true". A server that does not know it sends all rows.
 const RequestHeader = "Dutyd-Row-References"
 
 // memberKey cannot occur in a JSON string, because its quotes are unescaped.
