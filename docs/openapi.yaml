@@ -106,6 +106,11 @@ paths:
           description: Resumes after this event, and overrides `from_slot`.
           example: 97-1-0
           schema: {type: string}
+        - name: Dutyd-Row-References
+          in: header
+          description: Whether an event can have `rows_of_notice` instead of duties that the connection has announced.
+          example: false
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: Server-sent events. The schema describes one of them, with its data decoded as JSON.
@@ -504,6 +509,7 @@ components:
         dependent_root: {$ref: "#/components/schemas/Root"}
         block_root: {$ref: "#/components/schemas/Root"}
         validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+        rows_of_notice: {$ref: "#/components/schemas/NoticeNumber"}
         cluster_keys: {$ref: "#/components/schemas/ClusterKeys"}
         definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     HeartbeatMessage:
@@ -557,6 +563,7 @@ components:
         clock_latest: {$ref: "#/components/schemas/Time"}
         dependent_root: {$ref: "#/components/schemas/Root"}
         validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+        rows_of_notice: {$ref: "#/components/schemas/NoticeNumber"}
         cluster_keys: {$ref: "#/components/schemas/ClusterKeys"}
         definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     ValidatorList:
