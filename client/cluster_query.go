@@ -22,9 +22,33 @@ func (c *Client) ReadFilteredDuty(
 func (c *Client) ReadFilteredDuties(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterIDs []string,
 ) (duty.SetResult, error) {
-	target := addClusters(fmt.Sprintf("/v1/duties/%s/%d", dutyType, slot), clusterIDs)
-	result, err := fetchJSON[duty.SetResult](ctx, c, http.MethodGet, target)
+	result, err := fetchJSON[duty.SetResult](ctx, c, http.MethodGet, formatSetTarget(dutyType, slot, clusterIDs))
 	return result, classifyError(ctx, err)
+}
+
+// OpenFilteredDuties sends the request of ReadFilteredDuties with knownTags as its header If-None-Match. The response
+// has status 200 or 304, and the caller must close its body.
+func (c *Client) OpenFilteredDuties(
+	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterIDs []string, knownTags string,
+) (*http.Response, error) {
+	request, err := c.newRequest(ctx, http.MethodGet, formatSetTarget(dutyType, slot, clusterIDs))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("If-None-Match", knownTags)
+	response, err := c.requestClient.Do(request)
+	if err != nil || response.StatusCode == http.StatusNotModified {
+		return response, classifyError(ctx, err)
+	}
+	if err := checkStatus(response); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
+
+func formatSetTarget(dutyType duty.Type, slot duty.Slot, clusterIDs []string) string {
+	return addClusters(fmt.Sprintf("/v1/duties/%s/%d", dutyType, slot), clusterIDs)
 }
 
 func addClusters(path string, clusterIDs []string) string {

@@ -62,11 +62,12 @@ type Gateway struct {
 	// requests counts the goroutines of queries. requestMutex orders their start with the end of lifetime.
 	requests     sync.WaitGroup
 	requestMutex sync.RWMutex
-	// setQueries and listQueries bound the requests for all validators.
-	setQueries, listQueries *semaphore.Weighted
-	explanations            *semaphore.Weighted
-	listWork                lowpriority.Queue
-	explainWork             explain.Queue
+	sets         setCopies
+	// listQueries bounds the requests for all validators.
+	listQueries  *semaphore.Weighted
+	explanations *semaphore.Weighted
+	listWork     lowpriority.Queue
+	explainWork  explain.Queue
 }
 
 // New validates config and returns a gateway. It starts no goroutine and opens no connection.
@@ -81,13 +82,13 @@ func New(config Config) (*Gateway, error) {
 	g.rootCAs.Store(config.RootCAs)
 	g.replicaRegained.Store(new(make(chan struct{})))
 	g.liveSlot.Store(&liveSlot{replaced: make(chan struct{})})
-	g.setQueries = semaphore.NewWeighted(maxSetQueryCount)
+	g.sets.decodeWork = lowpriority.NewQueue(1, 0)
 	g.listQueries = semaphore.NewWeighted(1)
 	g.explanations = semaphore.NewWeighted(maxExplanationCount)
 	g.listWork = lowpriority.NewQueue(1, 0)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
-		g.replicas[index] = &replica{index: index, baseURL: baseURL}
+		g.replicas[index] = &replica{index: index, baseURL: baseURL, transfers: semaphore.NewWeighted(maxTransferCount)}
 	}
 	if err := g.SetReplicaTokens(config.ReplicaTokens); err != nil {
 		return nil, err

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/pipeline"
@@ -27,6 +29,8 @@ type replica struct {
 	// pipeline sends the queries for one validator, with the text of requestTemplate.
 	pipeline        *pipeline.Client
 	requestTemplate atomic.Pointer[requestTemplate]
+	// transfers bounds the requests that can receive a large set.
+	transfers *semaphore.Weighted
 	// stream is nil until the first event stream has opened.
 	stream atomic.Pointer[openStream]
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
@@ -55,8 +54,7 @@ func (g *Gateway) ReadFilteredDuty(
 	return mergeAnswers(ctx, g, queryTimeout, path, send, replicas.MergeResults)
 }
 
-// ReadDuties is ReadDuty for the duties of one cluster, or of all validators if clusterID is empty. A query for all is
-// also unresolved if two others keep it waiting for 10 ms.
+// ReadDuties is ReadDuty for the duties of one cluster, or of all validators if clusterID is empty.
 func (g *Gateway) ReadDuties(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string,
 ) (duty.SetResult, error) {
@@ -70,17 +68,10 @@ func (g *Gateway) ReadFilteredDuties(
 	if err := dutyType.Check(); err != nil {
 		return duty.SetResult{}, err
 	}
-	deadline := time.Now().Add(queryTimeout)
-	if len(clusterIDs) == 0 {
-		waitContext, cancel := context.WithTimeout(ctx, maxSetQueryWait)
-		defer cancel()
-		if g.setQueries.Acquire(waitContext, 1) != nil {
-			return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}, g.checkAvailable(ctx)
-		}
-		defer g.setQueries.Release(1)
+	if len(clusterIDs) == 0 || len(clusterIDs) > maxSmallClusterCount {
+		return g.readLargeSet(ctx, setQuery{dutyType, slot, clusterIDs})
 	}
-	timeout := time.Until(deadline)
-	return mergeAnswers(ctx, g, timeout, "", func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
+	return mergeAnswers(ctx, g, queryTimeout, "", func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
 		return replica.ReadFilteredDuties(ctx, dutyType, slot, clusterIDs)
 	}, replicas.MergeSetResults)
 }

@@ -64,8 +64,10 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	result := s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
-	isUnshared := s.HasUnsharedSets || len(clusterIDs) > 1
-	if result.Definitions.Len() <= maxInlineRowCount || isUnshared {
+	if s.writeNotModified(writer, request, result, len(clusterIDs) == 0 && !s.HasUnsharedSets) {
+		return nil
+	}
+	if result.Definitions.Len() <= maxInlineRowCount || len(clusterIDs) > 1 {
 		writeBody(writer, http.StatusOK, result.AppendJSON(nil))
 		return nil
 	}

@@ -67,10 +67,12 @@ type page struct {
 // pageCache holds the encoded pages of large sets, and evicts the oldest. The zero value is empty.
 type pageCache struct {
 	pools [pageRowCount/sizeClassRowCount + 1]sync.Pool
+	// hasUnsharedSets is Options.HasUnsharedSets.
+	hasUnsharedSets bool
 
 	mutex sync.Mutex
 	pages map[pageKey]*page
-	// lengths also has the evicted pages.
+	// lengths also has the evicted pages, unless hasUnsharedSets.
 	lengths             map[pageKey]int
 	order               []pageKey
 	sizeBytes, maxBytes int
@@ -135,6 +137,10 @@ func (c *pageCache) addPage(key pageKey, added *page) {
 	for ; c.sizeBytes > c.maxBytes; c.order = c.order[1:] {
 		evicted := c.pages[c.order[0]]
 		delete(c.pages, c.order[0])
+		if c.hasUnsharedSets {
+			delete(c.lengths, c.order[0])
+		}
+		c.order[0] = pageKey{}
 		c.sizeBytes -= len(evicted.data)
 		evicted.releaseReference()
 	}

@@ -55,7 +55,7 @@ type Options struct {
 	Scheduler Scheduler
 	// ReplicaID is sent with every response and in the status. A gateway has none.
 	ReplicaID string
-	// HasUnsharedSets is true if Scheduler allocates a new set for each query, which the page cache would only retain.
+	// HasUnsharedSets is true if Scheduler can allocate a new set for each query, which a cache must not retain.
 	HasUnsharedSets bool
 	// Guard must hold a policy unless the listener is on a loopback address. With a certificate, the listener has TLS.
 	Guard *access.Guard
@@ -82,6 +82,8 @@ type server struct {
 	// that a health check, a replay or a new connection does not wait behind those.
 	bulkWork, statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowpriority.Queue
 	pages                                                                    pageCache
+	// entityTags maps a duty.SetResult to a func() string, for cacheLifetime.
+	entityTags sync.Map
 	// tableGrowth makes room for limits.maxConnections, before a connection storm would wait for each doubling.
 	tableGrowth sync.Once
 	// eventLog is nil until the first stream opens.
@@ -139,6 +141,7 @@ func newServer(options Options, limits limits) *server {
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
+	s.pages.hasUnsharedSets = options.HasUnsharedSets
 	s.visitor = newStreamVisitor(&s.streams)
 	return s
 }

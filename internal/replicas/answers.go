@@ -78,8 +78,8 @@ func MergeSetResults(answers []Answer[duty.SetResult]) (result duty.SetResult, i
 }
 
 func areListsEqual(a, b duty.DefinitionList) bool {
-	if a.Len() != b.Len() {
-		return false
+	if a == b || a.Len() != b.Len() {
+		return a == b
 	}
 	for index := range a.Len() {
 		first, second := a.At(index), b.At(index)
