@@ -78,6 +78,8 @@ func listExclusiveCases() []benchmarkCase {
 		{"gateway-queries-120k-tls", 120_000, 1, measureGatewayQueriesWithTLS},
 		{"gateway-queries-4", 4, 1, measureGatewayQueries},
 		{"gateway-queries-1m", 1_000_000, 1, measureGatewayQueries},
+		{"gateway-conditions-120k", 120_000, 1, measureGatewayConditions},
+		{"gateway-conditions-1m", 1_000_000, 1, measureGatewayConditions},
 		{"survey-4", 4, 1, measureSurvey},
 		{"survey-40k", 40_000, 1, measureSurvey},
 		{"survey-1m", 1_000_000, 1, measureSurvey},
