@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -24,14 +25,16 @@ import (
 const (
 	// maxSmallClusterCount clusters of 100 validators have 200 attestations in a slot.
 	maxSmallClusterCount = 64
-	// maxCopyCount sets take 30 MB with 1,000,000 validators.
-	maxCopyCount = 8
+	// maxCopyBytes of JSON are eight slots of 1,000,000 validators, which take 30 MB. maxCopyCount bounds a header.
+	maxCopyBytes, maxCopyCount = 64 << 20, 64
 	// maxTransferCount bounds the large responses that one replica is sending.
 	maxTransferCount = 2
 	// transferTimeout exceeds queryTimeout, so that a set that is too large for one query serves the next.
 	transferTimeout = time.Second
 	// maxSmallSetBytes exceeds every answer that a node sends without an ETag.
 	maxSmallSetBytes = 64 << 10
+	// anyTag is the value of If-None-Match that prevents the transfer of any large set.
+	anyTag = "*"
 	// maxSetBytes is the limit of package client.
 	maxSetBytes = 256 << 20
 )
@@ -46,8 +49,10 @@ type setQuery struct {
 // setCopy is the answer that has entityTag.
 type setCopy struct {
 	entityTag string
+	bodyBytes int
 	// getResult decodes the answer in its first call.
-	getResult func() (duty.SetResult, error)
+	getResult     func() (duty.SetResult, error)
+	readAheadOnce sync.Once
 }
 
 // setCopies holds the answers that were used last.
@@ -56,7 +61,7 @@ type setCopies struct {
 	decodeWork lowpriority.Queue
 
 	mutex sync.Mutex
-	// copies ends with the one that was used last.
+	// copies starts with the one that was used last.
 	copies []*setCopy
 }
 
@@ -71,27 +76,32 @@ func (c *setCopies) formatKnownTags() string {
 	return strings.Join(tags, ", ")
 }
 
-// findCopy returns the copy with entityTag. Without one, it stores and returns added, which can be nil.
+// findCopy returns the copy with entityTag. Without one, it returns added, which can be nil, and stores it.
 func (c *setCopies) findCopy(entityTag string, added *setCopy) *setCopy {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := slices.IndexFunc(c.copies, func(known *setCopy) bool { return known.entityTag == entityTag })
-	switch {
-	case index >= 0:
+	if index >= 0 {
 		added = c.copies[index]
 		c.copies = slices.Delete(c.copies, index, index+1)
-	case added == nil || entityTag == "":
+	} else if added == nil || entityTag == "" {
 		return added
-	case len(c.copies) == maxCopyCount:
-		c.copies = slices.Delete(c.copies, 0, 1)
 	}
-	c.copies = append(c.copies, added)
+	c.copies = slices.Insert(c.copies, 0, added)
+	keptCount := 1
+	for totalBytes := added.bodyBytes; keptCount < min(len(c.copies), maxCopyCount); keptCount++ {
+		totalBytes += c.copies[keptCount].bodyBytes
+		if totalBytes > maxCopyBytes {
+			break
+		}
+	}
+	c.copies = slices.Delete(c.copies, keptCount, len(c.copies))
 	return added
 }
 
 // addCopy takes a complete body, so that no query waits for a slow replica's transfer beside two fast ones.
 func (c *setCopies) addCopy(entityTag string, body []byte) *setCopy {
-	added := &setCopy{entityTag: entityTag}
+	added := &setCopy{entityTag: entityTag, bodyBytes: len(body)}
 	added.getResult = sync.OnceValues(func() (result duty.SetResult, err error) {
 		if len(body) <= maxSmallSetBytes {
 			err = result.UnmarshalJSON(body)
@@ -113,8 +123,15 @@ func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetRes
 	merged, _ := replicas.MergeSetResults(nil)
 	err := queryReplicas(ctx, g, request[duty.SetResult]{
 		timeout: queryTimeout,
-		send: func(ctx context.Context, _ *client.Client, answer *replicas.Answer[duty.SetResult]) (err error) {
-			answer.Value, err = g.fetchSet(ctx, g.replicas[answer.Index], query)
+		send: func(ctx context.Context, _ *client.Client, answer *replicas.Answer[duty.SetResult]) error {
+			found, err := g.fetchSet(ctx, g.replicas[answer.Index], query)
+			if err != nil {
+				return err
+			}
+			if found.entityTag != "" {
+				found.readAheadOnce.Do(func() { g.readNextSlot(answer.Voter, query) })
+			}
+			answer.Value, err = found.getResult()
 			return err
 		},
 		isSufficient: func(answers []replicas.Answer[duty.SetResult]) (isAgreed bool) {
@@ -125,57 +142,64 @@ func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetRes
 	return merged, err
 }
 
-// fetchSet returns the answer that target gives after this call.
-func (g *Gateway) fetchSet(ctx context.Context, target *replica, query setQuery) (duty.SetResult, error) {
-	var entityTag string
-	if !target.transfers.TryAcquire(1) {
-		found, err := g.requestSet(ctx, target.queryClient.Load(), query, "*", &entityTag)
-		if err != nil {
-			return duty.SetResult{}, err
-		} else if found != nil {
-			return found.getResult()
-		}
-		if err := target.transfers.Acquire(ctx, 1); err != nil {
-			return duty.SetResult{}, err
-		}
-	}
-	defer target.transfers.Release(1)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), transferTimeout) // The transport ends it with Run.
-	defer cancel()
-	for found := g.sets.findCopy(entityTag, nil); ; {
-		if found != nil {
-			return found.getResult()
-		}
-		var err error // The request is repeated if its copy has been evicted meanwhile.
-		found, err = g.requestSet(ctx, target.queryClient.Load(), query, g.sets.formatKnownTags(), &entityTag)
-		if err != nil {
-			return duty.SetResult{}, err
-		}
-	}
+// readNextSlot fetches a copy in the background. With 1,000,000 validators, a transfer takes longer than queryTimeout.
+func (g *Gateway) readNextSlot(voter replicas.Voter, query setQuery) {
+	query.slot++
+	g.startRequests([]replicas.Voter{voter}, func(replicas.Voter) {
+		ctx, cancel := context.WithTimeout(withReplicaID(g.lifetime, new(string)), transferTimeout)
+		defer cancel()
+		_, _ = g.fetchSet(ctx, g.replicas[voter.Index], query) // After an error, that slot's query transfers the set.
+	})
 }
 
-// requestSet returns nil if the response has only the entityTag of a set without a copy.
+// fetchSet returns the answer that target gives after this call. While target.transfers is exhausted, it asks only for
+// the tag of a large set, which one of those transfers probably stores.
+func (g *Gateway) fetchSet(ctx context.Context, target *replica, query setQuery) (found *setCopy, err error) {
+	var entityTag string
+	if !target.transfers.TryAcquire(1) {
+		found, entityTag, err = g.requestSet(ctx, target, query, anyTag)
+		if err != nil || found != nil {
+			return found, err
+		}
+		if err := target.transfers.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		found = g.sets.findCopy(entityTag, nil)
+	}
+	defer target.transfers.Release(1)
+	if found == nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), transferTimeout) // The transport ends it with Run.
+		defer cancel()
+		found, entityTag, err = g.requestSet(ctx, target, query, g.sets.formatKnownTags())
+	}
+	if found == nil {
+		return nil, cmp.Or(err, fmt.Errorf("the copy with ETag %.100s has been evicted since the request", entityTag))
+	}
+	_, err = found.getResult() // target.transfers also bounds the bodies that wait for decodeWork.
+	return found, err
+}
+
+// requestSet returns no copy if the response has only the tag of a set that is not stored.
 func (g *Gateway) requestSet(
-	ctx context.Context, replica *client.Client, query setQuery, knownTags string, entityTag *string,
-) (*setCopy, error) {
-	response, err := replica.OpenFilteredDuties(ctx, query.dutyType, query.slot, query.clusterIDs, knownTags)
+	ctx context.Context, target *replica, query setQuery, knownTags string,
+) (_ *setCopy, entityTag string, _ error) {
+	response, err := target.queryClient.Load().OpenFilteredDuties(
+		ctx, query.dutyType, query.slot, query.clusterIDs, knownTags)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer response.Body.Close()
-	*entityTag = response.Header.Get("ETag")
+	entityTag = response.Header.Get("ETag")
 	if response.StatusCode == http.StatusNotModified {
-		return g.sets.findCopy(*entityTag, nil), nil
+		return g.sets.findCopy(entityTag, nil), entityTag, nil
 	}
 	maxBytes := int64(maxSetBytes)
-	if knownTags == "*" {
+	if knownTags == anyTag {
 		maxBytes = maxSmallSetBytes
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxBytes)+bytes.MinRead))
-	if size, err := body.ReadFrom(io.LimitReader(response.Body, maxBytes+1)); err != nil {
-		return nil, err
-	} else if size > maxBytes {
-		return nil, fmt.Errorf("the set exceeds %d bytes", maxBytes)
+	if size, err := body.ReadFrom(io.LimitReader(response.Body, maxBytes+1)); err != nil || size > maxBytes {
+		return nil, "", cmp.Or(err, fmt.Errorf("the set exceeds %d bytes", maxBytes))
 	}
-	return g.sets.addCopy(*entityTag, body.Bytes()), nil
+	return g.sets.addCopy(entityTag, body.Bytes()), entityTag, nil
 }
