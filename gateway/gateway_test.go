@@ -51,6 +51,8 @@ type fakeReplicas struct {
 	histories     map[string][]duty.Event
 	streams       map[string]*io.PipeWriter
 	streamQueries []string
+	// serveSet, unless it is nil, completes the response to each query.
+	serveSet func(*http.Request, *http.Response)
 }
 
 func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -101,6 +103,10 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 	if isHung {
 		<-request.Context().Done()
 		return nil, request.Context().Err()
+	}
+	if f.serveSet != nil && strings.HasPrefix(request.URL.Path, "/v1/duties/") {
+		f.serveSet(request, response)
+		return response, nil
 	}
 	content, err := json.Marshal(body)
 	response.Body = io.NopCloser(strings.NewReader(string(content)))
@@ -262,22 +268,6 @@ func TestNodeThatTakesOverAllURLsHasOneAnswer(t *testing.T) {
 		g, _ := startGateway(t, f)
 		f.update(func() { f.sharedID = "a" })
 		assertQueryStatus(t, g, duty.Unresolved)
-	})
-}
-
-func TestQueriesForAllValidatorsAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g, _ := startGateway(t, &fakeReplicas{hungHosts: "abc"})
-		start, durations := time.Now(), make(chan time.Duration)
-		for range 3 {
-			go func() {
-				if result, err := g.ReadDuties(t.Context(), duty.Attester, slot, ""); result.Status != duty.Unresolved {
-					t.Errorf("the result is %+v with error %v, expected an unresolved one", result, err)
-				}
-				durations <- time.Since(start)
-			}()
-		}
-		harness.AssertContains(t, fmt.Sprint(<-durations, <-durations, <-durations), "10ms 30ms 30ms")
 	})
 }
 

@@ -1,0 +1,236 @@
+package gateway_test
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/gateway"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// largeRowCount rows have over 64 KiB of JSON.
+const largeRowCount = 400
+
+// setServer is one replica's route for a slot's duties. The zero value has root 0 and largeRowCount rows.
+type setServer struct {
+	root                    byte
+	removedCount            int
+	isUnresolved, isCorrupt bool
+	// hasNoTags is a node of release 0.4.0.
+	hasNoTags            bool
+	roundTrip, bodyDelay time.Duration
+}
+
+type setServers struct {
+	mutex   sync.Mutex
+	servers map[string]setServer
+	// transferCounts counts the large bodies of each slot.
+	transferCounts map[duty.Slot]int
+}
+
+func (s setServer) newResult(slot duty.Slot) duty.SetResult {
+	if s.isUnresolved {
+		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonReorg}
+	}
+	rows := make([]duty.Definition, largeRowCount-s.removedCount)
+	for index := range rows {
+		rows[index] = duty.Definition{Slot: slot, ValidatorIndex: duty.ValidatorIndex(index), CommitteeLength: 500}
+	}
+	return duty.SetResult{Status: duty.Assigned, DependentRoot: duty.Root{s.root}, Definitions: duty.WrapDefinitions(rows)}
+}
+
+func (s *setServers) serveSet(request *http.Request, response *http.Response) {
+	number, _ := strconv.Atoi(path.Base(request.URL.Path))
+	s.mutex.Lock()
+	server := s.servers[request.URL.Host]
+	s.mutex.Unlock()
+	result := server.newResult(duty.Slot(number))
+	body, knownTags := result.AppendJSON(nil), request.Header.Get("If-None-Match")
+	time.Sleep(server.roundTrip)
+	if tag := fmt.Sprintf(`"%x"`, sha256.Sum256(body)); !server.hasNoTags && !server.isUnresolved {
+		response.Header.Set("ETag", tag)
+		if knownTags == "*" || strings.Contains(knownTags, tag) {
+			response.StatusCode = http.StatusNotModified
+			response.Body = http.NoBody
+			return
+		}
+	}
+	s.mutex.Lock()
+	s.transferCounts[duty.Slot(number)]++
+	s.mutex.Unlock()
+	if server.isCorrupt {
+		body = body[:len(body)/2]
+	}
+	response.Body = io.NopCloser(io.MultiReader(delayReader(server.bodyDelay), bytes.NewReader(body)))
+}
+
+type delayReader time.Duration
+
+func (d delayReader) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(d))
+	return 0, io.EOF
+}
+
+func (s *setServers) setServers(a, b, c setServer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.servers = map[string]setServer{"a": a, "b": b, "c": c}
+}
+
+func (s *setServers) getTransferCount(slot duty.Slot) int {
+	time.Sleep(time.Second)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.transferCounts[slot]
+}
+
+func startSetGateway(t *testing.T, a, b, c setServer) (*gateway.Gateway, *setServers, *fakeReplicas) {
+	servers := &setServers{transferCounts: map[duty.Slot]int{}}
+	servers.setServers(a, b, c)
+	f := &fakeReplicas{serveSet: servers.serveSet}
+	g, _ := startGateway(t, f)
+	t.Cleanup(func() { time.Sleep(time.Second) }) // The fake's delays ignore cancellation.
+	return g, servers, f
+}
+
+// assertSet expects the answer of expected, or no_quorum if that is nil.
+func assertSet(t *testing.T, g *gateway.Gateway, slot duty.Slot, expected *setServer) {
+	t.Helper()
+	actual, err := g.ReadDuties(t.Context(), duty.Attester, slot, "")
+	result := duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonNoQuorum}
+	if expected != nil {
+		result = expected.newResult(slot)
+	}
+	if err != nil || !bytes.Equal(actual.AppendJSON(nil), result.AppendJSON(nil)) {
+		t.Errorf("slot %d has %d rows in %.120s with error %v, expected %d in %.120s", slot,
+			actual.Definitions.Len(), actual.AppendJSON(nil), err, result.Definitions.Len(), result.AppendJSON(nil))
+	}
+}
+
+func TestConcurrentQueriesForASlotShareItsTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		distant := setServer{roundTrip: 25 * time.Millisecond}
+		g, servers, _ := startSetGateway(t, setServer{roundTrip: time.Millisecond}, distant, distant)
+		for range 2 {
+			var queries sync.WaitGroup
+			for range 50 {
+				queries.Go(func() { assertSet(t, g, slot, &distant) })
+			}
+			queries.Wait()
+			if count := servers.getTransferCount(slot); count > 6 {
+				t.Fatalf("the replicas have sent the set %d times, expected at most twice each", count)
+			}
+		}
+	})
+}
+
+// Each change takes effect just before a query, beside a copy of the earlier answer.
+func TestCopyOfASetNeedsTwoNewConfirmations(t *testing.T) {
+	old, reorged, reloaded := setServer{}, setServer{root: 1}, setServer{removedCount: 1}
+	unresolved, hung := setServer{isUnresolved: true}, setServer{roundTrip: time.Second}
+	for name, c := range map[string]struct {
+		a, b, c  setServer
+		expected *setServer
+	}{
+		"one has left":          {reorged, old, old, &old},
+		"two have a new root":   {old, reorged, reorged, &reorged},
+		"two have a new list":   {old, reloaded, reloaded, &reloaded},
+		"two are unresolved":    {old, unresolved, unresolved, &unresolved},
+		"all differ":            {old, reorged, reloaded, nil},
+		"two are hung":          {old, hung, hung, nil},
+		"two have rolled back":  {old, setServer{root: 1, hasNoTags: true}, setServer{root: 1, hasNoTags: true}, &reorged},
+		"one of two has no tag": {old, setServer{hasNoTags: true}, hung, &old},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, servers, _ := startSetGateway(t, old, old, old)
+				assertSet(t, g, slot, &old)
+				synctest.Wait()
+				for _, server := range []*setServer{&c.b, &c.c} {
+					server.roundTrip = cmp.Or(server.roundTrip, 25*time.Millisecond)
+				}
+				servers.setServers(c.a, c.b, c.c)
+				assertSet(t, g, slot, c.expected)
+			})
+		})
+	}
+}
+
+func TestOneNodeCannotConfirmACopyTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _, f := startSetGateway(t, setServer{}, setServer{}, setServer{})
+		assertSet(t, g, slot, &setServer{})
+		f.update(func() { f.sharedID = "a" })
+		assertSet(t, g, slot, nil)
+	})
+}
+
+func TestSetThatExceedsTheTimeoutServesLaterQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := setServer{bodyDelay: 100 * time.Millisecond}
+		g, _, _ := startSetGateway(t, slow, slow, slow)
+		assertSet(t, g, slot, nil)
+		for offset := range duty.Slot(3) {
+			time.Sleep(time.Second)
+			assertSet(t, g, slot+offset, &slow)
+		}
+	})
+}
+
+func TestStalledTransferDelaysNoQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		later := setServer{roundTrip: 5 * time.Millisecond}
+		g, _, _ := startSetGateway(t, setServer{bodyDelay: time.Second}, later, later)
+		assertSet(t, g, slot, &later)
+	})
+}
+
+func TestCorruptSetIsNotKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		later := setServer{roundTrip: 5 * time.Millisecond}
+		g, _, _ := startSetGateway(t, setServer{isCorrupt: true}, later, later)
+		assertSet(t, g, slot, &later)
+	})
+}
+
+func TestCopiesOfSetsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, servers, _ := startSetGateway(t, setServer{}, setServer{}, setServer{})
+		for offset := range duty.Slot(70) {
+			assertSet(t, g, slot+offset, &setServer{})
+			synctest.Wait()
+		}
+		earlierCount := servers.getTransferCount(slot)
+		_, err := g.ReadDuties(t.Context(), duty.Attester, slot, "")
+		require.NoError(t, err)
+		if servers.getTransferCount(slot) == earlierCount {
+			t.Error("the first of 70 sets still has a copy, expected at most 64 copies")
+		}
+	})
+}
+
+// A node without tags sends its whole set to each query. The gateway reads only two of those at once.
+func TestTransfersWithoutTagsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		untagged := setServer{hasNoTags: true, roundTrip: 20 * time.Millisecond}
+		g, _, _ := startSetGateway(t, untagged, untagged, untagged)
+		var queries sync.WaitGroup
+		for _, expected := range []*setServer{&untagged, &untagged, nil} {
+			queries.Go(func() { assertSet(t, g, slot, expected) })
+			synctest.Wait()
+		}
+		queries.Wait()
+	})
+}
