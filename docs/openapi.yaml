@@ -49,6 +49,8 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/SetResult"}
+        "304":
+          description: The result has over 64 duties, and the header `If-None-Match` lists its `ETag` or is `*`.
         default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:

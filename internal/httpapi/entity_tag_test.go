@@ -14,7 +14,7 @@ func TestConditionalQueryOmitsAKnownSet(t *testing.T) {
 	f.startServer()
 	sendQuery := func(target, knownTags string) (statusCode int, tag string) {
 		response := f.sendRequest(http.MethodGet, target, "If-None-Match", knownTags)
-		return response.StatusCode, response.Header.Get("ETag")
+		return response.Code, response.Header.Get("ETag")
 	}
 	const target = "/v1/duties/attester/5"
 	_, tag := sendQuery(target, `""`)
