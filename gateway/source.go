@@ -71,9 +71,10 @@ func (g *Gateway) ReadFilteredDuties(
 	if len(clusterIDs) == 0 || len(clusterIDs) > maxSmallClusterCount {
 		return g.readLargeSet(ctx, setQuery{dutyType, slot, clusterIDs})
 	}
-	return mergeAnswers(ctx, g, queryTimeout, "", func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
+	send := func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
 		return replica.ReadFilteredDuties(ctx, dutyType, slot, clusterIDs)
-	}, replicas.MergeSetResults)
+	}
+	return mergeAnswers(ctx, g, queryTimeout, "", send, replicas.MergeSetResults)
 }
 
 // ReadStatus is GetStatus for [duty.Source].
