@@ -110,7 +110,9 @@ paths:
           schema: {type: string}
         - name: Dutyd-Row-References
           in: header
-          description: Whether an event can have `rows_of_notice` instead of duties that the connection has announced.
+          description: >-
+            Encodes duties that the connection has announced as `rows_of_notice`, the number of their `upcoming` notice
+            from 1. If `validators` is not empty, the event has only those. The schemas describe the decoded events.
           example: false
           schema: {type: boolean, default: false}
       responses:
@@ -511,7 +513,6 @@ components:
         dependent_root: {$ref: "#/components/schemas/Root"}
         block_root: {$ref: "#/components/schemas/Root"}
         validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
-        rows_of_notice: {$ref: "#/components/schemas/NoticeNumber"}
         cluster_keys: {$ref: "#/components/schemas/ClusterKeys"}
         definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     HeartbeatMessage:
@@ -565,7 +566,6 @@ components:
         clock_latest: {$ref: "#/components/schemas/Time"}
         dependent_root: {$ref: "#/components/schemas/Root"}
         validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
-        rows_of_notice: {$ref: "#/components/schemas/NoticeNumber"}
         cluster_keys: {$ref: "#/components/schemas/ClusterKeys"}
         definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     ValidatorList:
