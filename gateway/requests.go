@@ -12,10 +12,6 @@ import (
 const (
 	// queryTimeout leaves 20 ms of a query's 50 ms for the request and the response, which can have 1 MB.
 	queryTimeout = 30 * time.Millisecond
-	// listTimeout bounds the transfer of a validator list, which has 200 MB for 1,000,000 validators.
-	listTimeout = 30 * time.Second
-	// validatorsPerYield elements of a list are decoded in about 0.2 ms.
-	validatorsPerYield = 256
 )
 
 // request is one question to all replicas.
