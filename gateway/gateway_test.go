@@ -151,9 +151,16 @@ func newSpec() duty.ChainSpec {
 
 // startGateway runs a gateway 1 s into slot. stop returns once Run has.
 func startGateway(t *testing.T, f *fakeReplicas) (g *gateway.Gateway, stop func()) {
+	return startGatewayWithTransport(t, f, f)
+}
+
+// startGatewayWithTransport is startGateway with a transport that wraps f.
+func startGatewayWithTransport(
+	t *testing.T, f *fakeReplicas, transport http.RoundTripper,
+) (g *gateway.Gateway, stop func()) {
 	f.spec = newSpec()
 	f.streams = map[string]*io.PipeWriter{}
-	g, err := gateway.New(gateway.Config{Replicas: urls, HTTPClient: &http.Client{Transport: f}})
+	g, err := gateway.New(gateway.Config{Replicas: urls, HTTPClient: &http.Client{Transport: transport}})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)

@@ -87,7 +87,8 @@ func (l *Log) DropCachedSlots() {
 
 // dropInconclusiveSlots makes a new cursor of a gateway ask the replicas again. The cursors that are already open share
 // such a result, because each would otherwise wait for the same timeout in turn. A result that no cursor has
-// loaded stays, or a subscriber whose connections are shorter than that timeout would never get one.
+// loaded stays, or a subscriber whose connections are shorter than that timeout would never get one. A
+// cursor inside a decided slot asks again only if the rebuild has not waited for the replica that can prove the order.
 func (c *slotCache) dropInconclusiveSlots(opened *Cursor) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -97,7 +98,8 @@ func (c *slotCache) dropInconclusiveSlots(opened *Cursor) {
 			continue
 		}
 		records := events.records
-		if slices.ContainsFunc(records, record.IsInconclusive) || (records[0].IsOrderUnknown && opened.resumesInSlot(slot)) {
+		canGainOrder := records[0].IsOrderUnknown && !records[0].IsConcluded
+		if slices.ContainsFunc(records, record.IsInconclusive) || (canGainOrder && opened.resumesInSlot(slot)) {
 			c.removeElement(element)
 		}
 	}

@@ -36,6 +36,8 @@ type Record struct {
 	// IsOrderUnknown is true in the records of a slot that a gateway may have delivered in another order.
 	// In a slot event, it describes the slot that the event ends.
 	IsOrderUnknown bool
+	// IsConcluded is true in the records of a slot for which every responsive replica has answered or timed out.
+	IsConcluded bool
 	// IsExpired is true in a Fired record that is delivered as duty.Expired, also before its deadline.
 	IsExpired bool
 	// Lag is the time from Header.DueAt until the publication of a firing, and SyncDuration the part that the commit

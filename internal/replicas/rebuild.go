@@ -44,6 +44,8 @@ type Rebuild struct {
 	decidedTimeout time.Duration
 	// blockedAt is zero, or the wall clock time since which a live duty has waited.
 	blockedAt time.Time
+	// hasEndedEarly is true once GetWait has ended the rebuild before a pending replica's timeout.
+	hasEndedEarly bool
 }
 
 type rebuiltSlot struct {
@@ -70,6 +72,9 @@ func (r *Rebuild) GetRecords() ([]record.Record, error) {
 	if r.result == nil {
 		records, err := RebuildSlot(r.spec, r.slot, r.histories)
 		r.result = &rebuiltSlot{records, err}
+	}
+	for index := range r.result.records {
+		r.result.records[index].IsConcluded = !r.hasEndedEarly
 	}
 	return r.result.records, r.result.err
 }
@@ -99,12 +104,14 @@ func (r *Rebuild) GetWait(live LiveSlot, wall time.Time) time.Duration {
 	}
 	if r.isDecided() {
 		if !r.log.HasCursorInSlot(r.slot) {
+			r.hasEndedEarly = true
 			return 0
 		}
 		r.decidedTimeout = cmp.Or(r.decidedTimeout, r.elapsed+LastHistoryTimeout)
 		timeout = min(timeout, r.decidedTimeout)
 	}
 	wait := min(timeout-r.elapsed, shortHistoryTimeout/2, r.getLiveDutyWait(live, wall, pending))
+	r.hasEndedEarly = r.hasEndedEarly || (wait <= 0 && r.elapsed < timeout)
 	r.lastWall = wall
 	r.lastWait = wait
 	return wait
