@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"net/http"
 	"slices"
 	"sync"
@@ -98,18 +97,20 @@ func (r *replayTargets) replayCluster(d *daemon, cluster string, firstSlot, endS
 			nextSlot++
 		}
 		if event.Slot+1 != nextSlot || (event.Kind == duty.DutyEvent && event.Status != duty.Expired) {
-			log.Fatalf("cluster %s received %s event %s in slot %d", cluster, event.Status, event.ID, nextSlot-1)
+			fatal.ExitOnError(
+				fmt.Errorf("cluster %s received %s event %s in slot %d", cluster, event.Status, event.ID, nextSlot-1),
+			)
 		}
 		for _, index := range event.Validators {
 			received := replayedDuty{event.Slot, event.Type, index, event.DependentRoot}
 			if event.Slot >= firstSlot && !remaining[received] {
-				log.Fatalf("cluster %s received the unexpected or repeated duty %+v", cluster, received)
+				fatal.ExitOnError(fmt.Errorf("cluster %s received the unexpected or repeated duty %+v", cluster, received))
 			}
 			delete(remaining, received)
 		}
 	}
 	if len(remaining) > 0 || nextSlot != endSlot {
-		log.Fatalf("cluster %s lacks %d duties and %d slots", cluster, len(remaining), endSlot-nextSlot)
+		fatal.ExitOnError(fmt.Errorf("cluster %s lacks %d duties and %d slots", cluster, len(remaining), endSlot-nextSlot))
 	}
 }
 
@@ -204,7 +205,7 @@ func (r *replayTargets) countUnresolved(d *daemon) (count float64) {
 		root := getFinalRoot(r.chain, duty.Attester, summary.Slot)
 		assigned := r.chain.GetDuties(duty.Attester, r.chain.GetEpoch(summary.Slot), root).GetValidators(summary.Slot)
 		if expected := len(slices.Collect(assigned)); actual != expected {
-			log.Fatalf("slot %d has %d upcoming attesters, expected %d", summary.Slot, actual, expected)
+			fatal.ExitOnError(fmt.Errorf("slot %d has %d upcoming attesters, expected %d", summary.Slot, actual, expected))
 		}
 	}
 	return count
@@ -215,11 +216,11 @@ func (r *replayTargets) checkValidators(d *daemon) {
 	defer body.Close()
 	fatal.ExitOnError(duty.DecodeValidators(body, func(status *duty.ValidatorStatus) {
 		if expected := r.validators[count]; *status.Index != expected.Index || status.Cluster != expected.Cluster {
-			log.Fatalf("element %d of the list is %+v, expected %+v", count, status, expected)
+			fatal.ExitOnError(fmt.Errorf("element %d of the list is %+v, expected %+v", count, status, expected))
 		}
 		count++
 	}))
 	if count != len(r.validators) {
-		log.Fatalf("the list has %d validators, expected %d", count, len(r.validators))
+		fatal.ExitOnError(fmt.Errorf("the list has %d validators, expected %d", count, len(r.validators)))
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func TestStatusRequestsDoNotWaitBehindHungQueries(t *testing.T) {
-	const connectionLimit = 256
+	const connectionLimit = 4
 	var statusCount atomic.Int64
 	hungRequests := make(chan struct{}, 2*connectionLimit)
 	var config gateway.Config
@@ -38,6 +38,7 @@ func TestStatusRequestsDoNotWaitBehindHungQueries(t *testing.T) {
 	}
 	g, err := gateway.New(config)
 	require.NoError(t, err)
+	g.SetMaxQueryConnections(connectionLimit)
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -50,7 +51,7 @@ func TestStatusRequestsDoNotWaitBehindHungQueries(t *testing.T) {
 			_, _ = g.ListValidators(ctx, fmt.Sprint(index))
 			hasTimedOut.Store(true)
 		})
-		// One list at a time connects. On a busy host, a burst of 800 connections exceeds the gateway's dial timeout.
+		// One list at a time connects.
 		if index < connectionLimit {
 			select {
 			case <-hungRequests:

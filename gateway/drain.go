@@ -38,7 +38,10 @@ func sendDrainingRequest(
 		release()
 		return nil, err
 	}
-	response.Body = &drainingBody{body: response.Body, getQueryError: request.Context().Err, release: release}
+	response.Body = &drainingBody{
+		body: response.Body, getQueryError: request.Context().Err, release: release,
+		maxDrainBytes: getMaxDrainBytes(request.Context()),
+	}
 	return response, nil
 }
 
@@ -46,6 +49,7 @@ type drainingBody struct {
 	body          io.ReadCloser
 	getQueryError func() error
 	release       func()
+	maxDrainBytes int64
 }
 
 func (b *drainingBody) Read(buffer []byte) (int, error) {
@@ -58,7 +62,7 @@ func (b *drainingBody) Read(buffer []byte) (int, error) {
 func (b *drainingBody) Close() error {
 	defer b.release()
 	if b.getQueryError() != nil {
-		_, _ = io.Copy(io.Discard, b.body) // After an error, Close closes the connection.
+		_, _ = io.CopyN(io.Discard, b.body, b.maxDrainBytes) // Before the body's end, Close closes the connection.
 	}
 	return b.body.Close()
 }

@@ -22,26 +22,30 @@ const (
 	explainTimeout = 12 * time.Second
 	// lastExplanationTimeout is how long the third replica can take after the second, because it can be hung.
 	lastExplanationTimeout = 500 * time.Millisecond
-	// maxExplanationCount bounds the concurrent explanations. One of all validators counts as over half of them.
-	maxExplanationCount = 8
+	// maxWaitingLargeExplanationCount leaves three of the HTTP API's eight concurrent explanations to small ones.
+	maxWaitingLargeExplanationCount = 4
 )
 
 // Explain is Scheduler.Explain for a gateway. The firings and deliveries are the gateway's own. Each duty also has its
-// firing on each replica, and the chain's outcome on which most replicas agree.
+// firing on each replica, and the chain's outcome on which most replicas agree. The error wraps
+// [duty.ErrUnavailable] if too many other explanations are waiting.
 func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.ExplainOptions) (duty.Explanation, error) {
-	weight := int64(1)
-	if options.Validator == nil && len(options.Clusters) == 0 {
-		weight = maxExplanationCount/2 + 1
-	}
-	if err := g.explanations.Acquire(ctx, weight); err != nil {
-		return duty.Explanation{}, err
-	}
-	defer g.explanations.Release(weight)
+	options.Clusters = slices.Clone(options.Clusters)
+	unsharedKey, isLarge := &options, options.Validator == nil && len(options.Clusters) == 0
+	return g.explanations.runRequest(ctx, unsharedKey, isLarge,
+		func(ctx context.Context, policy bodyPolicy) (duty.Explanation, error) {
+			return g.buildExplanation(ctx, policy, slot, options)
+		})
+}
+
+func (g *Gateway) buildExplanation(
+	ctx context.Context, policy bodyPolicy, slot duty.Slot, options duty.ExplainOptions,
+) (duty.Explanation, error) {
 	report, err := g.log.ReadSlot(ctx, slot)
 	if err != nil {
 		return duty.Explanation{}, err
 	}
-	answers, err := g.collectExplanations(ctx, slot, options)
+	answers, err := g.collectExplanations(ctx, policy, slot, options)
 	if err != nil {
 		return duty.Explanation{}, err
 	}
@@ -63,7 +67,7 @@ func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.Expl
 
 // collectExplanations returns the answers in the order of the replicas. It fails if the only responses refuse options.
 func (g *Gateway) collectExplanations(
-	ctx context.Context, slot duty.Slot, options duty.ExplainOptions,
+	ctx context.Context, policy bodyPolicy, slot duty.Slot, options duty.ExplainOptions,
 ) ([]explain.ReplicaAnswer, error) {
 	type response struct {
 		duty.Explanation
@@ -75,7 +79,7 @@ func (g *Gateway) collectExplanations(
 	_ = queryReplicas(waitContext, g, request[response]{ // checkAvailable repeats its error, unless endWait has caused it.
 		timeout: explainTimeout,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[response]) error {
-			answer.Value.Explanation, answer.Value.err = replica.Explain(ctx, slot, options)
+			answer.Value.Explanation, answer.Value.err = replica.Explain(withBodyPolicy(ctx, policy), slot, options)
 			return nil
 		},
 		isSufficient: func(received []replicas.Answer[response]) bool {

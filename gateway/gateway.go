@@ -63,11 +63,13 @@ type Gateway struct {
 	requests     sync.WaitGroup
 	requestMutex sync.RWMutex
 	sets         setCopies
-	// listQueries bounds the requests for all validators.
-	listQueries  *semaphore.Weighted
-	explanations *semaphore.Weighted
-	listWork     lowpriority.Queue
+
+	lists        bulkQueue[[]duty.ValidatorStatus]
+	summaries    bulkQueue[duty.Upcoming]
+	explanations bulkQueue[duty.Explanation]
 	explainWork  explain.Queue
+	// bulkWork decodes the responses of those. historyWork waits for no delivery, because a rebuild has timeouts.
+	bulkWork, historyWork *backgroundWork
 }
 
 // New validates config and returns a gateway. It starts no goroutine and opens no connection.
@@ -83,9 +85,6 @@ func New(config Config) (*Gateway, error) {
 	g.replicaRegained.Store(new(make(chan struct{})))
 	g.liveSlot.Store(&liveSlot{replaced: make(chan struct{})})
 	g.sets.decodeWork = lowpriority.NewQueue(1, 0)
-	g.listQueries = semaphore.NewWeighted(1)
-	g.explanations = semaphore.NewWeighted(maxExplanationCount)
-	g.listWork = lowpriority.NewQueue(1, 0)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
 		g.replicas[index] = &replica{index: index, baseURL: baseURL, transfers: semaphore.NewWeighted(maxTransferCount)}
@@ -111,7 +110,12 @@ func New(config Config) (*Gateway, error) {
 	g.log = eventlog.NewPerValidator(func() clock.Reading {
 		return replicas.ReadClock(g.clock.Now().Wall, config.MaxDrift)
 	})
+	g.lists = newBulkQueue[[]duty.ValidatorStatus](g, "validator lists", maxWaitingLargeListCount)
+	g.summaries = newBulkQueue[duty.Upcoming](g, "summaries", 1)
+	g.explanations = newBulkQueue[duty.Explanation](g, "explanations", maxWaitingLargeExplanationCount)
 	g.explainWork = explain.NewQueue(g.log)
+	g.bulkWork = newBackgroundWork(g.explainWork.YieldProcessor)
+	g.historyWork = newBackgroundWork(lowpriority.NewQueue(1, historyTimeSlice).YieldProcessor)
 	g.logQueue, g.config.Logger = telemetry.NewLogQueue(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
 	g.telemetry = telemetry.NewGateway(g.config.Logger, g.GetStatus)
 	g.lifetime, g.stop = context.WithCancel(context.Background())

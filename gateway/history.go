@@ -7,13 +7,26 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
+// historyTimeSlice exceeds the usual one, because a subscriber that is behind loses duties.
+const historyTimeSlice = 2 * time.Millisecond
+
+// selectHistoryWork returns nil for a slot in which subscribers resume after a restart, because live duties wait for it.
+func (g *Gateway) selectHistoryWork(slot duty.Slot) *backgroundWork {
+	if slot+eventlog.ResumeSlotCount >= g.status.Load().Slot {
+		return nil
+	}
+	return g.historyWork
+}
+
 // rebuildSlot is the event log's archive.
 func (g *Gateway) rebuildSlot(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
-	ctx, cancel := context.WithCancel(g.lifetime)
+	work := g.selectHistoryWork(slot)
+	ctx, cancel := context.WithCancel(withBodyPolicy(g.lifetime, bodyPolicy{work: work}))
 	defer cancel()
 	rebuild := replicas.NewRebuild(spec, slot, g.config.MaxDrift, g.log)
 	answers := make(chan historyAnswer)

@@ -19,7 +19,7 @@ func withReplicaID(ctx context.Context, id *string) context.Context {
 // unknown until the first poll, and stale for a poll's interval once another node answers at the URL.
 func (g *Gateway) newIdentifyingClient(base *http.Client) *http.Client {
 	identifying := *base
-	identifying.Transport = identifyingTransport{cmp.Or(base.Transport, http.DefaultTransport), g}
+	identifying.Transport = backgroundTransport{identifyingTransport{cmp.Or(base.Transport, http.DefaultTransport), g}}
 	return &identifying
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"bifrost.internal/dutyd/client"
@@ -16,28 +17,52 @@ import (
 const (
 	// listTimeout bounds the transfer of a validator list, which has 200 MB for 1,000,000 validators.
 	listTimeout = 30 * time.Second
-	// validatorsPerYield elements of a list are decoded in about 0.2 ms.
-	validatorsPerYield = 256
+	// maxWaitingLargeListCount lists of that size take about as long.
+	maxWaitingLargeListCount = 16
 )
 
 // ListValidators returns the validators that two replicas list, in one cluster or in all if clusterID is empty.
-// The error wraps [duty.ErrUnavailable] if fewer than two answer.
+// The error wraps [duty.ErrUnavailable] if fewer than two answer, or if too many other lists are waiting.
 func (g *Gateway) ListValidators(ctx context.Context, clusterID string) ([]duty.ValidatorStatus, error) {
 	return g.ListFilteredValidators(ctx, clusterset.ListID(clusterID))
 }
 
 // ListFilteredValidators is ListValidators for several clusters, or for all validators if clusterIDs is empty.
 func (g *Gateway) ListFilteredValidators(ctx context.Context, clusterIDs []string) ([]duty.ValidatorStatus, error) {
-	if len(clusterIDs) == 0 {
-		if err := g.listQueries.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer g.listQueries.Release(1)
+	shared, err := g.ListSharedValidators(ctx, clusterIDs)
+	if err != nil {
+		return nil, err
+	}
+	validators := make([]duty.ValidatorStatus, len(shared))
+	for index := range shared {
+		validators[index] = shared[index].Clone()
+	}
+	return validators, nil
+}
+
+// ListSharedValidators is ListFilteredValidators without a copy. Concurrent calls can share the result, so it must not
+// be modified.
+func (g *Gateway) ListSharedValidators(ctx context.Context, clusterIDs []string) ([]duty.ValidatorStatus, error) {
+	query := client.ValidatorQuery{Clusters: slices.Clone(clusterIDs)}
+	return g.lists.runRequest(ctx, formatClusterKey(clusterIDs), len(clusterIDs) == 0,
+		func(ctx context.Context, policy bodyPolicy) ([]duty.ValidatorStatus, error) {
+			return g.fetchValidators(ctx, policy, query)
+		})
+}
+
+func (g *Gateway) fetchValidators(
+	ctx context.Context, policy bodyPolicy, query client.ValidatorQuery,
+) ([]duty.ValidatorStatus, error) {
+	var common commonValidators
+	if len(query.Clusters) == 0 { // A growing slice is copied without preemption, and a collection waits for that.
+		common.rows = slices.Grow(common.rows, min(max(g.status.Load().Validators.Total, 0), dutyset.MaxValidatorCount))
 	}
 	answerCount := 0
 	validators, err := mergeAnswers(ctx, g, listTimeout, "",
 		func(ctx context.Context, replica *client.Client) ([]duty.ValidatorStatus, error) {
-			return g.fetchValidators(ctx, replica, clusterIDs)
+			list := replicaValidators{common: &common}
+			err := replica.VisitValidators(withBodyPolicy(ctx, policy), query, list.appendRow)
+			return slices.Clip(list.rows), err
 		},
 		func(answers []replicas.Answer[[]duty.ValidatorStatus]) ([]duty.ValidatorStatus, bool) {
 			answerCount = len(answers)
@@ -50,19 +75,39 @@ func (g *Gateway) ListFilteredValidators(ctx context.Context, clusterIDs []strin
 	return validators, err
 }
 
-// fetchValidators decodes a replica's list at a lower priority than votes and queries.
-func (g *Gateway) fetchValidators(
-	ctx context.Context, replica *client.Client, clusterIDs []string,
-) ([]duty.ValidatorStatus, error) {
-	validators := []duty.ValidatorStatus{}
-	if len(clusterIDs) == 0 { // A growing slice is copied without preemption, and a collection waits for that.
-		validators = slices.Grow(validators, min(max(g.status.Load().Validators.Total, 0), dutyset.MaxValidatorCount))
+// commonValidators holds each row as the first replica to reach its index has sent it, so that equal lists take the
+// memory of one. A row never changes.
+type commonValidators struct {
+	mutex sync.Mutex
+	rows  []duty.ValidatorStatus
+}
+
+// matchRow returns the rows up to and including index, or nil if that one differs from next. index is at most len(rows).
+func (c *commonValidators) matchRow(index int, next *duty.ValidatorStatus) []duty.ValidatorStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index == len(c.rows) {
+		c.rows = append(c.rows, next.Clone())
+	} else if !replicas.IsSameValidatorStatus(c.rows[index], *next) {
+		return nil
 	}
-	err := replica.VisitValidators(ctx, client.ValidatorQuery{Clusters: clusterIDs}, func(next *duty.ValidatorStatus) {
-		validators = append(validators, next.Clone())
-		if len(validators)%validatorsPerYield == 0 {
-			g.listWork.YieldProcessor()
+	return c.rows[:index+1]
+}
+
+// replicaValidators is one replica's list. Its rows are a prefix of common, or its own copy once common is nil.
+type replicaValidators struct {
+	common *commonValidators
+	rows   []duty.ValidatorStatus
+}
+
+func (l *replicaValidators) appendRow(next *duty.ValidatorStatus) {
+	if l.common != nil {
+		if prefix := l.common.matchRow(len(l.rows), next); prefix != nil {
+			l.rows = prefix
+			return
 		}
-	})
-	return validators, err
+		l.common = nil
+		l.rows = slices.AppendSeq(make([]duty.ValidatorStatus, 0, cap(l.rows)), slices.Values(l.rows))
+	}
+	l.rows = append(l.rows, next.Clone())
 }

@@ -64,7 +64,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 	api := httpapi.Options{
 		Scheduler: gatewayAPI{d.gateway, groupContext, d}, Guard: &d.reloader.credentials.Guard,
 		Metrics: newMetricsHandler(registry), Logger: logger, HasUnsharedSets: true, Explain: d.gateway.Explain,
-		Reload: reloads.requestReload, ReadNextPolicy: d.readNextPolicy,
+		Reload: reloads.requestReload, ReadNextPolicy: d.readNextPolicy, GetUpcoming: d.gateway.GetUpcoming,
 	}
 	logger.Info("dutyd started", "version", options.Version, "pid", os.Getpid(),
 		"url", d.reloader.credentials.formatURL(d.listener))
@@ -132,8 +132,8 @@ func (a gatewayAPI) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clus
 	return result
 }
 
-func (a gatewayAPI) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
-	validators, err := a.ListFilteredValidators(a.ctx, clusterIDs)
+func (a gatewayAPI) ListValidators(ctx context.Context, clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
+	validators, err := a.ListSharedValidators(ctx, clusterIDs)
 	if err != nil {
 		return nil, err
 	}

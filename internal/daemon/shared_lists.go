@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/replicas"
 )
 
 const (
@@ -28,6 +29,14 @@ type sharedList struct {
 	readerCount int
 }
 
+// hasValidators compares no row of a list that concurrent requests have shared.
+func (l *sharedList) hasValidators(validators []duty.ValidatorStatus) bool {
+	if len(validators) > 0 && len(validators) == len(l.validators) && &validators[0] == &l.validators[0] {
+		return true
+	}
+	return slices.EqualFunc(l.validators, validators, replicas.IsSameValidatorStatus)
+}
+
 // openReader returns an iterator over validators, which the caller must run exactly once.
 func (s *sharedLists) openReader(validators []duty.ValidatorStatus) (iter.Seq[duty.ValidatorStatus], error) {
 	list, err := s.acquireList(validators)
@@ -45,7 +54,7 @@ func (s *sharedLists) acquireList(validators []duty.ValidatorStatus) (*sharedLis
 	defer s.mutex.Unlock()
 	rowCount, maxLength := len(validators), max(len(validators), minSharedListLength)
 	for _, list := range s.lists {
-		if slices.EqualFunc(list.validators, validators, isSameValidatorStatus) {
+		if list.hasValidators(validators) {
 			list.readerCount++
 			return list, nil
 		}
@@ -66,14 +75,3 @@ func (s *sharedLists) releaseList(list *sharedList) {
 	list.readerCount--
 	s.lists = slices.DeleteFunc(s.lists, func(other *sharedList) bool { return other.readerCount == 0 })
 }
-
-func isSameValidatorStatus(a, b duty.ValidatorStatus) bool {
-	hasSameEpochs := hasSameValue(a.ActivationEpoch, b.ActivationEpoch) && hasSameValue(a.ExitEpoch, b.ExitEpoch)
-	if !hasSameEpochs || !hasSameValue(a.Index, b.Index) {
-		return false
-	}
-	a.Index, a.ActivationEpoch, a.ExitEpoch = b.Index, b.ActivationEpoch, b.ExitEpoch
-	return a == b
-}
-
-func hasSameValue[T comparable](a, b *T) bool { return a == b || (a != nil && b != nil && *a == *b) }

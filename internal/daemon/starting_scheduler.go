@@ -96,7 +96,9 @@ func (s *startingScheduler) GetStatus() duty.NodeStatus {
 }
 
 // ListValidators waits until the list is loaded, because an empty result would be wrong.
-func (s *startingScheduler) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
+func (s *startingScheduler) ListValidators(
+	_ context.Context, clusterIDs []string,
+) (iter.Seq[duty.ValidatorStatus], error) {
 	current, err := s.waitForStart()
 	if err != nil {
 		return nil, err

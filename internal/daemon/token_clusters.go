@@ -21,7 +21,7 @@ const maxLoggedClusterCount = 20
 // are no error, because a cluster can leave the list before its token is revoked, or join it afterwards.
 type tokenClusterCheck struct {
 	guard          *access.Guard
-	listValidators func(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error)
+	listValidators func(ctx context.Context, clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error)
 	logger         *slog.Logger
 }
 
@@ -36,7 +36,7 @@ func (c *tokenClusterCheck) reportUnlistedClusters() []string {
 	if len(unlisted) == 0 {
 		return nil
 	}
-	validators, err := c.listValidators(slices.Collect(maps.Keys(unlisted)))
+	validators, err := c.listValidators(context.Background(), slices.Collect(maps.Keys(unlisted)))
 	if err != nil {
 		c.logger.Warn("the clusters of --access-file are not compared with the validator list", "error", err)
 		return nil
@@ -66,10 +66,10 @@ func (c *tokenClusterCheck) wrapPoll(poll func() error) func() error {
 
 // newClusterCheck bounds each wait for the replicas, because a reload waits for it.
 func (d *gatewayDaemon) newClusterCheck(ctx context.Context) tokenClusterCheck {
-	listValidators := func(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
+	listValidators := func(_ context.Context, clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
 		ctx, cancel := context.WithTimeout(ctx, replicas.ResponseTimeout)
 		defer cancel()
-		return gatewayAPI{d.gateway, ctx, d}.ListValidators(clusterIDs)
+		return gatewayAPI{d.gateway, ctx, d}.ListValidators(ctx, clusterIDs)
 	}
 	return tokenClusterCheck{&d.reloader.credentials.Guard, listValidators, d.reloader.logger}
 }

@@ -15,7 +15,7 @@ const (
 	// maxCacheBytes bounds the cached slots, unless minCacheSlotCount slots are larger.
 	maxCacheBytes = 8 << 20
 	// minCacheSlotCount holds the slots of one replay group together with those of the cursors that resume.
-	minCacheSlotCount = groupSlotCount + resumeSlotCount
+	minCacheSlotCount = groupSlotCount + ResumeSlotCount
 )
 
 // Archive reads the stored duty events.

@@ -13,10 +13,10 @@ import (
 const (
 	// groupSlotCount is the length of the aligned slot ranges by which waiting cursors are grouped.
 	groupSlotCount = 32
-	// resumeSlotCount is the lag up to which a cursor uses a queue of its own. After a restart every subscriber
+	// ResumeSlotCount is the lag up to which a cursor uses a queue of its own. After a restart every subscriber
 	// resumes in the archive, and still needs the duties of the slot in progress, even if the read of an older slot
 	// hangs.
-	resumeSlotCount = 8
+	ResumeSlotCount = 8
 	// resumeGroup is the key of those cursors' group.
 	resumeGroup duty.Slot = math.MaxUint64
 )
@@ -55,7 +55,7 @@ func newReplayQueue(mutex *sync.Mutex) *replayQueue {
 
 // selectReplayQueue also returns the last slot that a cursor at slot may read under one acquisition of the queue.
 func (l *Log) selectReplayQueue(slot, headSlot duty.Slot) (*replayQueue, duty.Slot) {
-	if headSlot-slot <= resumeSlotCount {
+	if headSlot-slot <= ResumeSlotCount {
 		return l.resumes, resumeGroup
 	}
 	return l.replays, slot - slot%groupSlotCount + groupSlotCount - 1

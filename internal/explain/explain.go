@@ -69,13 +69,14 @@ type Builder struct {
 	report   *eventlog.SlotReport
 	outcomes []duty.Outcome
 	indices  map[dutyKey]int
+	work     Queue
 }
 
 // NewBuilder starts with the selected duties of report. getClusterID returns the empty ID for an unknown key.
 func NewBuilder(
 	report *eventlog.SlotReport, selection Selection, getClusterID func(record.ClusterKey) string, work Queue,
 ) *Builder {
-	b := &Builder{report: report, outcomes: []duty.Outcome{}, indices: map[dutyKey]int{}}
+	b := &Builder{report: report, outcomes: []duty.Outcome{}, indices: map[dutyKey]int{}, work: work}
 	for index := range report.Records {
 		stored := &report.Records[index]
 		firing := describeFiring(&stored.Header)
@@ -98,12 +99,16 @@ func NewBuilder(
 				outcome.Delivery = report.Deliveries.GetOutcome(stored, rowIndex)
 			}
 			b.AddOutcome(outcome)
-			if len(b.outcomes)%rowsPerYield == 0 {
-				work.YieldProcessor()
-			}
+			b.yieldAtRow(len(b.outcomes))
 		}
 	}
 	return b
+}
+
+func (b *Builder) yieldAtRow(rowCount int) {
+	if rowCount%rowsPerYield == 0 {
+		b.work.YieldProcessor()
+	}
 }
 
 func describeFiring(header *duty.Event) duty.FiringOutcome {

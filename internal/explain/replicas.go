@@ -24,7 +24,8 @@ func (b *Builder) MergeReplicas(answers []ReplicaAnswer) (head duty.Block) {
 		if answer.Head.Slot >= head.Slot && !answer.Head.Root.IsZero() {
 			head = answer.Head
 		}
-		for _, outcome := range answer.Duties {
+		for rowIndex, outcome := range answer.Duties {
+			b.yieldAtRow(rowIndex + 1)
 			key := getKey(&outcome)
 			if _, exists := b.indices[key]; !exists {
 				b.AddOutcome(duty.Outcome{Type: outcome.Type, Validator: outcome.Validator, Firing: unrecorded})
@@ -37,6 +38,7 @@ func (b *Builder) MergeReplicas(answers []ReplicaAnswer) (head duty.Block) {
 		}
 	}
 	for key, index := range b.indices {
+		b.yieldAtRow(index + 1)
 		b.outcomes[index].Chain = electChainOutcome(chainOutcomes[key], len(answers))
 		if !key.hasValidator {
 			b.outcomes[index].Chain = duty.ChainOutcome{Status: duty.Unknown, Reason: duty.ReasonUnresolved}

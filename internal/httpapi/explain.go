@@ -21,13 +21,21 @@ const (
 	outcomesPerTask = 100
 	// maxExplanationCount bounds the explanations in memory, each of 2 MB for 40,000 validators. Further requests wait.
 	maxExplanationCount = 8
+	// maxWaitingExplanationCount bounds those. A further one is refused.
+	maxWaitingExplanationCount = 64
 	// explanationWriteTimeout bounds that wait behind clients that do not read.
 	explanationWriteTimeout = 5 * time.Second
 )
 
 func (s *server) newExplainHandler() handlerFunc {
 	explanations := semaphore.NewWeighted(maxExplanationCount)
+	requests := semaphore.NewWeighted(maxExplanationCount + maxWaitingExplanationCount)
 	return func(writer http.ResponseWriter, request *http.Request) error {
+		if !requests.TryAcquire(1) {
+			return newError(http.StatusServiceUnavailable, "%d other explanations are waiting, which is the limit",
+				maxWaitingExplanationCount)
+		}
+		defer requests.Release(1)
 		if err := explanations.Acquire(request.Context(), 1); err != nil {
 			return err
 		}

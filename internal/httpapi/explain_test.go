@@ -11,6 +11,32 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+func TestExplanationBeyondTheWaitingOnesIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		explain := func(ctx context.Context, _ duty.Slot, _ duty.ExplainOptions) (duty.Explanation, error) {
+			<-ctx.Done()
+			return duty.Explanation{}, ctx.Err()
+		}
+		handler := newServer(Options{Explain: explain}, limits{}).newHandler()
+		codes := make(chan int, maxExplanationCount+maxWaitingExplanationCount+1)
+		for range cap(codes) {
+			go func() {
+				request, response := httptest.NewRequest(
+					http.MethodGet,
+					"http://localhost/v1/explain/1",
+					nil,
+				), httptest.NewRecorder()
+				handler.ServeHTTP(response, request.WithContext(attachConnection(t.Context(), &connection{})))
+				codes <- response.Code
+			}()
+		}
+		synctest.Wait()
+		if len(codes) != 1 || <-codes != http.StatusServiceUnavailable {
+			t.Errorf("%d further requests have ended, expected only one with status 503", len(codes))
+		}
+	})
+}
+
 func TestFurtherExplanationsWaitForTheirTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var startedCount atomic.Int64

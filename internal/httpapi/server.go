@@ -45,7 +45,7 @@ type Scheduler interface {
 	// QueryFilteredDuty, QueryFilteredDuties and ListValidators select all validators if clusterIDs is empty.
 	QueryFilteredDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string) duty.Result
 	QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult
-	ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error)
+	ListValidators(ctx context.Context, clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error)
 	GetStatus() duty.NodeStatus
 	Subscribe(duty.SubscribeOptions) (*scheduler.Subscription, error)
 }
@@ -65,6 +65,8 @@ type Options struct {
 	Metrics http.Handler
 	// GetHandoverNode serves POST /v1/handover/*, unless it is nil. It can wait for the scheduler's start.
 	GetHandoverNode func() (duty.HandoverNode, error)
+	// GetUpcoming serves GET /v1/upcoming, unless it is nil. The queries of Scheduler then do.
+	GetUpcoming func(ctx context.Context, clusterIDs []string) (duty.Upcoming, error)
 	// Explain serves GET /v1/explain.
 	Explain func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error)
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.

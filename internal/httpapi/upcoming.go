@@ -20,6 +20,13 @@ func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Reques
 		return newError(http.StatusServiceUnavailable, "the node knows no chain yet: %s",
 			strings.Join(restrictReasons(status.NotReadyReasons, getGrant(request)), "; "))
 	}
+	if s.GetUpcoming != nil {
+		upcoming, err := s.GetUpcoming(request.Context(), clusterIDs)
+		if err != nil {
+			return newError(http.StatusServiceUnavailable, "%v", err)
+		}
+		return writeJSON(writer, upcoming)
+	}
 	query := func(dutyType duty.Type, slot duty.Slot) duty.SetResult {
 		if request.Context().Err() != nil {
 			return duty.SetResult{Status: duty.Unresolved}

@@ -16,7 +16,7 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	validators, err := s.Scheduler.ListValidators(clusterIDs)
+	validators, err := s.Scheduler.ListValidators(request.Context(), clusterIDs)
 	if err != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"iter"
 	"slices"
 	"testing"
@@ -11,7 +12,9 @@ import (
 )
 
 // ListValidators returns rowCount validators, of which every second is in cluster "odd".
-func (f *fakeScheduler) ListValidators(clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error) {
+func (f *fakeScheduler) ListValidators(
+	_ context.Context, clusterIDs []string,
+) (iter.Seq[duty.ValidatorStatus], error) {
 	return func(yield func(duty.ValidatorStatus) bool) {
 		for index := range duty.ValidatorIndex(f.rowCount) {
 			status := duty.ValidatorStatus{

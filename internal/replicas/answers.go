@@ -195,3 +195,15 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 	}
 	return validators, len(validators) == len(listings) && !hasOpenFence
 }
+
+// IsSameValidatorStatus compares the values of the pointers too.
+func IsSameValidatorStatus(a, b duty.ValidatorStatus) bool {
+	hasSameEpochs := hasSameValue(a.ActivationEpoch, b.ActivationEpoch) && hasSameValue(a.ExitEpoch, b.ExitEpoch)
+	if !hasSameEpochs || !hasSameValue(a.Index, b.Index) {
+		return false
+	}
+	a.Index, a.ActivationEpoch, a.ExitEpoch = b.Index, b.ActivationEpoch, b.ExitEpoch
+	return a == b
+}
+
+func hasSameValue[T comparable](a, b *T) bool { return a == b || (a != nil && b != nil && *a == *b) }

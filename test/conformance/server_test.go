@@ -45,7 +45,7 @@ func (f fakeScheduler) GetStatus() duty.NodeStatus {
 	return duty.NodeStatus{Ready: true, Chain: &f.Spec, Subscribers: f.Log.GetSubscribers()}
 }
 
-func (fakeScheduler) ListValidators([]string) (iter.Seq[duty.ValidatorStatus], error) {
+func (fakeScheduler) ListValidators(context.Context, []string) (iter.Seq[duty.ValidatorStatus], error) {
 	status := duty.ValidatorStatus{
 		Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive,
 		ActivationEpoch: new(duty.Epoch(0)),

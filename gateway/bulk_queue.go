@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+// The bounds of one bulkQueue. Three queues use at most 27 of the maxQueryConnectionCount connections to a replica.
+const (
+	// maxSmallResponseBytes holds about 5,000 validators of a list, or 1,000 duties of an explanation.
+	maxSmallResponseBytes = 1 << 20
+	maxSmallCallCount     = 8
+	// maxWaitingSmallCallCount calls take a few seconds with 1,000,000 validators.
+	maxWaitingSmallCallCount = 1024
+)
+
+// bulkQueue bounds the memory and the work of one kind of request whose responses grow with the validators. It runs one
+// large call at a time, beside several small ones. See journal/gateway-replays.md.
+type bulkQueue[T any] struct{ small, large *callQueue[T] }
+
+// newBulkQueue takes the plural noun that an error uses for the requests.
+func newBulkQueue[T any](g *Gateway, name string, maxWaitingLargeCallCount int) bulkQueue[T] {
+	return bulkQueue[T]{
+		small: newCallQueue[T](g, name, maxSmallCallCount, maxWaitingSmallCallCount),
+		large: newCallQueue[T](g, "large "+name, 1, maxWaitingLargeCallCount),
+	}
+}
+
+// runRequest returns the result of fetch, which must apply its policy to each request. The size of a selection of
+// clusters is unknown, so a call that proves large is abandoned, and repeated as such.
+func (q bulkQueue[T]) runRequest(
+	ctx context.Context, key any, isLarge bool, fetch func(context.Context, bodyPolicy) (T, error),
+) (T, error) {
+	work := q.small.gateway.bulkWork
+	if !isLarge {
+		value, err := q.small.runCall(ctx, key, func(ctx context.Context) (T, error) {
+			ctx, cancel := context.WithCancelCause(ctx)
+			defer cancel(nil)
+			value, err := fetch(ctx, bodyPolicy{work, cancel, maxSmallResponseBytes})
+			return value, cmp.Or(context.Cause(ctx), err)
+		})
+		if !errors.Is(err, errResponseTooLarge) {
+			return value, err
+		}
+	}
+	return q.large.runCall(ctx, key, func(ctx context.Context) (T, error) { return fetch(ctx, bodyPolicy{work: work}) })
+}
+
+// formatClusterKey returns a key of runRequest that is equal for equal selections in one order.
+func formatClusterKey(clusterIDs []string) string { return fmt.Sprintf("%q", clusterIDs) }
+
+// callQueue runs a bounded number of calls in FIFO order. Callers with equal keys share one that has not started, so no
+// result predates its request, and nothing has to invalidate it.
+type callQueue[T any] struct {
+	gateway         *Gateway
+	name            string
+	running         *semaphore.Weighted
+	maxWaitingCount int
+
+	mutex   sync.Mutex
+	waiting map[any]*sharedCall[T]
+}
+
+type sharedCall[T any] struct {
+	// callerCount is guarded by the queue's mutex. The last caller that leaves calls cancel.
+	callerCount int
+	cancel      context.CancelFunc
+	// value and err are valid once done is closed.
+	value T
+	err   error
+	done  chan struct{}
+}
+
+func newCallQueue[T any](g *Gateway, name string, maxRunningCount int64, maxWaitingCount int) *callQueue[T] {
+	return &callQueue[T]{
+		gateway: g, name: name, running: semaphore.NewWeighted(maxRunningCount), maxWaitingCount: maxWaitingCount,
+		waiting: map[any]*sharedCall[T]{},
+	}
+}
+
+// runCall fails at once with duty.ErrUnavailable if maxWaitingCount other calls wait.
+func (q *callQueue[T]) runCall(ctx context.Context, key any, fetch func(context.Context) (T, error)) (T, error) {
+	var zero T
+	if err := q.gateway.checkAvailable(ctx); err != nil {
+		return zero, err
+	}
+	call, err := q.joinCall(key, fetch)
+	if err != nil {
+		return zero, err
+	}
+	defer q.leaveCall(key, call)
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+	case <-q.gateway.lifetime.Done():
+	}
+	if err := q.gateway.checkAvailable(ctx); err != nil {
+		return zero, err
+	}
+	return call.value, call.err
+}
+
+func (q *callQueue[T]) joinCall(key any, fetch func(context.Context) (T, error)) (*sharedCall[T], error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if call := q.waiting[key]; call != nil {
+		call.callerCount++
+		return call, nil
+	}
+	if len(q.waiting) >= q.maxWaitingCount {
+		return nil, fmt.Errorf("%w: %d other %s are waiting, which is the limit", duty.ErrUnavailable, len(q.waiting), q.name)
+	}
+	ctx, cancel := context.WithCancel(q.gateway.lifetime)
+	call := &sharedCall[T]{callerCount: 1, cancel: cancel, done: make(chan struct{})}
+	q.waiting[key] = call
+	q.gateway.startRequests(make([]replicas.Voter, 1), func(replicas.Voter) {
+		if q.running.Acquire(ctx, 1) != nil {
+			return // No caller remains, or the gateway has stopped.
+		}
+		defer q.running.Release(1)
+		q.mutex.Lock()
+		q.removeWaitingCall(key, call)
+		q.mutex.Unlock()
+		call.value, call.err = fetch(ctx)
+		close(call.done)
+	})
+	return call, nil
+}
+
+func (q *callQueue[T]) leaveCall(key any, call *sharedCall[T]) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	call.callerCount--
+	if call.callerCount == 0 {
+		call.cancel()
+		q.removeWaitingCall(key, call)
+	}
+}
+
+// removeWaitingCall requires the mutex.
+func (q *callQueue[T]) removeWaitingCall(key any, call *sharedCall[T]) {
+	if q.waiting[key] == call {
+		delete(q.waiting, key)
+	}
+}
