@@ -156,19 +156,24 @@ func (c *gatewayQueryCase) readReplicaCPUSeconds() (seconds float64) {
 	return seconds
 }
 
-// compareRates reports processor time in percent of one processor. That of the replicas is their sum.
+// compareRates alternates between the node and the gateway. It reports processor time in percent of one processor,
+// and that of the replicas is their sum.
 func (c *gatewayQueryCase) compareRates(phase string, kind queryKind, connectionCount int) {
-	nodeRate, _ := c.sendClosedLoop(c.node, kind, connectionCount, c.getPhaseDuration())
+	const roundCount = 3
 	c.getConnections(c.gateway, connectionCount)
-	start, gatewaySeconds, replicaSeconds := time.Now(), c.gateway.readCPUSeconds(), c.readReplicaCPUSeconds()
-	rate, unresolvedPercent := c.sendClosedLoop(c.gateway, kind, connectionCount, c.getPhaseDuration())
-	elapsed := time.Since(start).Seconds()
-	c.addValues(phase+"/gateway_cpu_percent", 100*(c.gateway.readCPUSeconds()-gatewaySeconds)/elapsed)
-	c.addValues(phase+"/replicas_cpu_percent", 100*(c.readReplicaCPUSeconds()-replicaSeconds)/elapsed)
-	c.addValues(phase+"/resolved_per_s", rate)
-	c.addValues(phase+"/unresolved_percent", unresolvedPercent)
-	c.addValues(phase+"/node_per_s", nodeRate)
-	c.addValues(phase+"/node_percent", 100*rate/max(1, nodeRate))
+	for range max(1, roundCount/c.Divisor) {
+		duration := c.getPhaseDuration() / roundCount
+		nodeRate, _ := c.sendClosedLoop(c.node, kind, connectionCount, duration)
+		start, gatewaySeconds, replicaSeconds := time.Now(), c.gateway.readCPUSeconds(), c.readReplicaCPUSeconds()
+		rate, unresolvedPercent := c.sendClosedLoop(c.gateway, kind, connectionCount, duration)
+		elapsed := time.Since(start).Seconds()
+		c.addValues(phase+"/gateway_cpu_percent", 100*(c.gateway.readCPUSeconds()-gatewaySeconds)/elapsed)
+		c.addValues(phase+"/replicas_cpu_percent", 100*(c.readReplicaCPUSeconds()-replicaSeconds)/elapsed)
+		c.addValues(phase+"/resolved_per_s", rate)
+		c.addValues(phase+"/unresolved_percent", unresolvedPercent)
+		c.addValues(phase+"/node_per_s", nodeRate)
+		c.addValues(phase+"/node_percent", 100*rate/max(1, nodeRate))
+	}
 }
 
 func stallProcesses(daemons ...*daemon) {
@@ -180,10 +185,10 @@ func stallProcesses(daemons ...*daemon) {
 }
 
 // measureRecovery injects a fault under an open loop. An answer is good if it is resolved within 50 ms of the time
-// for which its query was scheduled. The recovery ends with the last 100 ms in which under 95% of the answers were
-// good, so its maximum is the phase's duration.
+// for which its query was scheduled. The recovery ends at the start of five intervals of 100 ms in a row with 95% of good
+// answers each, or with the phase.
 func (c *gatewayQueryCase) measureRecovery(phase string, injectFault func()) {
-	const intervalDuration, minGoodPercent = 100 * time.Millisecond, 95
+	const intervalDuration, goodDuration, minGoodPercent = 100 * time.Millisecond, 500 * time.Millisecond, 95
 	shared := len(c.getConnections(c.gateway, manyConnectionCount))
 	connections := c.getConnections(c.gateway, manyConnectionCount+recoveryConnectionCount)[shared:]
 	ctx, cancel := context.WithCancel(context.Background())
@@ -195,6 +200,9 @@ func (c *gatewayQueryCase) measureRecovery(phase string, injectFault func()) {
 		group.Go(func() {
 			for sequence := index; ctx.Err() == nil; sequence += len(connections) {
 				sendAt := start.Add(time.Duration(sequence) * spacing)
+				if time.Since(sendAt) > 2*stallDuration { // Catching up on seconds of queries would prolong an overload.
+					continue
+				}
 				time.Sleep(time.Until(sendAt))
 				isBad := connection.sendQuery(mixedQuery) == duty.Unresolved || time.Since(sendAt) > 50*time.Millisecond
 				now := time.Now()
@@ -222,9 +230,11 @@ func (c *gatewayQueryCase) measureRecovery(phase string, injectFault func()) {
 		answerCount := countWithin(answerTimes)
 		return 100 * (answerCount - countWithin(badAnswerTimes)) / max(1, answerCount)
 	}
-	recovery := (c.getPhaseDuration() * 3 / 4).Truncate(intervalDuration)
-	for recovery > 0 && getGoodPercent(faultEnd.Add(recovery-intervalDuration), faultEnd.Add(recovery)) >= minGoodPercent {
-		recovery -= intervalDuration
+	var recovery time.Duration
+	for end := intervalDuration; end <= min(recovery+goodDuration, c.getPhaseDuration()*3/4); end += intervalDuration {
+		if getGoodPercent(faultEnd.Add(end-intervalDuration), faultEnd.Add(end)) < minGoodPercent {
+			recovery = end
+		}
 	}
 	c.addDuration(phase+"/recovery", recovery)
 	c.addValues(phase+"/good_before_percent", getGoodPercent(start, faultStart))

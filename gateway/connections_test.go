@@ -161,3 +161,31 @@ func TestPipelinedAnswersOfOneNodeAreNoQuorum(t *testing.T) {
 		return answerCount.Load() >= 60
 	})
 }
+
+// A connection for each query would need a handshake each, and those delay the next queries past their timeout too.
+func TestBurstOfClusterQueriesOpensNoFurtherConnections(t *testing.T) {
+	var addresses sync.Map
+	var connectionCount atomic.Int64
+	g := startQueriedGateway(t, func(_ int, _ http.ResponseWriter, request *http.Request) {
+		if _, isKnown := addresses.LoadOrStore(request.RemoteAddr, true); !isKnown {
+			connectionCount.Add(1)
+		}
+		<-t.Context().Done()
+	})
+	harness.WaitUntil(t, "the replicas have received queries", func() bool {
+		var queries sync.WaitGroup
+		for index := range 200 {
+			queries.Go(func() {
+				result, err := g.ReadDuties(t.Context(), duty.Attester, slot, fmt.Sprint(index))
+				if err != nil || result.Status != duty.Unresolved {
+					t.Errorf("the result is %+v with error %v, expected an unresolved one", result, err)
+				}
+			})
+		}
+		queries.Wait()
+		return connectionCount.Load() >= 3
+	})
+	if count := connectionCount.Load(); count > 30 { // A pause of the host replaces a connection.
+		t.Errorf("the replicas have had %d connections, expected about one each", count)
+	}
+}

@@ -98,7 +98,6 @@ func New(config Config) (*Gateway, error) {
 			return nil, fmt.Errorf("replicas: URL %d repeats %s, expected %d distinct nodes", index+1, name, replicas.Count)
 		}
 		machineConfig.Names[index] = name
-		g.replicas[index].pipeline = g.newPipeline(baseURL)
 	}
 	var err error
 	g.faults, err = fault.Load(config.FaultFile)

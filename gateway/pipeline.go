@@ -4,78 +4,129 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/internal/directjson"
 	"bifrost.internal/dutyd/internal/pipeline"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-// maxPipelinedPathBytes is half of a node's limit on a path and its query, and leaves the rest to a URL's own path.
-const maxPipelinedPathBytes = 1 << 10
+// pipelineKind selects one of a replica's pipelines. A large response delays only the queries of its own kind.
+type pipelineKind int
 
-func (g *Gateway) newPipeline(baseURL string) *pipeline.Client {
-	parsed := parseURL(baseURL)
-	dial, defaultPort := (&net.Dialer{Timeout: dialTimeout}).DialContext, "80"
-	if parsed.Scheme == "https" {
-		dial, defaultPort = g.dialTLS, "443"
-	}
-	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
-	return pipeline.NewClient(func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", address) })
-}
+const (
+	validatorPipeline pipelineKind = iota
+	clusterPipeline
+	pipelineCount
+)
 
-// requestTemplate is the text of a GET request before and after its path.
-type requestTemplate struct{ prefix, suffix string }
+// maxBodyBytes holds the limit of each kind. That of a cluster is the limit of package client.
+var maxBodyBytes = [pipelineCount]int{validatorPipeline: 64 << 10, clusterPipeline: 256 << 20}
 
-func newRequestTemplate(baseURL *url.URL, token string) *requestTemplate {
-	header := http.Header{"Host": {baseURL.Host}}
-	if token != "" {
-		header.Set("Authorization", "Bearer "+token)
-	}
-	var fields bytes.Buffer
-	_ = header.Write(&fields) // It replaces line breaks in a value, and a buffer returns no error.
-	return &requestTemplate{prefix: "GET " + baseURL.EscapedPath(), suffix: " HTTP/1.1\r\n" + fields.String() + "\r\n"}
-}
-
-func formatDutyPath(dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string) string {
-	path := fmt.Sprintf("/v1/duties/%s/%d/%s", dutyType, slot, validator)
-	if len(clusterIDs) > 0 {
-		path += "?" + url.Values{"cluster": clusterIDs}.Encode()
-	}
-	return path
-}
-
-// canUsePipelines is false with Config.HTTPClient, whose transport must see every request.
-func (g *Gateway) canUsePipelines(path string) bool {
-	isRunning := g.hasStarted.Load() && g.lifetime.Err() == nil
-	return isRunning && g.config.HTTPClient == nil && len(path) <= maxPipelinedPathBytes
-}
-
-// sendPipelined is sendSeparately through the replica's pipeline. It leaves a redirect to net/http.
-func (r *request[T]) sendPipelined(
-	g *Gateway, voter replicas.Voter, deadline time.Time, answers chan<- replicas.Answer[T],
-) {
-	target := g.replicas[voter.Index]
-	template := target.requestTemplate.Load()
-	handleResponse := func(response *http.Response, body []byte, err error) {
-		answer := replicas.Answer[T]{Voter: replicas.Voter{Index: voter.Index}}
-		switch {
-		case err != nil:
-		case response.Header.Get("Location") != "":
-			r.sendSeparately(g.lifetime, g, voter, deadline, answers)
-			return
-		case response.StatusCode == http.StatusOK && directjson.Unmarshal(body, &answer.Value) == nil:
-			answer.ID = response.Header.Get(duty.ReplicaIDHeader)
+func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipelineCount]*pipeline.Client) {
+	config, defaultPort := pipeline.Config{Index: index, BaseURL: baseURL, Timeout: queryTimeout}, "80"
+	if baseURL.Scheme == "https" {
+		defaultPort = "443"
+		config.GetTLSConfig = func() *tls.Config {
+			return &tls.Config{RootCAs: g.rootCAs.Load(), ServerName: baseURL.Hostname()}
 		}
-		answers <- answer
 	}
-	target.pipeline.SendRequest(&pipeline.Request{
-		Text: []byte(template.prefix + r.pipelinedPath + template.suffix), Deadline: deadline,
-		HandleResponse: handleResponse,
-	})
+	address := net.JoinHostPort(baseURL.Hostname(), cmp.Or(baseURL.Port(), defaultPort))
+	config.Dial = func(ctx context.Context) (net.Conn, error) {
+		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	}
+	for kind := range pipelineCount {
+		config.MaxBodyBytes = maxBodyBytes[kind]
+		pipelines[kind] = pipeline.NewClient(config)
+	}
+	return pipelines
+}
+
+// dutyQuery is a query for the duties of one validator or of some clusters.
+type dutyQuery[T any] struct {
+	kind       pipelineKind
+	path       string
+	clusterIDs []string
+	// send makes the same request with net/http.
+	send  func(context.Context, *client.Client) (T, error)
+	merge func([]replicas.Answer[T]) (merged T, isAgreed bool)
+}
+
+// readQuorum returns the merged answers once two agree, or once too few are outstanding for that. Every answer is to a
+// request that was sent after this call. It leaves redirects to net/http, and all requests with Config.HTTPClient.
+func (q *dutyQuery[T]) readQuorum(ctx context.Context, g *Gateway) (T, error) {
+	if g.config.HTTPClient != nil || !g.hasStarted.Load() {
+		return mergeAnswers(ctx, g, queryTimeout, q.send, q.merge)
+	}
+	deadline, voters := time.Now().Add(queryTimeout), replicas.ListVoters(g.status.Load())
+	pipelined := pipeline.NewRequest(q.path, url.Values{"cluster": q.clusterIDs}.Encode(), replicas.Count)
+	defer pipelined.Cancel()
+	for _, voter := range voters {
+		g.replicas[voter.Index].pipelines[q.kind].SendRequest(pipelined)
+	}
+	var answers decodedAnswers[T]
+	var redirected chan replicas.Answer[T]
+	var redirectTimeout <-chan time.Time
+	merged, isAgreed := q.merge(nil)
+	for pendingCount := len(voters); !isAgreed && answers.canReachQuorum(pendingCount); pendingCount-- {
+		select {
+		case response := <-pipelined.GetResponses():
+			if !response.IsRedirect {
+				answers.addResponse(&response)
+				break
+			}
+			if redirected == nil {
+				redirected, redirectTimeout = make(chan replicas.Answer[T], replicas.Count), time.After(time.Until(deadline))
+			}
+			newRequest(queryTimeout, q.send).sendSeparately(ctx, g, replicas.Voter{Index: response.Index}, deadline, redirected)
+			pendingCount++
+		case answer := <-redirected:
+			answers.addAnswer(answer, nil)
+		case <-redirectTimeout:
+			return merged, g.checkAvailable(ctx)
+		case <-ctx.Done():
+			return merged, ctx.Err()
+		case <-g.lifetime.Done():
+			return merged, g.checkAvailable(ctx)
+		}
+		merged, isAgreed = q.merge(answers.list)
+	}
+	return merged, g.checkAvailable(ctx)
+}
+
+// decodedAnswers holds the successful answers to one query. It decodes equal bodies once.
+type decodedAnswers[T any] struct {
+	list   []replicas.Answer[T]
+	bodies [replicas.Count][]byte
+}
+
+func (a *decodedAnswers[T]) canReachQuorum(pendingCount int) bool {
+	return pendingCount > 0 && len(a.list)+pendingCount >= replicas.QuorumSize
+}
+
+func (a *decodedAnswers[T]) addAnswer(answer replicas.Answer[T], body []byte) {
+	if answer.ID != "" {
+		a.bodies[len(a.list)] = body
+		a.list = append(slices.Grow(a.list, replicas.Count-len(a.list)), answer)
+	}
+}
+
+func (a *decodedAnswers[T]) addResponse(response *pipeline.Response) {
+	if response.StatusCode != http.StatusOK || len(response.Body) == 0 {
+		return
+	}
+	answer := replicas.Answer[T]{Voter: replicas.Voter{Index: response.Index, ID: response.ReplicaID}}
+	isEqual := func(body []byte) bool { return bytes.Equal(body, response.Body) }
+	if index := slices.IndexFunc(a.bodies[:], isEqual); index >= 0 {
+		answer.Value = a.list[index].Value
+	} else if directjson.Unmarshal(response.Body, &answer.Value) != nil {
+		return
+	}
+	a.addAnswer(answer, response.Body)
 }

@@ -26,9 +26,7 @@ type replica struct {
 	index                   int
 	baseURL                 string
 	voteClient, queryClient atomic.Pointer[client.Client]
-	// pipeline sends the queries for one validator, with the text of requestTemplate.
-	pipeline        *pipeline.Client
-	requestTemplate atomic.Pointer[requestTemplate]
+	pipelines               [pipelineCount]*pipeline.Client
 	// transfers bounds the requests that can receive a large set.
 	transfers *semaphore.Weighted
 	// stream is nil until the first event stream has opened.
@@ -63,7 +61,12 @@ func (g *Gateway) setToken(target *replica, token string) error {
 	}
 	target.voteClient.Store(voteClient)
 	target.queryClient.Store(queryClient)
-	target.requestTemplate.Store(newRequestTemplate(parseURL(target.baseURL), token))
+	if target.pipelines[0] == nil { // This is the call of New, and client.New has accepted the URL.
+		target.pipelines = g.newPipelines(target.index, parseURL(target.baseURL))
+	}
+	for _, queries := range target.pipelines {
+		queries.SetToken(token)
+	}
 	return nil
 }
 

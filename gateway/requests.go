@@ -18,8 +18,6 @@ const (
 type request[T any] struct {
 	timeout time.Duration
 	send    func(context.Context, *client.Client, *replicas.Answer[T]) error
-	// pipelinedPath is empty, or the path that send requests. Its response must be a few kilobytes of T's JSON at most.
-	pipelinedPath string
 	// isSufficient is called after each answer, with all answers so far.
 	isSufficient func([]replicas.Answer[T]) bool
 }
@@ -67,12 +65,6 @@ func queryReplicas[T any](ctx context.Context, g *Gateway, query request[T]) err
 func (r *request[T]) sendToAll(g *Gateway) (answers chan replicas.Answer[T], count int, cancel func()) {
 	answers = make(chan replicas.Answer[T], replicas.Count)
 	voters, deadline := replicas.ListVoters(g.status.Load()), time.Now().Add(r.timeout)
-	if r.pipelinedPath != "" && g.canUsePipelines(r.pipelinedPath) {
-		for _, voter := range voters {
-			r.sendPipelined(g, voter, deadline, answers)
-		}
-		return answers, len(voters), func() {}
-	}
 	ctx, cancel := context.WithCancel(g.lifetime)
 	for _, voter := range voters {
 		r.sendSeparately(ctx, g, voter, deadline, answers)
@@ -112,22 +104,28 @@ func (g *Gateway) startRequests(voters []replicas.Voter, send func(replicas.Vote
 	return len(voters)
 }
 
-// mergeAnswers returns the last result of merge, which also reports whether its answers are sufficient.
-func mergeAnswers[T any](
-	ctx context.Context, g *Gateway, timeout time.Duration, pipelinedPath string,
-	send func(context.Context, *client.Client) (T, error), merge func([]replicas.Answer[T]) (T, bool),
-) (T, error) {
-	merged, _ := merge(nil)
-	err := queryReplicas(ctx, g, request[T]{
-		timeout: timeout, pipelinedPath: pipelinedPath,
+// newRequest returns a request without isSufficient.
+func newRequest[T any](timeout time.Duration, send func(context.Context, *client.Client) (T, error)) *request[T] {
+	return &request[T]{
+		timeout: timeout,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[T]) (err error) {
 			answer.Value, err = send(ctx, replica)
 			return err
 		},
-		isSufficient: func(answers []replicas.Answer[T]) (isSufficient bool) {
-			merged, isSufficient = merge(answers)
-			return isSufficient
-		},
-	})
+	}
+}
+
+// mergeAnswers returns the last result of merge, which also reports whether its answers are sufficient.
+func mergeAnswers[T any](
+	ctx context.Context, g *Gateway, timeout time.Duration,
+	send func(context.Context, *client.Client) (T, error), merge func([]replicas.Answer[T]) (T, bool),
+) (T, error) {
+	merged, _ := merge(nil)
+	query := newRequest(timeout, send)
+	query.isSufficient = func(answers []replicas.Answer[T]) (isSufficient bool) {
+		merged, isSufficient = merge(answers)
+		return isSufficient
+	}
+	err := queryReplicas(ctx, g, *query)
 	return merged, err
 }

@@ -36,7 +36,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 	for _, target := range g.replicas {
 		workers.Go(func() { g.pollStatus(target) })
 		workers.Go(func() { g.followStream(target) })
-		workers.Go(func() { target.pipeline.Run(g.lifetime) })
+		for _, queries := range target.pipelines {
+			workers.Go(func() { queries.Run(g.lifetime) })
+		}
 	}
 	for {
 		input, _ := host.ReceiveInput(ctx, timer, g.inputs)

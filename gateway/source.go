@@ -31,7 +31,7 @@ func (g *Gateway) OpenSubscription(ctx context.Context, options duty.SubscribeOp
 }
 
 // ReadDuty returns the answer on which two replicas agree within 30 ms. Otherwise the duty is unresolved, with reason
-// [duty.ReasonNoQuorum].
+// [duty.ReasonNoQuorum]. A pause of this process does not count, nor do up to 0.5 s behind other queries.
 func (g *Gateway) ReadDuty(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
 ) (duty.Result, error) {
@@ -48,8 +48,9 @@ func (g *Gateway) ReadFilteredDuty(
 	send := func(ctx context.Context, replica *client.Client) (duty.Result, error) {
 		return replica.ReadFilteredDuty(ctx, dutyType, slot, validator, clusterIDs)
 	}
-	path := formatDutyPath(dutyType, slot, validator, clusterIDs)
-	return mergeAnswers(ctx, g, queryTimeout, path, send, replicas.MergeResults)
+	path := fmt.Sprintf("/v1/duties/%s/%d/%s", dutyType, slot, validator)
+	query := dutyQuery[duty.Result]{validatorPipeline, path, clusterIDs, send, replicas.MergeResults}
+	return query.readQuorum(ctx, g)
 }
 
 // ReadDuties is ReadDuty for the duties of one cluster, or of all validators if clusterID is empty.
@@ -72,7 +73,9 @@ func (g *Gateway) ReadFilteredDuties(
 	send := func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
 		return replica.ReadFilteredDuties(ctx, dutyType, slot, clusterIDs)
 	}
-	return mergeAnswers(ctx, g, queryTimeout, "", send, replicas.MergeSetResults)
+	path := fmt.Sprintf("/v1/duties/%s/%d", dutyType, slot)
+	query := dutyQuery[duty.SetResult]{clusterPipeline, path, clusterIDs, send, replicas.MergeSetResults}
+	return query.readQuorum(ctx, g)
 }
 
 // ReadStatus is GetStatus for [duty.Source].

@@ -32,7 +32,7 @@ func (g *Gateway) fetchUpcoming(ctx context.Context, policy bodyPolicy, clusterI
 	}
 	replicas.SetTime(&status, g.clock.Now().Wall, g.config.MaxDrift)
 	var summaries replicas.UpcomingAnswers
-	_, err := mergeAnswers(ctx, g, upcomingTimeout, "",
+	_, err := mergeAnswers(ctx, g, upcomingTimeout,
 		func(ctx context.Context, replica *client.Client) (duty.Upcoming, error) {
 			return replica.GetUpcoming(withBodyPolicy(ctx, policy), clusterIDs)
 		},

@@ -58,7 +58,7 @@ func (g *Gateway) fetchValidators(
 		common.rows = slices.Grow(common.rows, min(max(g.status.Load().Validators.Total, 0), dutyset.MaxValidatorCount))
 	}
 	answerCount := 0
-	validators, err := mergeAnswers(ctx, g, listTimeout, "",
+	validators, err := mergeAnswers(ctx, g, listTimeout,
 		func(ctx context.Context, replica *client.Client) ([]duty.ValidatorStatus, error) {
 			list := replicaValidators{common: &common}
 			err := replica.VisitValidators(withBodyPolicy(ctx, policy), query, list.appendRow)

@@ -1,175 +1,218 @@
-// Package pipeline sends small GET requests over one HTTP/1.1 connection, without waiting for earlier responses.
+// Package pipeline sends small requests over one HTTP/1.1 connection, without waiting for earlier responses.
 //
 // Requests that are queued together share a write, and their responses share reads, so the cost of a request falls as
-// the load rises. The client of net/http has no pipelining. See journal/peak-load.md.
+// the load rises. The client of net/http has no pipelining.
+//
+// A request times out only while the server is late, which means that it has left a request unanswered for
+// Config.Timeout. A delay that this process causes, by a pause or by its own backlog, fails no request: its clients would
+// repeat the failed ones, and the backlog would never end. A window keeps that backlog out of the connection. See
+// journal/gateway-fan-out.md.
 package pipeline
 
 import (
-	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
-	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"runtime"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxQueuedCount bounds the unsent requests, and separately the unanswered ones.
-	maxQueuedCount = 1024
-	// maxResponseBytes bounds a response's header and body.
-	maxResponseBytes = 64 << 10
-	// responseTimeout replaces a connection before TCP's backoff can delay it past the server's return.
-	responseTimeout = time.Second
+	// maxBacklogDuration is the age at which a request is dropped unsent, so a backlog ends that soon after an overload.
+	maxBacklogDuration = 500 * time.Millisecond
+	// timerResolution is the least delay of a timer.
+	timerResolution = time.Millisecond
 )
 
-var errQueueFull = fmt.Errorf("%d requests are waiting for the connection", maxQueuedCount)
+var errTimeout = errors.New("the request has timed out")
+
+// Config describes one server.
+type Config struct {
+	// Index identifies the client in its responses.
+	Index int
+	// BaseURL supplies the Host field and the prefix of each path.
+	BaseURL *url.URL
+	// Dial is called when there is a request and no connection.
+	Dial func(context.Context) (net.Conn, error)
+	// GetTLSConfig is nil without TLS.
+	GetTLSConfig func() *tls.Config
+	// Timeout is how long the server can take for a response.
+	Timeout time.Duration
+	// MaxBodyBytes bounds a response's body.
+	MaxBodyBytes int
+}
 
 // Request must be safe to repeat, because it is sent again if the server closes the connection before its response.
+// It can be sent to several clients, once to each.
 type Request struct {
-	// Text is the request line and the header fields, with the empty line after them.
-	Text []byte
-	// Deadline is the time after which the request is not sent.
-	Deadline time.Time
-	// HandleResponse is called once, unless Run ends first. It must not block. The response's Body is closed.
-	HandleResponse func(response *http.Response, body []byte, err error)
+	path, query string
+	createdAt   time.Time
+	responses   chan Response
+	isCancelled atomic.Bool
 }
+
+// NewRequest returns a GET request for up to clientCount clients. A long query is sent as the form of a POST.
+func NewRequest(path, query string, clientCount int) *Request {
+	return &Request{path: path, query: query, createdAt: time.Now(), responses: make(chan Response, clientCount)}
+}
+
+// GetResponses receives one response from each client that has got the request, until Cancel or the end of its Run.
+func (r *Request) GetResponses() <-chan Response { return r.responses }
+
+// Cancel drops the request where it is unsent, and its outstanding responses.
+func (r *Request) Cancel() { r.isCancelled.Store(true) }
+
+// Response has only Index and Err after a failure.
+type Response struct {
+	Index      int
+	Err        error
+	StatusCode int
+	ReplicaID  string
+	IsRedirect bool
+	Body       []byte
+}
+
+// call is a request in one client.
+type call struct {
+	// request is nil once it has a response.
+	request *Request
+	sentAt  time.Time
+	// waitDuration is the time that it has been unsent.
+	waitDuration time.Duration
+	// position is the number of calls that were unanswered when this one was sent.
+	position int
+}
+
+func (c *call) isPending() bool { return c.request != nil && !c.request.isCancelled.Load() }
 
 // Client is safe for concurrent use.
 type Client struct {
-	dial   func(context.Context) (net.Conn, error)
-	unsent chan *Request
+	config Config
+	// header holds the fields of every request.
+	header atomic.Pointer[string]
+	// canSend has a value if unsent or window has changed.
+	canSend chan struct{}
+
+	mutex              sync.Mutex
+	unsent, unanswered []call
+	window             window
+	// isLate is also true until a connection's first response. A timer then runs if there is a pending call.
+	isLate, isTimerRunning bool
 }
 
-// NewClient returns a client that calls dial when it has a request and no connection.
-func NewClient(dial func(context.Context) (net.Conn, error)) *Client {
-	return &Client{dial: dial, unsent: make(chan *Request, maxQueuedCount)}
+// NewClient opens no connection.
+func NewClient(config Config) *Client {
+	c := &Client{config: config, canSend: make(chan struct{}, 1), window: window{size: initialWindowSize}, isLate: true}
+	c.SetToken("")
+	return c
+}
+
+// SetToken sets the bearer token of the requests that are sent later. An empty token is none.
+func (c *Client) SetToken(token string) {
+	header := http.Header{"Host": {c.config.BaseURL.Host}}
+	if token != "" {
+		header.Set("Authorization", "Bearer "+token)
+	}
+	var fields strings.Builder
+	_ = header.Write(&fields) // It replaces line breaks in a value, and a builder returns no error.
+	c.header.Store(new(fields.String()))
 }
 
 // SendRequest never blocks.
 func (c *Client) SendRequest(request *Request) {
-	select {
-	case c.unsent <- request:
-	default:
-		request.HandleResponse(nil, nil, errQueueFull)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.dropFinishedCalls()
+	c.unsent = append(c.unsent, call{request: request})
+	if c.isLate && !c.isTimerRunning {
+		c.expireCalls()
 	}
+	c.wakeWriter()
 }
 
 // Run sends the requests until ctx ends.
 func (c *Client) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
-		case first := <-c.unsent:
-			c.runConnection(ctx, first)
+		case <-c.canSend:
+			c.runConnection(ctx)
 		case <-ctx.Done():
 		}
 	}
 }
 
-// runConnection repeats the unanswered requests only if the connection has had a response. So a request fails at once
-// at a server that closes every connection, and succeeds at one that closes idle or old connections.
-func (c *Client) runConnection(ctx context.Context, first *Request) {
-	if first.failIfExpired() {
-		return
+// The methods below require the mutex.
+
+func (c *Client) wakeWriter() {
+	if len(c.unsent) > 0 && len(c.unanswered) < c.window.getSize() {
+		sendSignal(c.canSend)
 	}
-	connection, err := c.dial(ctx)
-	if err != nil {
-		first.HandleResponse(nil, nil, err)
-		return
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { connection.Close() })
-	unanswered := make(chan *Request, maxQueuedCount)
-	go func() {
-		defer close(unanswered)
-		c.writeRequests(ctx, connection, first, unanswered)
-	}()
-	reader := newResponseReader(connection)
-	for request := range unanswered {
-		if err == nil {
-			err = reader.readResponse(request)
-			if err == nil {
+}
+
+func popCall(queue *[]call) (first call) {
+	first, (*queue)[0] = (*queue)[0], call{}
+	*queue = (*queue)[1:]
+	return first
+}
+
+// dropFinishedCalls keeps the queue of a hung server as short as the number of waiting callers.
+func (c *Client) dropFinishedCalls() {
+	for len(c.unsent) > 0 && !c.unsent[0].isPending() {
+		popCall(&c.unsent)
+	}
+}
+
+func (c *Client) finishCall(finished *call, response Response) {
+	if finished.isPending() {
+		response.Index = c.config.Index
+		finished.request.responses <- response
+	}
+	finished.request = nil
+}
+
+func (c *Client) setLate(isLate bool) {
+	c.isLate = isLate
+	if isLate && !c.isTimerRunning {
+		c.expireCalls()
+	}
+}
+
+// expireCalls fails the calls that are older than the timeout, and starts the timer for the next one.
+func (c *Client) expireCalls() {
+	defer c.dropFinishedCalls()
+	now := time.Now()
+	for _, queue := range [][]call{c.unanswered, c.unsent} {
+		for index := range queue {
+			if !queue[index].isPending() {
 				continue
 			}
-			cancel()
-		}
-		if reader.hasResponse {
-			c.SendRequest(request)
-		} else {
-			request.HandleResponse(nil, nil, err)
-		}
-	}
-}
-
-func (r *Request) failIfExpired() bool {
-	isExpired := time.Now().After(r.Deadline)
-	if isExpired {
-		r.HandleResponse(nil, nil, context.DeadlineExceeded)
-	}
-	return isExpired
-}
-
-// writeRequests passes each request that it takes to unanswered, which the caller drains. It ignores write errors,
-// because the read of the response then fails too.
-func (c *Client) writeRequests(ctx context.Context, connection net.Conn, request *Request, unanswered chan<- *Request) {
-	writer := bufio.NewWriter(connection)
-	for {
-		if !request.failIfExpired() {
-			_, _ = writer.Write(request.Text)
-			unanswered <- request
-		}
-		if len(c.unsent) == 0 {
-			runtime.Gosched() // The runnable goroutines can add requests to this write.
-		}
-		if len(c.unsent) == 0 {
-			_ = writer.Flush()
-		}
-		select {
-		case request = <-c.unsent:
-		case <-ctx.Done():
-			return
+			if remaining := queue[index].request.createdAt.Add(c.config.Timeout).Sub(now); remaining > 0 {
+				c.startExpiryTimer(max(remaining, timerResolution))
+				return
+			}
+			c.finishCall(&queue[index], Response{Err: errTimeout})
 		}
 	}
 }
 
-type responseReader struct {
-	connection            net.Conn
-	limit                 *io.LimitedReader
-	buffer                *bufio.Reader
-	hasResponse, isClosed bool
-}
-
-func newResponseReader(connection net.Conn) *responseReader {
-	limit := &io.LimitedReader{R: connection}
-	return &responseReader{connection: connection, limit: limit, buffer: bufio.NewReaderSize(limit, maxResponseBytes/4)}
-}
-
-// readResponse calls request.HandleResponse unless it returns an error, after which the connection is unusable.
-func (r *responseReader) readResponse(request *Request) error {
-	if r.isClosed {
-		return errors.New("the previous response has closed the connection")
-	}
-	if err := r.connection.SetReadDeadline(time.Now().Add(responseTimeout)); err != nil {
-		return err
-	}
-	r.limit.N = maxResponseBytes
-	response, err := http.ReadResponse(r.buffer, nil)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode < http.StatusOK { // The next request would receive this one's final response.
-		return fmt.Errorf("the response has status %d, expected a final one", response.StatusCode)
-	}
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	r.hasResponse = true
-	r.isClosed = response.Close
-	request.HandleResponse(response, body, nil)
-	return nil
+func (c *Client) startExpiryTimer(delay time.Duration) {
+	c.isTimerRunning = true
+	time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isTimerRunning = false
+		c.setLate(c.isLate)
+	})
 }

@@ -1,0 +1,182 @@
+package pipeline
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"runtime"
+	"slices"
+	"time"
+)
+
+const (
+	// responseTimeout replaces a connection before TCP's backoff can delay it past the server's return.
+	responseTimeout = time.Second
+	// maxTargetBytes is half of a node's limit on a path and its query, and leaves the rest to the base URL's path.
+	maxTargetBytes = 1 << 10
+	// bufferBytes is the size of a read, and the size after which a write takes no further request.
+	bufferBytes = 64 << 10
+)
+
+// runConnection repeats the unanswered requests only if the connection has had a response. So a request fails at once
+// at a server that closes every connection, and succeeds at one that closes idle or old connections.
+func (c *Client) runConnection(ctx context.Context) {
+	c.mutex.Lock()
+	c.dropFinishedCalls()
+	hasRequest := len(c.unsent) > 0
+	c.mutex.Unlock()
+	if !hasRequest {
+		return
+	}
+	hasResponse, err := c.exchangeMessages(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unsent = slices.Concat(c.unanswered, c.unsent)
+	c.unanswered = nil
+	c.window = window{size: initialWindowSize}
+	for index := 0; index < len(c.unsent) && !hasResponse; index++ {
+		c.finishCall(&c.unsent[index], Response{Err: err})
+	}
+	c.setLate(true)
+	c.wakeWriter()
+}
+
+// exchangeMessages returns the error that ends one connection.
+func (c *Client) exchangeMessages(ctx context.Context) (hasResponse bool, err error) {
+	dialed, err := c.config.Dial(ctx)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { dialed.Close() })
+	watched := &watchedSocket{Conn: dialed, client: c, lateAt: time.Now(), failAt: time.Now().Add(responseTimeout)}
+	var connection net.Conn = watched
+	if c.config.GetTLSConfig != nil {
+		secured := tls.Client(watched, c.config.GetTLSConfig())
+		if err := secured.Handshake(); err != nil {
+			return false, err
+		}
+		connection = secured
+	}
+	canRead, writerStopped := make(chan struct{}, 1), make(chan struct{})
+	go func() {
+		defer close(writerStopped)
+		c.writeRequests(ctx, connection, canRead)
+	}()
+	hasResponse, err = c.readResponses(ctx, bufio.NewReaderSize(connection, bufferBytes), watched, canRead)
+	cancel()
+	<-writerStopped
+	return hasResponse, err
+}
+
+// writeRequests ignores write errors, because the read of the response then fails too.
+func (c *Client) writeRequests(ctx context.Context, connection net.Conn, canRead chan<- struct{}) {
+	var text []byte
+	for {
+		text = c.takeRequests(text[:0])
+		if len(text) > 0 {
+			sendSignal(canRead)
+			_, _ = connection.Write(text)
+		}
+		select {
+		case <-c.canSend:
+			runtime.Gosched() // The runnable goroutines can add requests to this write.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// takeRequests appends the text of the requests that fit in the window.
+func (c *Client) takeRequests(text []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	for len(c.unsent) > 0 && len(c.unanswered) < c.window.getSize() && len(text) < bufferBytes {
+		next := popCall(&c.unsent)
+		if !next.isPending() {
+			continue
+		}
+		next.waitDuration = now.Sub(next.request.createdAt)
+		if next.waitDuration > maxBacklogDuration {
+			c.finishCall(&next, Response{Err: errTimeout})
+			continue
+		}
+		text = c.appendRequest(text, next.request)
+		next.sentAt = now
+		next.position = len(c.unanswered)
+		c.unanswered = append(c.unanswered, next)
+	}
+	c.wakeWriter()
+	return text
+}
+
+func (c *Client) appendRequest(text []byte, request *Request) []byte {
+	prefix, header := c.config.BaseURL.EscapedPath(), *c.header.Load()
+	if len(request.path)+len(request.query) > maxTargetBytes {
+		return fmt.Appendf(text,
+			"POST %s%s HTTP/1.1\r\n%sContent-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n%s",
+			prefix, request.path, header, len(request.query), request.query)
+	}
+	separator := "?"[:min(1, len(request.query))]
+	for _, part := range [...]string{"GET ", prefix, request.path, separator, request.query, " HTTP/1.1\r\n", header} {
+		text = append(text, part...)
+	}
+	return append(text, "\r\n"...)
+}
+
+func (c *Client) readResponses(
+	ctx context.Context, reader *bufio.Reader, socket *watchedSocket, canRead <-chan struct{},
+) (hasResponse bool, err error) {
+	for {
+		lateAt, isPending := c.inspectOldestCall()
+		if lateAt.IsZero() {
+			select {
+			case <-canRead:
+				continue
+			case <-ctx.Done():
+				return hasResponse, ctx.Err()
+			}
+		}
+		socket.lateAt = lateAt
+		socket.failAt = time.Now().Add(responseTimeout)
+		response, isLast, err := readResponse(reader, c.config.MaxBodyBytes, isPending)
+		if err != nil {
+			return hasResponse, err
+		}
+		hasResponse = true
+		c.deliverResponse(response, socket.isLate())
+		if isLast {
+			return true, net.ErrClosed
+		}
+	}
+}
+
+// inspectOldestCall returns the zero time if no call is unanswered. A request from a backlog gives a timely server up to
+// twice the timeout, because the window overshoots while it grows, and lateness would fail the whole backlog.
+func (c *Client) inspectOldestCall() (lateAt time.Time, isPending bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.unanswered) == 0 {
+		return time.Time{}, false
+	}
+	oldest, timeout := &c.unanswered[0], c.config.Timeout
+	if !c.isLate && c.window.roundTrip < timeout {
+		timeout += min(oldest.waitDuration, timeout)
+	}
+	return oldest.sentAt.Add(timeout), oldest.isPending()
+}
+
+func (c *Client) deliverResponse(response Response, isLate bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	answered := popCall(&c.unanswered)
+	isFull := len(c.unanswered)+len(c.unsent) >= c.window.getSize()
+	c.window.recordLatency(time.Since(answered.sentAt), answered.position, isLate, isFull)
+	c.finishCall(&answered, response)
+	c.setLate(isLate)
+	c.wakeWriter()
+}

@@ -1,0 +1,33 @@
+package pipeline
+
+import "time"
+
+const (
+	minWindowSize     = 2
+	initialWindowSize = 256
+	// maxWindowSize carries 80,000 requests a second over a round trip of 25 ms.
+	maxWindowSize = 2048
+	// maxQueueDuration is how long a request should wait behind others in the connection.
+	maxQueueDuration = 10 * time.Millisecond
+)
+
+// window bounds the unanswered requests. Its size can double or halve in one round trip.
+type window struct {
+	size float64
+	// roundTrip is the least latency since that of the last request which even the smallest window would have admitted.
+	roundTrip time.Duration
+}
+
+func (w *window) getSize() int { return int(w.size) }
+
+// recordLatency takes the latency of a request that was sent behind position unanswered ones.
+func (w *window) recordLatency(latency time.Duration, position int, isLate, isFull bool) {
+	if position < minWindowSize || latency < w.roundTrip {
+		w.roundTrip = latency
+	}
+	if isLate || latency > w.roundTrip+maxQueueDuration {
+		w.size = max(w.size-0.5, minWindowSize)
+	} else if isFull {
+		w.size = min(w.size+1, maxWindowSize)
+	}
+}
