@@ -30,6 +30,7 @@ const (
 	startFloorRole  = "start-floor"
 	exitFloorRole   = "exit-floor"
 	peakStreamsRole = "peak-streams"
+	floodRole       = "flood"
 	peakFloorRole   = "peak-floor"
 
 	nodeProcessorCount = 2
@@ -57,6 +58,8 @@ func runRole(role string) {
 		runPeakStreams(readConfig[peakConfig]())
 	case peakFloorRole:
 		runPeakFloor(readConfig[peakConfig]())
+	case floodRole:
+		runFlood(readConfig[floodConfig]())
 	case neighborRole:
 		runNeighbor(readConfig[neighborConfig]())
 	case loadRole:

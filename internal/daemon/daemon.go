@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/httpapi"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/scheduler"
@@ -113,7 +114,7 @@ func (d *daemon) openAPI() (err error) {
 		Guard: &d.reloader.credentials.Guard, ReadNextPolicy: d.reloader.readNextPolicy,
 		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
 		GetHandoverNode: d.scheduler.getHandoverNode, ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
-		Explain: d.scheduler.explainSlot,
+		Explain: d.scheduler.explainSlot, Budget: lowpriority.NewBudget(),
 	}
 	return d.openBeaconAPI()
 }

@@ -15,8 +15,11 @@ const (
 	// wakeBatchSize also bounds the subscribers that are runnable at once. The Go scheduler has no priorities, so the
 	// actor would otherwise wait in a run queue behind all of them.
 	wakeBatchSize = 16
-	// deliveryTimeSlice is how long deliveries run before they give way to queries.
-	deliveryTimeSlice = time.Millisecond
+	// deliveryTimeSlice is how long deliveries run before they give way to queries. After a longer yield they run for
+	// deliveryShareRatio times its length, up to maxDeliveryTimeSlice, so that their share does not depend on the others.
+	deliveryTimeSlice    = time.Millisecond
+	deliveryShareRatio   = 3
+	maxDeliveryTimeSlice = 8 * time.Millisecond
 )
 
 // signalDispatcher never blocks, and does not take the mutex.
@@ -66,7 +69,7 @@ func (n *notifier) runHelper() {
 // serveQueues returns once no cursor is queued.
 func (n *notifier) serveQueues() {
 	var buffer [wakeBatchSize]*Cursor
-	for sliceStart := time.Now(); ; {
+	for sliceEnd := time.Now().Add(deliveryTimeSlice); ; {
 		cursors, hasMore := n.takeBatch(buffer[:0])
 		hasRunnableSubscriber := false
 		for _, cursor := range cursors {
@@ -81,13 +84,20 @@ func (n *notifier) serveQueues() {
 		switch {
 		case !hasMore:
 			return
-		case time.Since(sliceStart) >= deliveryTimeSlice:
-			n.yields.YieldProcessor()
-			sliceStart = time.Now()
+		case time.Now().After(sliceEnd):
+			sliceEnd = n.yieldProcessor()
 		case hasRunnableSubscriber:
 			runtime.Gosched()
 		}
 	}
+}
+
+// yieldProcessor returns the end of the next time slice.
+func (n *notifier) yieldProcessor() time.Time {
+	start := time.Now()
+	n.yields.YieldProcessor()
+	end := time.Now()
+	return end.Add(min(max(deliveryShareRatio*end.Sub(start), deliveryTimeSlice), maxDeliveryTimeSlice))
 }
 
 // takeBatch unparks the next cursors and appends them to the empty cursors, up to its capacity.
@@ -114,7 +124,7 @@ func (n *notifier) takeBatch(cursors []*Cursor) (_ []*Cursor, hasMore bool) {
 		return cursors, false
 	}
 	processorCount := runtime.GOMAXPROCS(0)
-	if n.yields == nil {
+	if n.yields == (lowpriority.Queue{}) {
 		n.yields = lowpriority.NewQueue(processorCount, 0)
 	}
 	if n.helperCount < processorCount-1 {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 // connection is an accepted connection. Whether it is refused is decided once, so the limit affects no earlier one.
@@ -25,6 +26,8 @@ type connection struct {
 	pendingBody *pagedBody
 	// grant is that of the request in progress.
 	grant *access.Grant
+	// flow is that of the request in progress.
+	flow lowpriority.Flow
 }
 
 // limitingListener counts connections, and bounds the refused ones by closing the oldest.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -63,15 +64,32 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
+	if len(clusterIDs) > 1 { // Even two clusters can have most of a slot's rows.
+		if err := checkBacklog(request, s.setWork, maxWaitingLongCount); err != nil {
+			return err
+		}
+	}
+	if len(clusterIDs) > maxInlineClusterCount {
+		return s.writeTenantSet(writer, request, fmt.Sprint(dutyType, slot), func() duty.SetResult {
+			return s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
+		})
+	}
 	result := s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
-	if s.writeNotModified(writer, request, result, len(clusterIDs) == 0 && !s.HasUnsharedSets) {
+	entityTag, isKnown := s.findEntityTag(request, result, len(clusterIDs) == 0 && !s.HasUnsharedSets)
+	if writeEntityTag(writer, entityTag, isKnown) {
 		return nil
 	}
-	if result.Definitions.Len() <= maxInlineRowCount || len(clusterIDs) > 1 {
+	switch {
+	case result.Definitions.Len() <= maxInlineRowCount:
 		writeBody(writer, http.StatusOK, result.AppendJSON(nil))
 		return nil
+	case len(clusterIDs) > 1:
+		return s.writeUnsharedSet(writer, request, result)
 	}
-	body := &pagedBody{server: s, next: pageKey{result: result}}
+	if err := checkBacklog(request, s.Budget.GetBulkQueue(), maxWaitingBulkCount); err != nil {
+		return err
+	}
+	body := &pagedBody{server: s, flow: getFlow(request), next: pageKey{result: result}}
 	writeHeader(writer, http.StatusOK, body.computeLength())
 	if request.Method != http.MethodHead {
 		getConnection(request).writePagedBody(writer, body)

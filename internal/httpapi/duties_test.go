@@ -38,7 +38,8 @@ func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
 // Each response exceeds the socket buffers, and there are more clients than the bulk queue accepts.
 func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 	f := newFixture(t)
-	f.node.rowCount, f.bulkWork = 2*largeRowCount, lowpriority.NewQueue(2, lowpriority.TimeSlice)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	f.node.rowCount, f.Budget = 2*largeRowCount, lowpriority.NewBudget()
 	f.startServer()
 	for slot := range 4 {
 		connection := f.openConnection(fmt.Sprintf("GET /v1/duties/attester/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", slot))

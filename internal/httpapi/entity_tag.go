@@ -10,18 +10,19 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
-// writeNotModified answers 304 if the header If-None-Match is "*" or has the tag of result. Only a request with that
+// findEntityTag reports whether the header If-None-Match is "*" or has the tag of result. Only a request with that
 // header gets an ETag, which takes 3 ms for a slot of 1,000,000 validators.
-func (s *server) writeNotModified(
-	writer http.ResponseWriter, request *http.Request, result duty.SetResult, isShared bool,
-) (isWritten bool) {
+func (s *server) findEntityTag(
+	request *http.Request, result duty.SetResult, isShared bool,
+) (entityTag string, isKnown bool) {
 	knownTags := request.Header.Get("If-None-Match")
 	if knownTags == "" || result.Definitions.Len() <= maxInlineRowCount {
-		return false
+		return "", false
 	}
-	getTag := sync.OnceValue(func() string { return s.computeEntityTag(result) })
+	getTag := sync.OnceValue(func() string { return s.computeEntityTag(getFlow(request), result) })
 	if isShared {
 		cached, isCached := s.entityTags.LoadOrStore(result, getTag)
 		if !isCached {
@@ -29,21 +30,27 @@ func (s *server) writeNotModified(
 		}
 		getTag = cached.(func() string)
 	}
-	writer.Header().Set("ETag", getTag())
-	if knownTags != "*" && !strings.Contains(knownTags, getTag()) {
-		return false
+	return getTag(), knownTags == "*" || strings.Contains(knownTags, getTag())
+}
+
+// writeEntityTag takes the results of findEntityTag, and answers 304 if isKnown.
+func writeEntityTag(writer http.ResponseWriter, entityTag string, isKnown bool) (isWritten bool) {
+	if entityTag != "" {
+		writer.Header().Set("ETag", entityTag)
 	}
-	writer.WriteHeader(http.StatusNotModified)
-	return true
+	if isKnown {
+		writer.WriteHeader(http.StatusNotModified)
+	}
+	return isKnown
 }
 
 // computeEntityTag hashes every value of result, so that all processes give equal results equal tags.
-func (s *server) computeEntityTag(result duty.SetResult) string {
+func (s *server) computeEntityTag(flow lowpriority.Flow, result duty.SetResult) string {
 	hash := sha256.New()
 	hash.Write(fmt.Appendf(nil, "%q %q %s", result.Status, result.Reason, result.DependentRoot))
 	var encoded []byte
 	for key := (pageKey{result: result}); key.getRowCount() > 0; key.index++ {
-		s.runBulkTask(func() {
+		s.Budget.RunBulkTask(flow, func() {
 			encoded = encoded[:0]
 			for offset := range key.getRowCount() {
 				encoded = appendDefinitionValues(encoded, result.Definitions.At(key.index*pageRowCount+offset))

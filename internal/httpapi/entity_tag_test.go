@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 func TestConditionalQueryOmitsAKnownSet(t *testing.T) {
@@ -38,7 +39,7 @@ func TestConditionalQueryOmitsAKnownSet(t *testing.T) {
 func TestEntityTagDependsOnEveryValue(t *testing.T) {
 	computeTag := func(root duty.Root, last duty.Definition) string {
 		rows := append(make([]duty.Definition, pageRowCount), last)
-		return newFixture(t).computeEntityTag(
+		return newFixture(t).computeEntityTag(lowpriority.Flow{},
 			duty.SetResult{Status: duty.Assigned, DependentRoot: root, Definitions: duty.WrapDefinitions(rows)})
 	}
 	base := computeTag(duty.Root{}, duty.Definition{})

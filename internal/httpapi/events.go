@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/rowreference"
@@ -21,7 +22,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	subscription, err := s.Scheduler.Subscribe(options.SubscribeOptions)
+	subscription, err := s.openSubscription(request, options.SubscribeOptions)
 	if errors.Is(err, scheduler.ErrStopped) {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	} else if err != nil {
@@ -54,4 +55,16 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	}
 	go func() { opened.closeOnError(opened.startDelivery()) }()
 	return nil
+}
+
+// openSubscription gives a low priority to a subscription of many clusters, which holds the dispatcher's mutex while it
+// is listed under each of them.
+func (s *server) openSubscription(
+	request *http.Request, options duty.SubscribeOptions,
+) (subscription *scheduler.Subscription, err error) {
+	if len(options.Clusters) <= maxInlineClusterCount {
+		return s.Scheduler.Subscribe(options)
+	}
+	s.selectionWork.RunFlowTask(getFlow(request), func() { subscription, err = s.Scheduler.Subscribe(options) })
+	return subscription, err
 }

@@ -13,11 +13,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/validatorfile"
 )
 
 const (
-	// outcomesPerTask keeps a task of bulkWork near 0.5 ms.
+	// outcomesPerTask keeps a bulk task near 0.5 ms.
 	outcomesPerTask = 100
 	// maxExplanationCount bounds the explanations in memory, each of 2 MB for 40,000 validators. Further requests wait.
 	maxExplanationCount = 8
@@ -63,7 +64,7 @@ func (s *server) handleExplain(writer http.ResponseWriter, request *http.Request
 	} else if err != nil {
 		return err
 	}
-	body := s.encodeExplanation(explanation)
+	body := s.encodeExplanation(getFlow(request), explanation)
 	// An error means that the client has disconnected.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(explanationWriteTimeout))
 	writeBody(writer, http.StatusOK, body)
@@ -91,13 +92,13 @@ func parseExplainOptions(request *http.Request, query url.Values) (options duty.
 }
 
 // encodeExplanation encodes the duties, which are the last member, at a low priority. Every value encodes.
-func (s *server) encodeExplanation(explanation duty.Explanation) []byte {
+func (s *server) encodeExplanation(flow lowpriority.Flow, explanation duty.Explanation) []byte {
 	outcomes := explanation.Duties
 	explanation.Duties = []duty.Outcome{}
 	body, _ := json.Marshal(explanation)
 	body = bytes.TrimSuffix(body, []byte("]}"))
 	for batch := range slices.Chunk(outcomes, outcomesPerTask) {
-		s.bulkWork.RunTask(func() {
+		s.Budget.RunBulkTask(flow, func() {
 			if log := s.eventLog.Load(); log != nil { // Unlike a query, an explanation has no deadline.
 				log.WaitForLiveDeliveries()
 			}

@@ -7,12 +7,15 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 // pagedBody is the JSON of a large set, as a position in the pages that all clients share. It refers to no page, so a
-// client that does not read keeps none in memory. Every access to a page is a task of bulkWork.
+// client that does not read keeps none in memory. Every access to a page is a bulk task.
 type pagedBody struct {
 	server *server
+	flow   lowpriority.Flow
 	next   pageKey
 	offset int
 	// header holds the bytes that writeToSocket has yet to write before the body.
@@ -20,7 +23,7 @@ type pagedBody struct {
 }
 
 func (b *pagedBody) readPage(key pageKey, read func([]byte)) {
-	b.server.runBulkTask(func() { b.server.pages.readPage(key, read) })
+	b.server.Budget.RunBulkTask(b.flow, func() { b.server.pages.readPage(key, read) })
 }
 
 func (b *pagedBody) computeLength() (length int) {

@@ -29,7 +29,16 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 	if request.URL.RawQuery == "" {
 		return nil, nil
 	}
-	query, err := parseParameters(request.URL.RawQuery)
+	var query url.Values
+	var err error
+	if len(request.URL.RawQuery) <= maxTargetBytes {
+		query, err = parseParameters(request.URL.RawQuery)
+	} else { // A form of 10,000 clusters takes milliseconds.
+		getConnection(request).server.selectionWork.RunFlowTask(getFlow(request), func() {
+			query, err = parseParameters(request.URL.RawQuery)
+			slices.Sort(query["cluster"])
+		})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("parse query string: %w", err)
 	}
@@ -157,6 +166,14 @@ func parseClusterIDs(query url.Values) ([]string, error) {
 	}
 	slices.Sort(query["cluster"])
 	return slices.Compact(query["cluster"]), nil
+}
+
+// getMaxFormLength returns the number of bytes that moveFormToQuery reads at most.
+func getMaxFormLength(request *http.Request) int {
+	if request.ContentLength < 0 {
+		return maxFormBytes
+	}
+	return int(min(request.ContentLength, maxFormBytes))
 }
 
 // moveFormToQuery appends the parameters in the body of a POST request to its query.

@@ -14,7 +14,9 @@ func TestOtherParametersDoNotCountAsClusters(t *testing.T) {
 		for index := range clusterCount {
 			query.Add("cluster", fmt.Sprint(index))
 		}
-		_, err := parseStreamOptions(&http.Request{URL: &url.URL{RawQuery: query.Encode()}})
+		request := &http.Request{URL: &url.URL{RawQuery: query.Encode()}}
+		ctx := attachConnection(t.Context(), &connection{server: newFixture(t).server})
+		_, err := parseStreamOptions(request.WithContext(ctx))
 		if !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("with %d clusters the error is %v, expected %s", clusterCount, err, expected)
 		}

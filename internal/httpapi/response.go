@@ -16,12 +16,20 @@ type apiError struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
 	// Reasons and Warnings are set by /readyz.
-	Reasons  []string       `json:"reasons,omitempty"`
-	Warnings []duty.Warning `json:"warnings,omitempty"`
+	Reasons    []string       `json:"reasons,omitempty"`
+	Warnings   []duty.Warning `json:"warnings,omitempty"`
+	isOverload bool
 }
 
 func newError(code int, format string, arguments ...any) *apiError {
 	return &apiError{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// newOverloadError refuses a request that the client can repeat.
+func newOverloadError(format string, arguments ...any) *apiError {
+	err := newError(http.StatusServiceUnavailable, "overloaded: "+format, arguments...)
+	err.isOverload = true
+	return err
 }
 
 func (e *apiError) Error() string { return e.Message }

@@ -76,16 +76,17 @@ func (s *server) newHandler() http.Handler {
 	for _, route := range append(s.listRoutes(), unknownPath) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := s.serveRoute(&route, writer, request); err != nil {
+				s.delayRefusal(request, err)
 				writeError(writer, err)
 			}
 		})
 	}
-	if s.ReplicaID == "" {
-		return mux
-	}
 	name, values := http.CanonicalHeaderKey(duty.ReplicaIDHeader), []string{s.ReplicaID}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header()[name] = values // Header.Set would allocate for each query.
+		s.admitRequest(request)
+		if s.ReplicaID != "" {
+			writer.Header()[name] = values // Header.Set would allocate for each query.
+		}
 		mux.ServeHTTP(writer, request)
 	})
 }
@@ -100,6 +101,11 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 		}
 	}
 	if route.acceptsForm() && request.Method == http.MethodPost {
+		release, err := s.reserveBody(request, new(byte), getMaxFormLength(request))
+		if err != nil {
+			return err
+		}
+		defer release()
 		if err := moveFormToQuery(writer, request); err != nil {
 			return err
 		}

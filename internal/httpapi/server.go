@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"bifrost.internal/dutyd/duty"
@@ -37,7 +38,7 @@ const (
 const shutdownTimeout = 30 * time.Millisecond
 
 // catchUpTimeSlice exceeds the usual one, because a subscriber that is behind loses duties, and gets one slice for each
-// round of bulkWork's tasks. See journal/idle-streams.md.
+// round of bulk tasks. See journal/idle-streams.md.
 const catchUpTimeSlice = 2 * time.Millisecond
 
 // Scheduler is the part of [scheduler.Scheduler] that the API exposes.
@@ -72,6 +73,8 @@ type Options struct {
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.
 	Reload func(context.Context) (duty.ValidatorChanges, error)
 	Logger *slog.Logger
+	// Budget must be that of the process's other servers.
+	Budget *lowpriority.Budget
 }
 
 type server struct {
@@ -80,10 +83,16 @@ type server struct {
 	// connectionCount counts the open connections that are not in refused.
 	connectionCount atomic.Int64
 	refused         refusedConnections
-	// bulkWork writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
+	// Budget.RunBulkTask writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
-	bulkWork, statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowpriority.Queue
-	pages                                                                    pageCache
+	statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowpriority.Queue
+	// setWork selects and encodes the sets of many clusters, and selectionWork parses and subscribes to such lists.
+	setWork, selectionWork lowpriority.Queue
+	refusalWork            lowpriority.Queue
+	// statusCalls and setCalls hold the tasks that requests share.
+	statusCalls, setCalls singleflight.Group
+	bodies                bodyMemory
+	pages                 pageCache
 	// entityTags maps a duty.SetResult to a func() string, for cacheLifetime.
 	entityTags sync.Map
 	// tableGrowth makes room for limits.maxConnections, before a connection storm would wait for each doubling.
@@ -132,32 +141,26 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Guard = cmp.Or(options.Guard, &access.Guard{})
+	if options.Budget == nil {
+		options.Budget = lowpriority.NewBudget()
+	}
 	s := &server{
 		policySemaphore: make(chan struct{}, 1),
 		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
-		bulkWork:    lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice),
-		statusWork:  lowpriority.NewQueue(1, lowpriority.TimeSlice),
-		metricsWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
+		statusWork:  options.Budget.NewQueue(1, lowpriority.TimeSlice),
+		metricsWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		replayWork:  lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
-		subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
+		subscribeWork: options.Budget.NewQueue(1, catchUpTimeSlice),
+		// A task of setWork takes up to 25 ms, so one processor stays free, unless there is no other.
+		setWork:       options.Budget.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
+		selectionWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
+		refusalWork:   options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
 	s.pages.hasUnsharedSets = options.HasUnsharedSets
 	s.visitor = newStreamVisitor(&s.streams)
 	return s
-}
-
-// runBulkTask gives way to the delivery of duties, but only while bulkWork is saturated: that delivery can take longer
-// than a single query may.
-func (s *server) runBulkTask(task func()) {
-	log, isSaturated := s.eventLog.Load(), s.bulkWork.IsSaturated()
-	s.bulkWork.RunTask(func() {
-		if isSaturated && log != nil {
-			log.WaitForLiveDeliveries()
-		}
-		task()
-	})
 }
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {

@@ -3,28 +3,41 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 func (s *server) handleStatus(writer http.ResponseWriter, request *http.Request) error {
 	if status, isFound := s.findMinimalStatus(request); isFound {
 		return writeJSON(writer, status)
 	}
-	var body []byte
-	var err error
-	s.statusWork.RunTask(func() {
-		status := s.Scheduler.GetStatus()
-		status.ReplicaID = s.ReplicaID
-		body, err = json.Marshal(restrictStatus(&status, getGrant(request)))
+	status, grant := s.getSharedStatus(), getGrant(request)
+	body, err, _ := s.statusCalls.Do(fmt.Sprintf("%p %p", status, grant), func() (any, error) {
+		var body bytes.Buffer
+		var err error
+		s.statusWork.RunFlowTask(getFlow(request), func() {
+			err = json.NewEncoder(&body).Encode(restrictStatus(status, grant))
+		})
+		return body.Bytes(), err
 	})
 	if err != nil {
 		return newError(http.StatusInternalServerError, "encode status: %v", err)
 	}
-	writeBody(writer, http.StatusOK, body)
-	return nil
+	return s.writeLargeBody(writer, request, body.([]byte))
+}
+
+// getSharedStatus returns a status that is newer than the call, and must not be modified. Reading it takes milliseconds
+// with 10,000 subscribers, so a gateway's poll or a probe must not wait for one read per other request.
+func (s *server) getSharedStatus() *duty.NodeStatus {
+	return runSharedTask(&s.statusCalls, "", s.statusWork, lowpriority.Flow{}, func() *duty.NodeStatus {
+		status := s.Scheduler.GetStatus()
+		status.ReplicaID = s.ReplicaID
+		return &status
+	})
 }
 
 func handleLiveness(writer http.ResponseWriter, _ *http.Request) error {
@@ -39,8 +52,8 @@ type readiness struct {
 
 // handleReadiness needs no token, but gives the details only to a request that could read them in the status.
 func (s *server) handleReadiness(writer http.ResponseWriter, request *http.Request) error {
-	var status duty.NodeStatus
-	s.statusWork.RunTask(func() { status = s.Scheduler.GetStatus() })
+	status := s.getSharedStatus()
+	s.Budget.AdmitRequest(getFlow(request)) // The end of a shared call wakes all of its requests at once.
 	grant, refusal := s.Guard.GetPolicy().CheckRequest(request)
 	if refusal != nil {
 		grant = nil
@@ -55,9 +68,17 @@ func (s *server) handleReadiness(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *server) handleMetrics(writer http.ResponseWriter, request *http.Request) error {
+	if err := checkBacklog(request, s.metricsWork, maxWaitingLongCount); err != nil {
+		return err
+	}
 	response := bufferedResponse{ResponseWriter: writer}
-	s.metricsWork.RunTask(func() { s.Metrics.ServeHTTP(&response, request) })
-	_, _ = response.body.WriteTo(writer) // An error means that the client has disconnected.
+	s.metricsWork.RunFlowTask(getFlow(request), func() { s.Metrics.ServeHTTP(&response, request) })
+	release, err := s.reserveBody(request, new(byte), response.body.Cap())
+	if err != nil {
+		return err
+	}
+	defer release()
+	s.writeInParts(writer, request, response.body.Bytes())
 	return nil
 }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +24,8 @@ const (
 	heartbeatComment = ": heartbeat\n"
 	// endComment distinguishes the end of the requested range from a lost connection.
 	endComment = ": end\n"
+	// deliveryPartBytes holds a slot of 40,000 validators, and is written in about 0.3 ms.
+	deliveryPartBytes = 512 << 10
 )
 
 // stream writes one subscription to a hijacked connection. Owning the socket lets one writev send an event's shared
@@ -43,6 +47,8 @@ type stream struct {
 	// The visitor owns these. The subscriber has acknowledged everything up to the write at acknowledgedWriteAt.
 	acknowledgedWriteAt time.Duration
 	isBackoffLimited    bool
+	// isSlowToEncode keeps the dispatcher from encoding the stream's events, which would delay all later streams.
+	isSlowToEncode bool
 	// pendingChunk is nil unless tryWriteEvents has left a write to writeEvents.
 	pendingChunk *chunk
 
@@ -57,10 +63,16 @@ func (s *server) newStream(
 		server: s, connection: accepted, cursor: cursor, name: options.Name, access: options.access,
 		isChunked: isChunked, isResumed: !options.Cursor.IsZero(), hasHeartbeatEvents: options.hasHeartbeatEvents,
 	}
+	opened.isSlowToEncode = len(options.Clusters) > maxInlineClusterCount
+	if options.Name == duty.GatewaySubscriber { // Its votes serve all of its subscribers, even without tokens.
+		accepted.flow.Route = duty.GatewaySubscriber
+	}
 	opened.writeMutex.Lock() // writeHeaders unlocks it, so that no heartbeat precedes them.
 	cursor.SetResumeFuncs(opened.tryWriteEvents, func() { opened.closeOnError(opened.writeEvents()) })
 	cursor.EnableEncoding()
-	s.eventLog.Store(cursor.GetLog())
+	if log := cursor.GetLog(); s.eventLog.Swap(log) != log {
+		s.Budget.SetDeliveryWait(log.WaitForBroadcast)
+	}
 	return opened
 }
 
@@ -104,7 +116,7 @@ func (s *stream) writeHeaders() error {
 
 // tryWriteEvents never blocks. It returns false if writeEvents must continue.
 func (s *stream) tryWriteEvents() bool {
-	for {
+	for !s.isSlowToEncode {
 		events := s.server.chunks.acquireChunk()
 		if err := s.cursor.TryNextBatch(events.appendEvent); err != nil {
 			s.server.chunks.releaseChunk(events)
@@ -118,11 +130,13 @@ func (s *stream) tryWriteEvents() bool {
 		}
 		if events.isFull() || !s.tryWriteChunk(events) {
 			s.pendingChunk = events
+			s.isSlowToEncode = len(events.buffer) > bytesPerTask
 			return false
 		}
 		s.cursor.ConfirmDeliveries()
 		s.server.chunks.releaseChunk(events)
 	}
+	return false
 }
 
 // tryWriteChunk never blocks, and reports whether the kernel has all of the chunk. Otherwise writeChunk must follow.
@@ -149,6 +163,9 @@ func (s *stream) writeEvents() error {
 		if err := s.writeEventChunk(pending); err != nil {
 			return err
 		}
+	}
+	if s.isSlowToEncode {
+		s.server.Budget.AdmitDelivery(s.connection.flow)
 	}
 	for {
 		var events *chunk
@@ -211,13 +228,42 @@ func (s *stream) writeChunk(chunk *chunk) error {
 	s.server.visitor.recordWrite(s)
 	err := s.connection.socket.flushUnsent()
 	if err == nil && !chunk.isTaken {
-		_, err = chunk.getBuffers(s.isChunked).WriteTo(s.connection.Conn)
+		err = s.writeBuffers(chunk)
 	}
 	if err != nil {
 		return fmt.Errorf("write events: %w", err)
 	}
 	s.hasEnded = chunk.isLast
 	return nil
+}
+
+// writeBuffers waits for the flow's turn before each part of a full chunk.
+func (s *stream) writeBuffers(chunk *chunk) error {
+	isFull := chunk.isFull()
+	for buffers := *chunk.getBuffers(s.isChunked); len(buffers) > 0; {
+		if isFull {
+			s.server.Budget.AdmitDelivery(s.connection.flow)
+		}
+		var part net.Buffers
+		part, buffers = splitBuffers(buffers, deliveryPartBytes)
+		if _, err := part.WriteTo(s.connection.Conn); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitBuffers returns the first byteCount bytes of buffers, and the rest. It modifies buffers, but not their bytes.
+func splitBuffers(buffers net.Buffers, byteCount int) (first, rest net.Buffers) {
+	for index, buffer := range buffers {
+		if len(buffer) > byteCount {
+			first = append(slices.Clone(buffers[:index]), buffer[:byteCount])
+			buffers[index] = buffer[byteCount:]
+			return first, buffers[index:]
+		}
+		byteCount -= len(buffer)
+	}
+	return buffers, nil
 }
 
 // writeHeartbeat also reports a cursor that is ahead of the node, because its stream otherwise looks healthy.

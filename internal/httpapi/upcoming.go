@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// handleUpcoming reads only the length of each set. Its queries are no task of bulkWork, because those of a gateway
+// handleUpcoming reads only the length of each set. Its queries are no bulk task, because those of a gateway
 // wait for the network.
 func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Request) error {
 	clusterIDs, err := parseClusterQuery(request)
@@ -31,7 +31,7 @@ func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Reques
 		if request.Context().Err() != nil {
 			return duty.SetResult{Status: duty.Unresolved}
 		}
-		s.bulkWork.YieldProcessor()
+		s.Budget.RunBulkTask(getFlow(request), func() {})
 		return s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
 	}
 	return writeJSON(writer, duty.SummarizeUpcoming(status.Chain, status.Slot, query))

@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// validatorsPerTask keeps a task of bulkWork near 0.5 ms.
+// validatorsPerTask keeps a bulk task near 0.5 ms.
 const validatorsPerTask = 500
 
 // handleValidators encodes one page at a time, so a client that does not read keeps one page in memory.
@@ -26,7 +26,7 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Cache-Control", "no-store")
 	for hasPage := true; hasPage && err == nil; {
 		var page []byte
-		s.runBulkTask(func() { page, hasPage = nextPage() })
+		s.Budget.RunBulkTask(getFlow(request), func() { page, hasPage = nextPage() })
 		_, err = writer.Write(page)
 	}
 	return nil // An error means that the client has disconnected.

@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/lowpriority"
+)
+
+const (
+	// maxWaitingBulkCount bounds a flow's waiting tasks of about 0.5 ms, and maxWaitingLongCount those of about 10 ms.
+	// Either backlog ends within a second.
+	maxWaitingBulkCount = 1024
+	maxWaitingLongCount = 64
+	// bytesPerTask are encrypted and written in about 0.25 ms.
+	bytesPerTask = 256 << 10
+	// maxInlineClusterCount is the number of clusters that a small request can select, in about 0.3 ms.
+	maxInlineClusterCount = 256
+)
+
+// flowRoutes holds the first path segments, after /v1, that have a flow of their own. All others share one.
+var flowRoutes = []string{
+	"duties", "events", "status", "validators", "upcoming", "explain", "metrics", "livez", "readyz", "reload", "handover",
+}
+
+// admitRequest waits for the request's turn, and stores its flow in its connection. All invalid tokens are one tenant.
+// It refuses nothing: a refusal costs as much as a small answer, and the limit of connections bounds the queue.
+func (s *server) admitRequest(request *http.Request) {
+	flow := lowpriority.Flow{Tenant: s.Guard.GetPolicy().FindGrant(access.ReadToken(request))}
+	segment, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(request.URL.Path, "/"), "v1/"), "/")
+	if index := slices.Index(flowRoutes, segment); index >= 0 {
+		flow.Route = flowRoutes[index]
+	}
+	getConnection(request).flow = flow
+	s.Budget.AdmitRequest(flow)
+}
+
+func getFlow(request *http.Request) lowpriority.Flow { return getConnection(request).flow }
+
+// checkBacklog refuses a request if maxCount tasks of its flow wait in queue. A client that does not read has none.
+func checkBacklog(request *http.Request, queue lowpriority.Queue, maxCount int) error {
+	if queue.CountWaiters(getFlow(request)) >= maxCount {
+		return newOverloadError("%d large requests of this token and route are waiting", maxCount)
+	}
+	return nil
+}
+
+// delayRefusal gives the refusal of an overloaded flow a low priority. Clients that repeat at once would otherwise
+// become a flood of small requests, which takes the processors from the large ones that were accepted.
+func (s *server) delayRefusal(request *http.Request, err error) {
+	if refusal, isAPIError := errors.AsType[*apiError](err); isAPIError && refusal.isOverload {
+		s.refusalWork.RunFlowTask(getFlow(request), func() {})
+	}
+}
+
+// reserveBody counts a large body of the request until release is called. An eviction ends the transfer.
+func (s *server) reserveBody(request *http.Request, address *byte, byteCount int) (release func(), err error) {
+	if byteCount <= maxSmallBodyBytes {
+		return func() {}, nil
+	}
+	accepted := getConnection(request)
+	body := countedBody{flow: accepted.flow, byteCount: byteCount, address: address}
+	release = s.bodies.reserveBytes(body, func() { _ = accepted.SetDeadline(time.Unix(1, 0)) })
+	if release == nil {
+		return nil, newOverloadError("the bodies in transfer have reached %d MiB for this token and route, or %d MiB in all",
+			maxFlowBodyBytes>>20, maxBodyMemoryBytes>>20)
+	}
+	return release, nil
+}
+
+// writeLargeBody sends JSON of any size, which ends with a newline. Requests can share body.
+func (s *server) writeLargeBody(writer http.ResponseWriter, request *http.Request, body []byte) error {
+	release, err := s.reserveBody(request, &body[0], cap(body))
+	if err != nil {
+		return err
+	}
+	defer release()
+	writeHeader(writer, http.StatusOK, len(body))
+	s.writeInParts(writer, request, body)
+	return nil
+}
+
+func (s *server) writeInParts(writer http.ResponseWriter, request *http.Request, body []byte) {
+	for part := range slices.Chunk(body, bytesPerTask) {
+		if len(body) > maxSmallBodyBytes {
+			s.Budget.RunBulkTask(getFlow(request), func() {})
+		} else {
+			s.Budget.AdmitRequest(getFlow(request)) // The end of a shared call wakes all of its requests at once.
+		}
+		if _, err := writer.Write(part); err != nil {
+			return // The client has disconnected.
+		}
+	}
+}
+
+// runSharedTask runs compute in queue, once for all requests with the same key that arrive before it starts. So no
+// request gets a result that is older than itself.
+func runSharedTask[T any](
+	calls *singleflight.Group, key string, queue lowpriority.Queue, flow lowpriority.Flow, compute func() T,
+) T {
+	value, _, _ := calls.Do(key, func() (value any, _ error) {
+		queue.RunFlowTask(flow, func() {
+			calls.Forget(key)
+			value = compute()
+		})
+		return value, nil
+	})
+	return value.(T)
+}

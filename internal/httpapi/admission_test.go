@@ -1,0 +1,237 @@
+package httpapi
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// observedScheduler calls observe before each query, with its slot, and before each status, with statusSlot.
+type observedScheduler struct {
+	*fakeScheduler
+	observe func(duty.Slot)
+}
+
+const statusSlot = 0
+
+func (o observedScheduler) QueryFilteredDuty(
+	dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string,
+) duty.Result {
+	o.observe(slot)
+	return o.fakeScheduler.QueryFilteredDuty(dutyType, slot, validator, clusterIDs)
+}
+
+func (o observedScheduler) QueryFilteredDuties(dutyType duty.Type, slot duty.Slot, clusterIDs []string) duty.SetResult {
+	o.observe(slot)
+	return o.fakeScheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
+}
+
+func (o observedScheduler) GetStatus() duty.NodeStatus {
+	o.observe(statusSlot)
+	return o.fakeScheduler.GetStatus()
+}
+
+// spinFor ends early on a busy machine, in processor time, so fewer requests then fit a time slice.
+func spinFor(duration time.Duration) {
+	for start := time.Now(); time.Since(start) < duration; {
+		continue
+	}
+}
+
+func formatRequest(target, token string) string {
+	return fmt.Sprintf("GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n", target, token)
+}
+
+const floodSlot, floodConnectionCount, floodDepth = 1, 200, 10
+
+// countFloodQueriesBefore returns how many queries of a flood run between a call of what prepare returns, and the call
+// of finish or a query of another slot. The flood's requests are all in the server's buffers beforehand.
+func countFloodQueriesBefore(t *testing.T, prepare func(f *fixture, finish func()) (start func())) int64 {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	f := newFixture(t)
+	f.limits.maxConnections = 2 * floodConnectionCount
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"flood": {}, "other": {}}))
+	const startCount = floodConnectionCount + 100
+	var queryCount, finishCount atomic.Int64
+	var start func()
+	finish, barrier := func() { finishCount.Store(queryCount.Load()) }, make(chan struct{})
+	f.Scheduler = observedScheduler{f.node, func(slot duty.Slot) {
+		if slot != floodSlot {
+			finish()
+			return
+		}
+		switch count := queryCount.Add(1); {
+		case count < floodConnectionCount:
+			<-barrier
+		case count == floodConnectionCount:
+			close(barrier)
+		case count == startCount:
+			start()
+		default:
+			spinFor(200 * time.Microsecond)
+		}
+	}}
+	start = prepare(f.startServer(), finish)
+	for range floodConnectionCount {
+		f.openConnection(strings.Repeat(formatRequest("/v1/duties/attester/1/7", "flood"), floodDepth))
+	}
+	harness.WaitUntil(t, "the flood and the other work have ended", func() bool {
+		return queryCount.Load() == floodConnectionCount*floodDepth && finishCount.Load() > 0
+	})
+	f.stopServer()
+	return finishCount.Load() - startCount
+}
+
+func TestFloodOfQueriesDelaysNoOtherWork(t *testing.T) {
+	prepareRequests := func(target, token string, count int) func(*fixture, func()) func() {
+		return func(f *fixture, _ func()) func() {
+			connection := f.openConnection("")
+			return func() { _, _ = io.WriteString(connection, strings.Repeat(formatRequest(target, token), count)) }
+		}
+	}
+	prepareDelivery := func(f *fixture, finish func()) func() {
+		const cursorCount = 160
+		var deliveredCount atomic.Int64
+		for range cursorCount {
+			cursor, err := f.node.Log.Subscribe(duty.SubscribeOptions{})
+			require.NoError(f.t, err)
+			f.t.Cleanup(cursor.Close)
+			cursor.SetResumeFuncs(func() bool {
+				spinFor(100 * time.Microsecond)
+				if deliveredCount.Add(1) == cursorCount {
+					finish()
+				}
+				return true
+			}, func() {})
+			for err == nil {
+				err = cursor.TryNextBatch(func(*eventlog.Delivery) bool { return true })
+			}
+		}
+		return func() { f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 4, 2)) }
+	}
+	for name, prepare := range map[string]func(*fixture, func()) func(){
+		"another token's queries": prepareRequests("/v1/duties/attester/2/7", "other", 5),
+		"the same token's status": prepareRequests("/v1/status", "flood", 1),
+		"a delivery":              prepareDelivery,
+	} {
+		t.Run(name, func(t *testing.T) {
+			const limit = floodConnectionCount * floodDepth / 4
+			if count := countFloodQueriesBefore(t, prepare); count > limit {
+				t.Errorf("%d queries of the flood ran first, expected at most %d", count, limit)
+			}
+		})
+	}
+}
+
+// blockedServer has a scheduler whose calls wait for release.
+type blockedServer struct {
+	*fixture
+	release   chan struct{}
+	callCount atomic.Int64
+	requests  sync.WaitGroup
+}
+
+func newBlockedServer(t *testing.T) *blockedServer {
+	b := &blockedServer{fixture: newFixture(t), release: make(chan struct{})}
+	b.node.rowCount = pageRowCount + 1
+	var clusterIDs []string
+	for index := range maxInlineClusterCount + 1 {
+		clusterIDs = append(clusterIDs, fmt.Sprintf("%03d", index))
+	}
+	b.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{
+		"first": {Clusters: clusterIDs}, "second": {Clusters: append([]string{"0"}, clusterIDs...)},
+	}))
+	b.Scheduler = observedScheduler{b.node, func(duty.Slot) {
+		b.callCount.Add(1)
+		<-b.release
+	}}
+	return b
+}
+
+// startRequest returns once the request has ended or is blocked. It needs a synctest bubble.
+func (b *blockedServer) startRequest(target, token string) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequest(http.MethodGet, "http://localhost"+target, nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token)
+	ctx := attachConnection(b.t.Context(), &connection{server: b.server})
+	b.requests.Go(func() { b.newHandler().ServeHTTP(response, request.WithContext(ctx)) })
+	synctest.Wait()
+	return response
+}
+
+func (b *blockedServer) finishRequests() {
+	close(b.release)
+	b.requests.Wait()
+}
+
+func TestTenantSetsAreBoundedAndShared(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		b := newBlockedServer(t)
+		type query struct {
+			token string
+			slot  duty.Slot
+		}
+		// The first query has started, so the second cannot share its result. The third shares the second's.
+		queries := []query{{"first", 1}, {"first", 1}, {"first", 1}, {"second", 1}}
+		for slot := duty.Slot(2); slot <= maxWaitingLongCount; slot++ {
+			queries = append(queries, query{"first", slot})
+		}
+		queries = append(queries, query{"second", 2})
+		var responses []*httptest.ResponseRecorder
+		for _, q := range queries {
+			responses = append(responses, b.startRequest(fmt.Sprint("/v1/duties/attester/", q.slot), q.token))
+		}
+		if refusal := b.startRequest("/v1/duties/attester/99", "first"); refusal.Code != http.StatusServiceUnavailable {
+			t.Errorf("a query beyond the bound has status %d, expected 503", refusal.Code)
+		}
+		if count := b.callCount.Load(); count != 1 {
+			t.Errorf("%d queries run at once on two processors, expected 1", count)
+		}
+		b.finishRequests()
+		if count := b.callCount.Load(); count != int64(len(queries)-1) {
+			t.Errorf("%d requests took %d queries, expected one fewer", len(queries), count)
+		}
+		for index, q := range queries {
+			grant := b.Guard.GetPolicy()[sha256.Sum256([]byte(q.token))]
+			expected := b.node.QueryFilteredDuties(duty.Attester, q.slot, grant.Clusters)
+			if responses[index].Body.String() != string(expected.AppendJSON(nil))+"\n" {
+				t.Errorf("the body of request %d (%v) differs from its set's JSON", index, q)
+			}
+		}
+	})
+}
+
+func TestWaitingRequestsShareOneNewerStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBlockedServer(t)
+		var responses []*httptest.ResponseRecorder
+		for range 20 {
+			b.startRequest("/readyz", "first")
+			b.startRequest("/v1/status", "first")
+			responses = append(responses, b.startRequest("/v1/status", "second"))
+		}
+		b.finishRequests()
+		if count := b.callCount.Load(); count != 2 {
+			t.Errorf("the status was read %d times, expected once for the first request and once for the others", count)
+		}
+		for _, response := range responses {
+			harness.AssertContains(t, response.Body.String(), `{"clusters":["0","000",`)
+		}
+	})
+}

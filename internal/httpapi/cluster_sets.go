@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/lowpriority"
+)
+
+// The set of several clusters is collected for each query, so the page cache cannot serve it.
+
+// writeTenantSet calls query, which takes milliseconds, once for all equal requests that wait together. setName
+// identifies the duty type and the slot.
+func (s *server) writeTenantSet(
+	writer http.ResponseWriter, request *http.Request, setName string, query func() duty.SetResult,
+) error {
+	type response struct {
+		entityTag string
+		isKnown   bool
+		body      []byte
+	}
+	key := fmt.Sprintf("%p %s %q %s",
+		getGrant(request), setName, request.Header.Get("If-None-Match"), request.URL.RawQuery)
+	shared := runSharedTask(&s.setCalls, key, s.setWork, getFlow(request), func() (computed response) {
+		result := query()
+		computed.entityTag, computed.isKnown = s.findEntityTag(request, result, false)
+		if !computed.isKnown {
+			computed.body = s.encodeSet(getFlow(request), result)
+		}
+		return computed
+	})
+	if writeEntityTag(writer, shared.entityTag, shared.isKnown) {
+		s.Budget.AdmitRequest(getFlow(request)) // As in writeInParts.
+		return nil
+	}
+	return s.writeLargeBody(writer, request, shared.body)
+}
+
+// writeUnsharedSet encodes a set of up to one page as a bulk task, so that it does not wait behind the long ones.
+func (s *server) writeUnsharedSet(writer http.ResponseWriter, request *http.Request, result duty.SetResult) error {
+	queue, maxWaitingCount := s.setWork, maxWaitingLongCount
+	var body []byte
+	encode := func() { body = s.encodeSet(getFlow(request), result) }
+	if result.Definitions.Len() <= pageRowCount {
+		queue, maxWaitingCount = s.Budget.GetBulkQueue(), maxWaitingBulkCount
+		encode = func() { body = append(result.AppendJSON(nil), '\n') }
+	}
+	if err := checkBacklog(request, queue, maxWaitingCount); err != nil {
+		return err
+	}
+	queue.RunFlowTask(getFlow(request), encode)
+	return s.writeLargeBody(writer, request, body)
+}
+
+// encodeSet runs a bulk task for each page.
+func (s *server) encodeSet(flow lowpriority.Flow, result duty.SetResult) []byte {
+	if result.Definitions.Len() <= maxInlineRowCount {
+		return append(result.AppendJSON(nil), '\n')
+	}
+	body := make([]byte, 0, result.Definitions.Len()*definitionBytes)
+	for key := (pageKey{result: result}); key.getRowCount() > 0; key.index++ {
+		s.Budget.RunBulkTask(flow, func() { body = key.appendPage(body) })
+	}
+	return body
+}
