@@ -180,6 +180,9 @@ func (f *flood) runConnection(ctx context.Context) error {
 	for err == nil {
 		slot, index, sentAt := f.drawSlotPair(), duty.ValidatorIndex(keys.Uint64()), time.Now()
 		requestCount := 1
+		if f.Divisor > 1 { // A smoke run shares its processors with other cases.
+			time.Sleep(slotDuration / 20)
+		}
 		if f.kind == pipelinedFlood {
 			requestCount = pipelineDepth
 		}
