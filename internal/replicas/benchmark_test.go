@@ -76,7 +76,10 @@ func BenchmarkCountSlot(b *testing.B) {
 				receiveFromAll("votes-ms", votes)
 				if isAfterReorg {
 					miss := withStatus(drawEvent(countedSlot, 4, 1), duty.Missed, duty.ReasonReorg)
-					receiveFromAll("", [...]duty.Event{miss, cloneRows(miss), cloneRows(miss)})
+					shorter := cloneRows(miss) // Replicas that resolve at different times miss different duties.
+					shorter.Validators = shorter.Validators[1:]
+					shorter.ClusterKeys = shorter.ClusterKeys[1:]
+					receiveFromAll("", [...]duty.Event{miss, cloneRows(miss), shorter})
 				}
 				startSlot("end-ms", countedSlot+1)
 			}

@@ -85,7 +85,7 @@ func (t *tally) distributeRemainingDuties(selectTarget func(*evidence, duty.Root
 			target = selectTarget(t.collectEvidence(naming), naming[0].DependentRoot)
 			targets[string(key)] = target
 		}
-		rowCount := countExclusiveRows(naming[0], sources)
+		rowCount := countCommonRows(naming, sources)
 		if target != nil {
 			if target.Len() == 0 {
 				target.Validators = slices.Grow(target.Validators, len(naming[0].validators))
@@ -102,18 +102,23 @@ func (t *tally) distributeRemainingDuties(selectTarget func(*evidence, duty.Root
 	}
 }
 
-// countExclusiveRows returns how many of first's next rows precede the validators of the other sources, or else 1.
-func countExclusiveRows(first *remainingRows, sources []*remainingRows) (rowCount int) {
-	limit := duty.ValidatorIndex(math.MaxUint64)
+// countCommonRows returns how many of the next rows are in all of naming and in no other of sources, at least 1.
+func countCommonRows(naming, sources []*remainingRows) (rowCount int) {
+	first, limit := naming[0], duty.ValidatorIndex(math.MaxUint64)
 	for _, source := range sources {
-		if source != first {
+		if !slices.Contains(naming, source) {
 			limit = min(limit, source.validators[0])
 		}
 	}
-	for rowCount < len(first.validators) && first.validators[rowCount] < limit {
-		rowCount++
+	for rowCount = 1; rowCount < len(first.validators) && first.validators[rowCount] < limit; rowCount++ {
+		for _, other := range naming[1:] {
+			hasValidator := rowCount < len(other.validators) && other.validators[rowCount] == first.validators[rowCount]
+			if !hasValidator || other.clusters[rowCount] != first.clusters[rowCount] {
+				return rowCount
+			}
+		}
 	}
-	return max(rowCount, 1)
+	return rowCount
 }
 
 // collectEvidence adds the reports of sources in the order of their arrival.
