@@ -78,6 +78,7 @@ func listExclusiveCases() []benchmarkCase {
 		{"burst", 40_000, 1, measureBursts},
 		{"reload-400k", 400_000, 1, measureReloads},
 		{"gateway-client", 120_000, 1, func(w *worker) { measureGateway(w, readWithClient) }},
+		{"gateway-client-1m", 1_000_000, 1, func(w *worker) { measureGateway(w, readWithClient) }},
 		{"gateway-lines", 120_000, 1, func(w *worker) { measureGateway(w, readLines) }},
 		{"gateway-queries-120k", 120_000, 1, measureGatewayQueries},
 		{"gateway-queries-120k-tls", 120_000, 1, measureGatewayQueriesWithTLS},
