@@ -109,6 +109,9 @@ func (r *eventReader) readLine() ([]byte, error) {
 }
 
 func (r *eventReader) decodeEvent(data []byte, event *duty.Event) error {
+	if r.decoder.DecodeContinuation(data, event) {
+		return nil
+	}
 	if err := r.decoder.Decode(data, event); err != nil {
 		return fmt.Errorf("%w: %s", ErrProtocol, err.Error())
 	}

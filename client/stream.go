@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -92,9 +91,7 @@ func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptio
 	}
 	request.Header.Set("Accept", "text/event-stream")
 	request.Header.Set("Accept-Encoding", "identity") // A compressing proxy would buffer events.
-	if slices.Contains(options.Notices, duty.UpcomingNotice) {
-		request.Header.Set(rowreference.RequestHeader, "true")
-	}
+	request.Header.Set(rowreference.RequestHeader, "true")
 	if !options.Cursor.IsZero() {
 		request.Header.Set("Last-Event-ID", options.Cursor.String())
 	}

@@ -108,11 +108,11 @@ paths:
           description: Resumes after this event, and overrides `from_slot`.
           example: 97-1-0
           schema: {type: string}
-        - name: Dutyd-Row-References
+        - name: Dutyd-Compact-Events
           in: header
           description: >-
-            Encodes duties that the connection has announced as `rows_of_notice`, the number of their `upcoming` notice
-            from 1. If `validators` is not empty, the event has only those. The schemas describe the decoded events.
+            Whether events omit what the connection has already sent, as "Compact events" in http-api.md describes. The
+            schemas are those of whole events.
           example: false
           schema: {type: boolean, default: false}
       responses:

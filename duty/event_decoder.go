@@ -15,6 +15,7 @@ const (
 // journal/gateway-events.md.
 type EventDecoder struct {
 	// header is the event that the bytes before and after an ID, up to the rows, have last been decoded to.
+	// beforeID is empty unless the previous event had that header.
 	header            Event
 	beforeID, afterID []byte
 	object            []byte
@@ -22,9 +23,10 @@ type EventDecoder struct {
 
 // Decode sets event, whose slices can be shared with other results. It does not retain data.
 func (d *EventDecoder) Decode(data []byte, event *Event) error {
-	if d.decodeWithLastHeader(data, event) {
+	if d.decodeWithLastHeader(data, d.beforeID, d.afterID, event) {
 		return nil
 	}
+	d.beforeID = d.beforeID[:0]
 	rowsStart := findRows(data)
 	if rowsStart < 0 {
 		return event.UnmarshalJSON(data)
@@ -46,6 +48,13 @@ func (d *EventDecoder) Decode(data []byte, event *Event) error {
 	return nil
 }
 
+// DecodeContinuation reports whether data has only an ID and rows, and it has set event to the previous one with those.
+// A gateway sends such events if the request has the header Dutyd-Compact-Events.
+func (d *EventDecoder) DecodeContinuation(data []byte, event *Event) bool {
+	isDecoded := d.decodeWithLastHeader(data, []byte(`{"id":"`), []byte(`"`), event)
+	return isDecoded && event.ID.Slot == d.header.ID.Slot && event.ID.Sequence == d.header.ID.Sequence
+}
+
 // findRows returns the index of the comma before the first key that lists duties, or -1.
 func findRows(data []byte) int {
 	const maxHeaderBytes = 1024
@@ -56,14 +65,15 @@ func findRows(data []byte) int {
 	return bytes.Index(header, []byte(validatorsKey))
 }
 
-// decodeWithLastHeader reports whether data is d.header with another ID and rows, and has been decoded.
-func (d *EventDecoder) decodeWithLastHeader(data []byte, event *Event) bool {
-	rest, hasSameStart := bytes.CutPrefix(data, d.beforeID)
+// decodeWithLastHeader reports whether data is an ID between beforeID and afterID and then rows, and it has set event
+// to d.header with those.
+func (d *EventDecoder) decodeWithLastHeader(data, beforeID, afterID []byte, event *Event) bool {
+	rest, hasSameStart := bytes.CutPrefix(data, beforeID)
 	idLength := bytes.IndexByte(rest, '"')
 	if len(d.beforeID) == 0 || !hasSameStart || idLength < 0 {
 		return false
 	}
-	rows, hasSameHeader := bytes.CutPrefix(rest[idLength:], d.afterID)
+	rows, hasSameHeader := bytes.CutPrefix(rest[idLength:], afterID)
 	if !hasSameHeader || !bytes.HasPrefix(rows, []byte(validatorsKey)) {
 		return false
 	}

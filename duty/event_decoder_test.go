@@ -3,9 +3,11 @@ package duty_test
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // listStreamLines returns an upcoming notice, its fired event, and two events of a gateway that share their header.
@@ -45,4 +47,30 @@ func FuzzEventDecoderMatchesUnmarshalJSON(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestContinuationNeedsAPreviousEventOfItsSlotAndType(t *testing.T) {
+	previous := string(listStreamLines()[2])
+	for name, test := range map[string]struct {
+		lines     []string
+		id        string
+		isDecoded bool
+	}{
+		"same batch":   {[]string{previous}, "16000000-8-2", true},
+		"first event":  {nil, "16000000-8-2", false},
+		"after a slot": {[]string{previous, `{"id":"16000000-1-0"}`}, "16000000-8-2", false},
+		"other slot":   {[]string{previous}, "16000001-8-2", false},
+		"other type":   {[]string{previous}, "16000000-8-3", false},
+	} {
+		var decoder duty.EventDecoder
+		var event duty.Event
+		for _, line := range test.lines {
+			require.NoError(t, decoder.Decode([]byte(line), &event))
+		}
+		isDecoded := decoder.DecodeContinuation([]byte(`{"id":"`+test.id+`","validators":["7"]}`), &event)
+		hasOwnRows := event.ID.String() == test.id && slices.Equal(event.Validators, []duty.ValidatorIndex{7})
+		if isDecoded != test.isDecoded || (isDecoded && (!hasOwnRows || event.Definitions != nil)) {
+			t.Errorf("%s: event is %+v, decoded: %t, expected %t", name, event, isDecoded, test.isDecoded)
+		}
+	}
 }

@@ -46,7 +46,8 @@ type Cursor struct {
 	wakeup    chan struct{}
 	tryResume func() bool
 	resume    func()
-	// references is nil unless EnableRowReferences is called.
+	// isCompact is set by EnableCompactEvents. references is nil unless that is true and upcoming notices are selected.
+	isCompact  bool
 	references *rowreference.Table
 	// savedSelection is nil unless the last batch has ended among the per-validator events of a record.
 	savedSelection *rowSelection
@@ -111,8 +112,14 @@ func (c *Cursor) EnableEncoding() {
 	}
 }
 
-// EnableRowReferences declares that the subscriber writes every delivery, with its NoticeNumber, to one connection.
-func (c *Cursor) EnableRowReferences() { c.references = &rowreference.Table{} }
+// EnableCompactEvents declares that the subscriber writes every delivery to one connection, with its NoticeNumber, and
+// without its header if OmitsHeader is true.
+func (c *Cursor) EnableCompactEvents() {
+	c.isCompact = true
+	if slices.Contains(c.filter.notices, duty.UpcomingNotice) {
+		c.references = &rowreference.Table{}
+	}
+}
 
 // SetResumeFuncs lets the cursor wait without a goroutine: a read returns ErrParked instead of waiting for an event or
 // for another replay. For a new event the dispatcher calls tryResume, which must not block, and returns true once

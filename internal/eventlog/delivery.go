@@ -14,6 +14,8 @@ type Delivery struct {
 	// HasSameHeader is true if Event differs from the previous delivery of this batch only in its ID, Validators and
 	// Definitions.
 	HasSameHeader bool
+	// OmitsHeader is HasSameHeader in a compact stream.
+	OmitsHeader bool
 	// NoticeNumber is 0, or that of the upcoming notice with the rows that Event lacks. See package rowreference.
 	NoticeNumber uint64
 	// sharedRows is set if Event has all of its validators and definitions.

@@ -230,6 +230,7 @@ func (b *batch) generateRowEvent(stored *record.Record, rowIndex int, followsSam
 		b.updateStatus()
 	}
 	b.delivery.HasSameHeader = followsSameRecord && !b.filter.hasClusterKeys
+	b.delivery.OmitsHeader = b.delivery.HasSameHeader && b.isCompact
 	event, rows, end := &b.delivery.Event, stored.Rows, rowIndex+1
 	event.ID = NewDutyID(event.Slot, event.Type, rows.Validators[rowIndex])
 	event.Validators = rows.Validators[rowIndex:end:end]

@@ -62,6 +62,11 @@ func (p *chunkPool) releaseChunk(c *chunk) {
 // appendEvent appends one server-sent event, and reports whether the chunk can take another.
 func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
 	event := &delivery.Event
+	if delivery.OmitsHeader {
+		c.buffer, _ = event.ID.AppendText(append(c.buffer, `data: {"id":"`...))
+		c.buffer = append(event.AppendJSONSuffix(append(c.buffer, '"')), "\n\n"...)
+		return !c.isFull()
+	}
 	var id []byte
 	if !event.ID.IsZero() {
 		c.buffer = append(c.buffer, "id: "...)

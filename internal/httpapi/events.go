@@ -35,7 +35,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		return nil
 	}
 	if request.Header.Get(rowreference.RequestHeader) == "true" {
-		cursor.EnableRowReferences()
+		cursor.EnableCompactEvents()
 	}
 	accepted := getConnection(request)
 	opened := s.newStream(accepted, cursor, &options, request.ProtoAtLeast(1, 1))

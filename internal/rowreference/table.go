@@ -16,8 +16,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// RequestHeader asks for references with the value "true". A server that does not know it sends all rows.
-const RequestHeader = "Dutyd-Row-References"
+// RequestHeader asks with the value "true" for references, and for the events of duty.EventDecoder.DecodeContinuation. A
+// server that does not know it sends whole events.
+const RequestHeader = "Dutyd-Compact-Events"
 
 // memberKey cannot occur in a JSON string, because its quotes are unescaped.
 const memberKey = `,"rows_of_notice":`

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"reflect"
 	"strings"
@@ -23,25 +24,26 @@ func (f *fixture) announceRows(rows *record.Rows) {
 	})
 }
 
+func readLineWith(t *testing.T, lines *bufio.Scanner, part string) string {
+	for lines.Scan() {
+		if strings.Contains(lines.Text(), part) {
+			return lines.Text()
+		}
+	}
+	t.Fatalf("the stream has ended without %s: %v", part, lines.Err())
+	return ""
+}
+
 func TestOnlyAClientThatAsksReceivesRowReferences(t *testing.T) {
 	for _, isRequested := range []bool{false, true} {
 		f, rows := newFixture(t).startServer(), eventlogtest.NewRows(101, 3, 1)
 		f.announceRows(rows)
 		lines := bufio.NewScanner(f.openConnection(fmt.Sprintf("GET /v1/events?notices=upcoming HTTP/1.0\r\n%s: %t\r\n\r\n",
 			rowreference.RequestHeader, isRequested)))
-		readLineWith := func(part string) string {
-			for lines.Scan() {
-				if strings.Contains(lines.Text(), part) {
-					return lines.Text()
-				}
-			}
-			t.Fatalf("the stream has ended without %s: %v", part, lines.Err())
-			return ""
-		}
-		readLineWith(`"notice":"upcoming"`)
+		readLineWith(t, lines, `"notice":"upcoming"`)
 		f.node.PublishSlot(101)
 		f.node.PublishDuty(duty.Attester, rows)
-		line := readLineWith(`"status":"fired"`)
+		line := readLineWith(t, lines, `"status":"fired"`)
 		if strings.Contains(line, `"rows_of_notice":1,`) != isRequested || strings.Contains(line, "pubkey") == isRequested {
 			t.Errorf("fired event is %s, expected a reference instead of definitions: %t", line, isRequested)
 		}
@@ -79,5 +81,35 @@ func TestClientReceivesTheFiredRowsWhateverWasAnnounced(t *testing.T) {
 			f.node.PublishDuty(duty.Attester, fired)
 			expectRows(duty.DutyEvent, fired)
 		})
+	}
+}
+
+func TestClientRestoresTheHeadersThatAGatewayOmits(t *testing.T) {
+	const rowCount = 300 // Each type's events span several chunks.
+	f := newFixture(t)
+	f.node.Log = newGatewayLog(t, rowCount)
+	f.startServer()
+	cursor, err := f.node.Log.Subscribe(duty.SubscribeOptions{})
+	require.NoError(t, err)
+	defer cursor.Close()
+	connection, err := f.newClient().Connect(t.Context(), duty.SubscribeOptions{})
+	require.NoError(t, err)
+	defer connection.Close()
+	for range 2*rowCount + 1 {
+		expected, err := cursor.Next(t.Context())
+		require.NoError(t, err)
+		actual, err := connection.ReadEvent()
+		require.NoError(t, err)
+		if actual.Kind != expected.Kind || !bytes.Equal(actual.AppendJSON(nil), expected.AppendJSON(nil)) {
+			t.Fatalf("event is %s, expected %s", actual.AppendJSON(nil), expected.AppendJSON(nil))
+		}
+	}
+	for _, isRequested := range []bool{false, true} {
+		lines := bufio.NewScanner(f.openConnection(fmt.Sprintf("GET /v1/events HTTP/1.0\r\n%s: %t\r\n\r\n",
+			rowreference.RequestHeader, isRequested)))
+		line := readLineWith(t, lines, `"validators":["1000001"]`)
+		if strings.HasPrefix(line, `data: {"id":`) != isRequested {
+			t.Errorf("second firing is %s, expected it without a header: %t", line, isRequested)
+		}
 	}
 }
