@@ -3,8 +3,10 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -17,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	dutyd "bifrost.internal/dutyd/internal/daemon"
 	"bifrost.internal/dutyd/internal/fatal"
 )
 
@@ -43,11 +46,22 @@ func measureExitsDuringStart(w *worker) {
 // only closes as many sockets.
 func measureExitsWithSubscribers(w *worker) {
 	w.startUpstream(noLatency)
-	d := w.initDaemon(indexList)
+	w.measureExitsBesideFloor(w.initDaemon(indexList))
+}
+
+// measureGatewayExits is measureExitsWithSubscribers for a gateway.
+func measureGatewayExits(w *worker) {
+	w.startUpstream(noLatency)
+	d := w.startReplicatedGateway()
+	w.addDuration("idle_exit", d.terminateProcess())
+	w.measureExitsBesideFloor(d)
+}
+
+func (w *worker) measureExitsBesideFloor(d *daemon) {
 	for range subscriberExitCount {
 		d.startUntilReady()
 		w.measureExit("exit", d.address, func() { d.terminateProcess() })
-		floor := w.restrictProcessors(newRoleCommand(exitFloorRole, nil))
+		floor := w.restrictProcessors(newRoleCommand(exitFloorRole, 0))
 		w.measureExit("floor_exit", startServer(floor), func() {
 			fatal.ExitOnError(errors.Join(floor.Process.Signal(syscall.SIGTERM), floor.Wait()))
 		})
@@ -76,8 +90,13 @@ func (w *worker) measureExit(metric, address string, terminate func()) {
 	readers.Wait()
 }
 
-// runExitFloor answers each connection with a header, and closes them on all processors after SIGTERM.
-func runExitFloor() {
+// runExitFloor answers each connection with a header, and closes them on all processors after SIGTERM. It
+// first touches residentBytes of memory, which it locks as the daemon does.
+func runExitFloor(residentBytes uint64) {
+	if residentBytes > 0 {
+		dutyd.LockMemory(slog.New(slog.DiscardHandler))
+		defer runtime.KeepAlive(bytes.Repeat([]byte{1}, int(residentBytes)))
+	}
 	listener, signals := openInheritedListener(), make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM)
 	connections := make(chan net.Conn, maxClusterStreamCount)

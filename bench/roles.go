@@ -53,7 +53,7 @@ func runRole(role string) {
 	case startFloorRole:
 		runStartFloor(readConfig[startFloorConfig]())
 	case exitFloorRole:
-		runExitFloor()
+		runExitFloor(readConfig[uint64]())
 	case peakStreamsRole:
 		runPeakStreams(readConfig[peakConfig]())
 	case peakFloorRole:
