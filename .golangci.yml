@@ -52,11 +52,11 @@ linters:
                   bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/clock$, bifrost.internal/dutyd/internal/core/, bifrost.internal/dutyd/internal/dutyset$,
                   bifrost.internal/dutyd/internal/record$, bifrost.internal/dutyd/internal/record/stored$, bifrost.internal/dutyd/internal/exchange$]
         values-perform-no-io:
-          files: ["${config-path}/{duty,internal/clusterset,internal/dutyset,internal/record,internal/record/stored,internal/store/codec,internal/exchange}/*.go", "!$test"]
+          files: ["${config-path}/{duty,internal/clusterset,internal/dutyset,internal/pacing,internal/record,internal/record/stored,internal/store/codec,internal/exchange}/*.go", "!$test"]
           list-mode: strict
           allow: [bufio$, bytes$, cmp$, context$, crypto/sha256$, encoding, errors$, fmt$, hash$, hash/crc32$, hash/fnv$, hash/maphash$, io$, iter$, maps$, math$, math/bits$,
                   slices$, sort$, strconv$, strings$, sync$, sync/atomic$, time$, unicode, github.com/go-faster/jx$,
-                  bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/clusterset$, bifrost.internal/dutyd/internal/dutyset$, bifrost.internal/dutyd/internal/record$, bifrost.internal/dutyd/internal/store/codec$]
+                  bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/clusterset$, bifrost.internal/dutyd/internal/dutyset$, bifrost.internal/dutyd/internal/pacing$, bifrost.internal/dutyd/internal/record$, bifrost.internal/dutyd/internal/store/codec$]
     forbidigo:
       analyze-types: true
       forbid:
@@ -66,7 +66,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path-except: '^(duty|internal/(clock|clusterset|core|core/[^/]+|dutyset|record|exchange|replicas))/[^/]+$'}
+      - {linters: [forbidigo], path-except: '^(duty|internal/(clock|clusterset|core|core/[^/]+|dutyset|pacing|record|exchange|replicas))/[^/]+$'}
       - {linters: [forbidigo], path: '_test\.go$'}
 formatters:
   enable: [gofmt, goimports, golines]

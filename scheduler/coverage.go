@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -16,20 +17,24 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
+// digestBlockBytes is how much of the list computeListDigest hashes in one call.
+const digestBlockBytes = 16 << 10
+
 // coverage says which listed validators the node fires. It is immutable.
 type coverage struct {
 	registry *dutyset.Registry
 	fences   []firing.FenceStatus
 	earlier  *firing.EarlierAttestations
-	slot     duty.Slot
+	epoch    duty.Epoch
 
 	listDigest string
 	// moved holds, sorted, the validators that have attested in this epoch, but now have another slot.
-	moved       []duty.ValidatorIndex
-	fencedCount int
+	moved  []duty.ValidatorIndex
+	counts duty.ValidatorCounts
 }
 
-// coverageCache derives the coverage outside the actor, because that takes a pass over all validators.
+// coverageCache derives the coverage outside the actor, because that takes a pass over all validators. Each derived
+// field is kept for as long as the fields that it follows from are the same.
 type coverageCache struct {
 	// The actor sets these. fences is nil while no fence blocks a duty.
 	fences  atomic.Pointer[[]firing.FenceStatus]
@@ -39,63 +44,80 @@ type coverageCache struct {
 	last  *coverage
 }
 
-func (c *coverageCache) getCoverage(registry *dutyset.Registry, slot duty.Slot) *coverage {
+func (c *coverageCache) getCoverage(registry *dutyset.Registry, epoch duty.Epoch) *coverage {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	last, next := c.last, &coverage{registry: registry, earlier: c.earlier.Load(), slot: slot}
-	if fences := c.fences.Load(); fences != nil {
-		next.fences = *fences
-	}
+	last := cmp.Or(c.last, &coverage{})
+	next := new(*last)
+	next.registry, next.earlier, next.epoch = registry, c.earlier.Load(), epoch
+	next.fences = *cmp.Or(c.fences.Load(), new([]firing.FenceStatus))
 	c.last = next
-	if last == nil || last.registry != registry {
-		last = &coverage{listDigest: computeListDigest(registry)}
+	if last.registry == nil || !registry.HasSameMembers(last.registry) {
+		next.listDigest = computeListDigest(registry)
 	}
-	next.listDigest = last.listDigest
-	next.moved = last.moved
-	if last.earlier != next.earlier {
+	if last.registry != registry || last.epoch != epoch {
+		next.counts = registry.CountValidators(epoch)
+		next.counts.Fenced = last.counts.Fenced
+	}
+	hasSameMoved := last.registry == registry && last.earlier == next.earlier
+	if !hasSameMoved {
 		next.moved = next.earlier.ListMoved(registry)
 	}
-	switch {
-	case len(next.fences) == 0:
-		next.fencedCount = len(next.moved)
-	case last.earlier == next.earlier && last.slot == slot && len(last.fences) == len(next.fences):
-		next.fencedCount = last.fencedCount
-	default:
-		next.fencedCount = next.countFenced()
+	if !hasSameMoved || !slices.EqualFunc(last.fences, next.fences, hasSameNames) {
+		next.counts.Fenced = next.countFenced()
 	}
 	return next
 }
 
+// hasSameNames compares the addresses of the names, which are immutable.
+func hasSameNames(a, b firing.FenceStatus) bool {
+	return isSameSlice(a.Names.Indices, b.Names.Indices) && isSameSlice(a.Names.PublicKeys, b.Names.PublicKeys)
+}
+
+func isSameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
 // computeListDigest covers the index and the cluster of each confirmed validator, however the list has named it.
 func computeListDigest(registry *dutyset.Registry) string {
 	indices, clusters, _ := registry.GetColumns()
-	hash, row := sha256.New(), make([]byte, 0, 16)
+	hash, block := sha256.New(), make([]byte, 0, digestBlockBytes)
 	for position, index := range indices {
-		row = binary.BigEndian.AppendUint64(row[:0], uint64(index))
-		hash.Write(binary.BigEndian.AppendUint64(row, uint64(clusters[position])))
+		block = binary.BigEndian.AppendUint64(block, uint64(index))
+		block = binary.BigEndian.AppendUint64(block, uint64(clusters[position]))
+		if len(block) == digestBlockBytes {
+			hash.Write(block)
+			block = block[:0]
+		}
 	}
+	hash.Write(block)
 	return hex.EncodeToString(hash.Sum(nil)[:8])
 }
 
-func (c *coverage) countFenced() (count int) {
-	indices, _, publicKeys := c.registry.GetColumns()
-	for position, index := range indices {
-		if c.isFenced(index, *publicKeys.At(position)) {
-			count++
-		}
+// countFenced searches the list for the fences' names, which are usually few, and not the fences for each validator.
+func (c *coverage) countFenced() int {
+	if len(c.fences) == 0 {
+		return len(c.moved)
 	}
-	return count
+	if slices.ContainsFunc(c.fences, func(fence firing.FenceStatus) bool { return fence.IsGlobal }) {
+		return len(c.registry.GetIndices())
+	}
+	var fenced dutyset.IndexSet
+	fenced.AddIndices(c.moved...)
+	for _, fence := range c.fences {
+		fenced.AddIndices(fence.Names.Indices...)
+		fenced.AddIndices(c.registry.FindSortedKeys(fence.Names.PublicKeys)...)
+	}
+	return len(fenced.SelectIndices(c.registry.GetIndices()))
 }
 
 func (c *coverage) isFenced(index duty.ValidatorIndex, publicKey duty.PublicKey) bool {
 	_, isMoved := slices.BinarySearch(c.moved, index)
 	return isMoved || slices.ContainsFunc(c.fences, func(fence firing.FenceStatus) bool {
-		return fence.CoversValidator(index, publicKey)
+		return fence.Names.CoversValidator(index, publicKey)
 	})
 }
 
 func (c *coverage) fillStatus(status *duty.NodeStatus) {
-	status.Validators.Fenced = c.fencedCount
+	status.Validators = c.counts
 	status.ListDigest = c.listDigest
 	if len(c.moved) > 0 && status.Chain != nil {
 		status.NotReadyReasons = slices.Clip(status.NotReadyReasons)

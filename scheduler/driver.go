@@ -16,8 +16,13 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// joinTimeout bounds the wait for goroutines that cancellation cannot interrupt.
-const joinTimeout = 70 * time.Millisecond
+const (
+	// joinTimeout bounds the wait for goroutines that cancellation cannot interrupt.
+	joinTimeout = 70 * time.Millisecond
+	// stateSaveTimeout is the part of joinTimeout after which the write of a large list or set fails. The next start
+	// reads or fetches those again.
+	stateSaveTimeout = 15 * time.Millisecond
+)
 
 // driver implements actor.Driver with goroutines. The goroutine of Run steps the actor, and blocks only while it
 // waits for an input.
@@ -162,6 +167,7 @@ func (d *driver) ObserveStep(_ core.Input, effects *core.Effects) {
 }
 
 func (d *driver) joinWorkers() {
+	defer time.AfterFunc(stateSaveTimeout, d.cancelStateSave).Stop()
 	for _, queue := range d.queues {
 		close(queue)
 	}

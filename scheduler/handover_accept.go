@@ -47,7 +47,8 @@ func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceip
 	}
 	s.beaconClients.AssignClusters(draft.Validators)
 	_, added := splitValidators(&draft)
-	_, err = s.actor.GetSnapshot().Registry.ReplaceValidators(append(s.listEntries(selection.Names{}, false), added...))
+	entries := append(s.listEntries(selection.Names{}, false, len(added)), added...)
+	_, err = s.actor.GetSnapshot().Registry.ReplaceValidators(s.pacedContext, entries)
 	if err == nil {
 		s.handovers.setExpected(ticket, draft.Validators)
 	}
@@ -73,7 +74,8 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 		return acceptance, err
 	}
 	unfenced, fenced := splitValidators(&receipt)
-	reload := actor.Reload{Validators: slices.Concat(s.listEntries(selection.Names{}, false), unfenced, fenced)}
+	entries := s.listEntries(selection.Names{}, false, len(receipt.Validators))
+	reload := actor.Reload{Validators: append(append(entries, unfenced...), fenced...)}
 	reload.Origin, reload.Accepted = actor.OriginAcceptance, selection.ListNames(receipt.Validators)
 	reload.Handover = appendHandoverFence(nil, unfenced, receipt.DependentRoot, receipt.FirstSlot, spec)
 	reload.Handover = appendHandoverFence(reload.Handover, fenced, duty.Root{}, receipt.FirstSlot, spec)
@@ -118,7 +120,7 @@ func listFenced(
 		}
 		isFenced := false
 		for _, fence := range fences {
-			if !fence.End.After(start) || !fence.CoversValidator(*validator.Index, validator.PublicKey) {
+			if !fence.End.After(start) || !fence.Names.CoversValidator(*validator.Index, validator.PublicKey) {
 				continue
 			}
 			isFenced = true
@@ -141,7 +143,7 @@ func (s *Scheduler) tryLoadNames() selection.Names {
 	}
 	defer s.loadMutex.Unlock()
 	list, _, _ := s.config.LoadValidators([32]byte{})
-	return selection.NewNames(list)
+	return s.collectListNames(list)
 }
 
 func (s *Scheduler) checkNewValidators(validators []duty.ValidatorStatus) error {
@@ -151,8 +153,8 @@ func (s *Scheduler) checkNewValidators(validators []duty.ValidatorStatus) error 
 	if len(validators) == 0 || slices.ContainsFunc(validators, isUnnamed) {
 		return errors.New("the receipt has no validator, or one without an index and a public key")
 	}
-	inUse := selection.CollectNames(s.actor.GetSnapshot().Registry.ListValidators(0, nil))
-	if shared := inUse.ListContained(validators); len(shared) > 0 {
+	isAbsent := func(validator duty.ValidatorStatus) bool { return !s.isInUse(validator) }
+	if shared := slices.DeleteFunc(slices.Clone(validators), isAbsent); len(shared) > 0 {
 		return fmt.Errorf("a reload or a start has already added %s, with the fence of an addition",
 			selection.DescribeValidators(shared))
 	}

@@ -42,8 +42,7 @@ func (s *Scheduler) omitExpected(validators []duty.Validator) ([]duty.Validator,
 	if len(expected) == 0 {
 		return validators, nil
 	}
-	inUse := selection.CollectNames(s.actor.GetSnapshot().Registry.ListValidators(0, nil))
-	omitted := slices.DeleteFunc(selection.NewNames(validators).ListContained(expected), inUse.Contains)
+	omitted := slices.DeleteFunc(s.collectListNames(validators).ListContained(expected), s.isInUse)
 	if len(omitted) == 0 {
 		return validators, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
 	"bifrost.internal/dutyd/internal/handover/selection"
+	"bifrost.internal/dutyd/internal/pacing"
 )
 
 // idleTimeoutSlots bounds the wait for the end of a slot's duties, and for the removal's commit.
@@ -125,7 +126,7 @@ func (s *Scheduler) findPendingRelease(request *duty.ReleaseRequest, spec *duty.
 		return nil, nil
 	}
 	release := h.releases[index]
-	inUse, _ := selection.SelectValidators(s.actor.GetSnapshot().Registry.ListValidators(0, nil), request.Selection)
+	inUse, _ := selection.SelectValidators(s.listInUse(0), request.Selection)
 	isSameSelection := slices.Equal(request.Clusters, release.selection.Clusters) &&
 		slices.Equal(request.Validators, release.selection.Validators)
 	switch {
@@ -153,7 +154,8 @@ func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorSt
 	if registry.IsLookupPending() { // Until then, an index and a public key can name one validator.
 		return nil, errLookupPending
 	}
-	return selection.SelectValidators(registry.ListValidators(s.getMachineStatus().Epoch, nil), request)
+	return selection.SelectValidators(
+		pacing.PaceValues(s.pacedContext, registry.ListValidators(s.getMachineStatus().Epoch, nil)), request)
 }
 
 func (s *Scheduler) removeValidators(
@@ -175,7 +177,7 @@ func (s *Scheduler) removeValidators(
 		Context:   ctx,
 		Moved:     registry.SelectValidators(indices),
 		Names:     selection.ListNames(validators),
-		Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false),
+		Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false, 0),
 		Done:      func(released actor.Released, err error) { results <- result{released, err} },
 	}
 	select {

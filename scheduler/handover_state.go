@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
 	"bifrost.internal/dutyd/internal/handover/selection"
+	"bifrost.internal/dutyd/internal/pacing"
 )
 
 const (
@@ -179,8 +181,8 @@ func (s *Scheduler) replaceKeepingAccepted(
 	if len(s.handovers.accepted) == 0 {
 		return s.replaceValidators(reload)
 	}
-	unlisted := slices.DeleteFunc(slices.Clone(s.handovers.accepted), selection.NewNames(validators).Contains)
-	retained := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true)
+	unlisted := slices.DeleteFunc(slices.Clone(s.handovers.accepted), s.collectListNames(validators).Contains)
+	retained := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true, 0)
 	if len(retained) > 0 { // Without a digest, a start reads the list instead of the stored one.
 		reload = actor.Reload{Validators: slices.Concat(validators, retained), Origin: actor.OriginPoll}
 	}
@@ -206,7 +208,7 @@ func (h *handoverState) addWarning(status *duty.NodeStatus) {
 func (s *Scheduler) updateUnlistedCount(source selection.Names, accepted []duty.ValidatorStatus) {
 	var count int64
 	listed := selection.CollectNames(slices.Values(source.ListContained(accepted)))
-	for validator := range s.actor.GetSnapshot().Registry.ListValidators(0, nil) {
+	for validator := range s.listInUse(0) {
 		if !source.Contains(validator) && !listed.Contains(validator) {
 			count++
 		}
@@ -214,12 +216,34 @@ func (s *Scheduler) updateUnlistedCount(source selection.Names, accepted []duty.
 	s.handovers.unlistedCount.Store(count)
 }
 
-// listEntries returns the list in use, with the names that it was given by, where names.Contains equals isContained.
-func (s *Scheduler) listEntries(names selection.Names, isContained bool) (entries []duty.Validator) {
-	for validator := range s.actor.GetSnapshot().Registry.ClearLookups().ListValidators(0, nil) {
-		if names.Contains(validator) == isContained {
-			entries = append(entries, selection.GetName(validator))
+// listEntries returns the list in use, with the names that it was given by, where names.ContainsEntry equals
+// isContained. The result has capacity for addedCount further elements.
+func (s *Scheduler) listEntries(names selection.Names, isContained bool, addedCount int) (entries []duty.Validator) {
+	registry := s.actor.GetSnapshot().Registry
+	if !isContained {
+		entries = make([]duty.Validator, 0, registry.GetValidatorCount()+addedCount)
+	}
+	for validator := range pacing.PaceValues(s.pacedContext, registry.ListEntries) {
+		if names.ContainsEntry(validator) == isContained {
+			entries = append(entries, validator)
 		}
 	}
 	return entries
+}
+
+// listInUse yields the validators in use, at the lowest priority.
+func (s *Scheduler) listInUse(epoch duty.Epoch) iter.Seq[duty.ValidatorStatus] {
+	return pacing.PaceValues(s.pacedContext, s.actor.GetSnapshot().Registry.ListValidators(epoch, nil))
+}
+
+// isInUse reports whether the list in use has either name of validator.
+func (s *Scheduler) isInUse(validator duty.ValidatorStatus) bool {
+	registry := s.actor.GetSnapshot().Registry
+	hasIndex := validator.Index != nil && registry.HasName(duty.Validator{Index: *validator.Index})
+	return hasIndex || !validator.PublicKey.IsZero() && registry.HasName(duty.Validator{PublicKey: validator.PublicKey})
+}
+
+// collectListNames is selection.NewNames for a whole list, at the lowest priority.
+func (s *Scheduler) collectListNames(list []duty.Validator) selection.Names {
+	return selection.CollectEntries(pacing.PaceValues(s.pacedContext, slices.Values(list)))
 }

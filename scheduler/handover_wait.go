@@ -8,6 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/handover/selection"
+	"bifrost.internal/dutyd/internal/pacing"
 )
 
 const (
@@ -59,7 +60,7 @@ func (s *Scheduler) finishRelease(validators []duty.Validator) {
 		return
 	}
 	selected, err := s.selectValidators(unfinished.request.Selection)
-	if err != nil || len(selection.NewNames(validators).ListContained(selected)) > 0 {
+	if err != nil || len(s.collectListNames(validators).ListContained(selected)) > 0 {
 		return
 	}
 	s.handovers.unfinished.Store(nil)
@@ -106,7 +107,7 @@ func (s *Scheduler) loadListWithout(validators []duty.ValidatorStatus) (selectio
 	if err != nil {
 		return selection.Names{}, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
-	source := selection.NewNames(list)
+	source := s.collectListNames(list)
 	if listed := source.ListContained(validators); len(listed) > 0 {
 		err = fmt.Errorf("%w %s: remove them from it, and do not reload", errStillListed,
 			selection.DescribeValidators(listed))
@@ -123,7 +124,7 @@ func (s *Scheduler) confirmEdit(ctx context.Context, selected []duty.ValidatorSt
 	}
 	source, err := s.loadListWithout(selected)
 	registry, listedCount := s.actor.GetSnapshot().Registry, 0
-	for validator := range registry.ListValidators(0, nil) {
+	for validator := range pacing.PaceValues(s.pacedContext, registry.ListValidators(0, nil)) {
 		if source.Contains(validator) {
 			listedCount++
 		}

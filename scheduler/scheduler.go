@@ -57,6 +57,9 @@ type Scheduler struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	coverage    coverageCache
+	// pacedContext is lifetime with the gate YieldToFirings, and stateContext is store.Options.StateContext.
+	pacedContext, stateContext context.Context
+	cancelStateSave            context.CancelFunc
 
 	handovers handoverState
 	// loadMutex keeps an earlier result of Config.LoadValidators from replacing a later one.
@@ -112,6 +115,7 @@ func New(config Config) (*Scheduler, error) {
 	s.clock = host.New(s.faults)
 	s.beaconClients = beaconapi.NewClientTable()
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.initPacing()
 	s.actor, err = actor.New(s.newActorConfig(network))
 	if err != nil {
 		return nil, err
@@ -178,8 +182,11 @@ func (s *Scheduler) newActorConfig(network identity.Chain) actor.Config {
 	}
 	return actor.Config{
 		Machine: machine, Validators: c.Validators, LoadValidators: c.LoadValidators, Clock: s.clock, Logger: c.Logger,
+		Gate:                 s.YieldToFirings,
 		ObserveEarlierEvents: s.observations.addEvents,
 		ObserveUnknownSlots:  func(slotCount uint64) { s.telemetry.ObserveUnknownSlots(slotCount) },
-		Store:                store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, Faults: s.faults},
+		Store: store.Options{
+			DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, Faults: s.faults, StateContext: s.stateContext,
+		},
 	}
 }

@@ -6,9 +6,8 @@ import "bifrost.internal/dutyd/duty"
 func (s *Scheduler) GetStatus() duty.NodeStatus {
 	status := s.getMachineStatus()
 	registry := s.actor.GetSnapshot().Registry
-	status.Validators = registry.CountValidators(status.Epoch)
 	status.Subscribers = s.log.GetSubscribers()
-	s.coverage.getCoverage(registry, status.Slot).fillStatus(&status)
+	s.coverage.getCoverage(registry, status.Epoch).fillStatus(&status)
 	s.handovers.addWarning(&status)
 	if status.Chain != nil {
 		status.Chain = new(*status.Chain)

@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/pacing"
 )
 
 var errRequestTimeout = fmt.Errorf("timeout of %s: %w", exchange.RequestTimeout, context.DeadlineExceeded)
@@ -50,6 +51,9 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 		requestCtx = monitor.TraceRequests(timedCtx)
 		d.workers.Go(func() { monitor.ReportParts(timedCtx, reportUpload, reportPart) })
 	}
+	if extendsList(&request) {
+		requestCtx = pacing.WithGate(requestCtx, d.YieldToFirings)
+	}
 	response := adapter.ExecuteConcurrently(requestCtx, pool.clients[request.Upstream], request, func() {
 		monitor.SkipRequest() // Its rows show its progress from here on.
 		reportPart()
@@ -59,6 +63,7 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 		}
 	})
 	duration := time.Since(startedAt)
+	d.prepareResponse(requestCtx, &request, &response)
 	if ctx.Err() == nil {
 		d.sendInput(upstreamInput{pool, response})
 	} else {

@@ -23,7 +23,7 @@ func (s *Scheduler) ListFilteredValidators(clusterIDs []string) iter.Seq[duty.Va
 	registry := s.actor.GetSnapshot().Registry
 	status := s.getMachineStatus()
 	validators := registry.ListValidators(status.Epoch, clusterset.New(clusterIDs))
-	covered := s.coverage.getCoverage(registry, status.Slot)
+	covered := s.coverage.getCoverage(registry, status.Epoch)
 	if len(covered.fences)+len(covered.moved) == 0 {
 		return validators
 	}

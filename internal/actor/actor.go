@@ -21,6 +21,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store"
 )
@@ -35,6 +36,8 @@ type Config struct {
 	// the stored list is used, and validators can be nil. Its error can wrap ErrListUnavailable.
 	LoadValidators func(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error)
 	Clock          Clock
+	// Gate paces the building of validator lists. It can be nil.
+	Gate pacing.Gate
 	// ObserveEarlierEvents can be nil. A task passes it the duties that were missed or interrupted before the start.
 	ObserveEarlierEvents func([]record.Record)
 	// ObserveUnknownSlots can be nil. A task passes it the number of further such slots, whose duties are all unknown.
@@ -121,6 +124,9 @@ func New(config Config) (*Actor, error) {
 		slog.New(slog.DiscardHandler))
 	if config.ObserveEarlierEvents == nil {
 		config.ObserveEarlierEvents = func([]record.Record) {}
+	}
+	if config.Gate == nil {
+		config.Gate = func(context.Context) {}
 	}
 	if config.ObserveUnknownSlots == nil {
 		config.ObserveUnknownSlots = func(uint64) {}

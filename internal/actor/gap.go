@@ -187,7 +187,7 @@ func (a *Actor) addAssignments(sources []miss.Source) {
 	a.gap.taskCount++
 	a.runTask(GapQueue, func() continuation {
 		for index := range sources {
-			a.store.AddAssignment(sources[index].BuildAssignment(timing, nil))
+			a.store.AddAssignment(sources[index].BuildAssignment(timing))
 		}
 		return func() error {
 			a.gap.taskCount--

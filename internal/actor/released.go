@@ -22,11 +22,7 @@ type releasedNames struct {
 
 // isInUse is false if registry is nil.
 func isInUse(registry *dutyset.Registry, validator duty.Validator) bool {
-	if registry == nil {
-		return false
-	}
-	_, isConfirmed := registry.FindIndex(validator)
-	return isConfirmed || registry.IsUnconfirmed(validator)
+	return registry != nil && registry.HasName(validator)
 }
 
 // filterList returns validators without the released ones that base, which can be nil, lacks.

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -9,13 +10,17 @@ import (
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, only the runtime directory
-// has them.
-const removalTimeout = time.Second
+// has them. The paced write of the list adds removalTimeoutPerValidator.
+const (
+	removalTimeout             = time.Second
+	removalTimeoutPerValidator = 2 * time.Microsecond
+)
 
 // uncommittedReload is a reload whose list is in use, and whose removals are not stored.
 type uncommittedReload struct {
@@ -63,8 +68,8 @@ type listChange struct {
 	added, removed *record.Fence
 }
 
-func newListChange(base *dutyset.Registry, validators []duty.Validator) (*listChange, error) {
-	registry, err := base.ReplaceValidators(validators)
+func newListChange(ctx context.Context, base *dutyset.Registry, validators []duty.Validator) (*listChange, error) {
+	registry, err := base.ReplaceValidators(ctx, validators)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +92,7 @@ type initialRemovals struct {
 
 // SetInitialValidators replaces Config.Validators and Config.LoadValidators. It must precede Open.
 func (a *Actor) SetInitialValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
-	change, err := newListChange(a.GetSnapshot().Registry, validators)
+	change, err := newListChange(context.Background(), a.GetSnapshot().Registry, validators)
 	if err != nil {
 		return duty.ValidatorChanges{}, err
 	}
@@ -115,7 +120,7 @@ func (a *Actor) buildListChange() {
 	reload, base, sets, generation := a.reloads[0], a.GetSnapshot().Registry, a.stateWriter.state.Sets, a.stateWriter.generation+1
 	released := a.released
 	a.runTask(ListQueue, func() continuation {
-		validators := reload.Validators
+		ctx, validators := pacing.WithGate(a.ctx, a.config.Gate), reload.Validators
 		if reload.Origin == OriginPoll {
 			validators = released.filterList(validators, base)
 		}
@@ -123,17 +128,19 @@ func (a *Actor) buildListChange() {
 		if isFiltered { // Without a digest, a start reads the list instead of the stored one.
 			reload.SourceDigest = [32]byte{}
 		}
-		change, err := newListChange(base, validators)
+		change, err := newListChange(ctx, base, validators)
 		var removed *record.Fence
 		if err == nil {
 			released = released.removeInUse(change.registry, reload.Accepted)
 			for _, set := range sets {
+				a.config.Gate(ctx)
 				set.Duties.Prepare(change.registry)
 			}
 			if removed = change.removed; change.added != nil && !a.hasStoredList.Load() {
 				removed = &record.Fence{}
 			}
 			err = a.recordRemovals(generation, removed)
+			a.config.Gate(ctx) // The step that installs the list builds the next batches again.
 		}
 		return a.deferInstall(func() error {
 			switch {
@@ -146,7 +153,8 @@ func (a *Actor) buildListChange() {
 			}
 			now, wait := a.ReadClock().Elapsed, &uncommittedReload{changes: change.changes, generation: generation}
 			if removed != nil {
-				wait.deadline = now.Add(removalTimeout)
+				validatorCount := time.Duration(change.registry.GetValidatorCount())
+				wait.deadline = now.Add(removalTimeout + validatorCount*removalTimeoutPerValidator)
 			}
 			a.uncommittedReload = wait
 			a.replaceReleased(released)

@@ -141,7 +141,7 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 	}
 	var removed *record.Fence
 	if start.ListOrigin == stored.ListLoaded {
-		change, err := newListChange(start.List.Registry, validators)
+		change, err := newListChange(a.ctx, start.List.Registry, validators)
 		if err != nil {
 			return list, fmt.Errorf("validators: %w", err)
 		}

@@ -58,10 +58,10 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 	}
 	set.IsOneResponse = request.Endpoint == dutyset.SyncEndpoint && a.lastBatchSize == len(request.Registry.GetIndices())
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
-		set = request.Base.Merge(set, request.Registry)
+		set, err = request.Base.Merge(ctx, set, request.Registry)
 	}
 	a.response.Set = set
-	return nil
+	return err
 }
 
 // partitionIndices separates the validators that cannot have a duty at the request's endpoint. If that is all of them,

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -250,7 +251,7 @@ func (h *host) getElapsed() clock.Instant {
 
 func (h *host) replaceValidators(validators []duty.Validator) {
 	base := h.snapshot.Registry
-	input := core.ReplaceValidators{Registry: mustGetValue(base.ReplaceValidators(validators))}
+	input := core.ReplaceValidators{Registry: mustGetValue(base.ReplaceValidators(context.Background(), validators))}
 	if added := input.Registry.ListChanges(base).Added; len(added) > 0 {
 		input.Change.Added = new(record.NewFence(added))
 	}

@@ -441,7 +441,7 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 	}
 	set := mustGetValue(builder.BuildSet(reportedRoot))
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
-		return request.Base.Merge(set, request.Registry), nil
+		return request.Base.Merge(context.Background(), set, request.Registry)
 	}
 	return set, nil
 }

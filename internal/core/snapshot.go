@@ -1,6 +1,8 @@
 package core
 
 import (
+	"iter"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/quorum"
@@ -58,6 +60,19 @@ type snapshotEntry struct {
 // NewSnapshot returns the snapshot of a node that knows only its validator list.
 func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 	return &Snapshot{content: content{Registry: registry}}
+}
+
+// ListSets yields the verified sets.
+func (s *Snapshot) ListSets() iter.Seq[*dutyset.Set] {
+	return func(yield func(*dutyset.Set) bool) {
+		for _, entries := range s.entries {
+			for _, entry := range entries {
+				if entry.set != nil && !yield(entry.set) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // getForkLeaseEnd returns the last end of a lease among the winning views whose spec is current, or zero. It requires a

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ func (o *AccessOptions) resolveAddress(flagName, text string) (*net.TCPAddr, err
 type credentials struct {
 	access.Guard
 	logger *slog.Logger
+	// pacedContext paces the parsing of the access file. It can be nil.
+	pacedContext context.Context
 	// publicAddress is that of a listener that needs tokens, or nil.
 	publicAddress net.Addr
 	// reloadMutex guards files and entries, and keeps a reload that has read older files from finishing last.
@@ -74,9 +77,13 @@ type credentials struct {
 	entries []settings.AccessEntry
 }
 
+func (c *credentials) getContext() context.Context {
+	return cmp.Or(c.pacedContext, context.Background())
+}
+
 // loadFiles must be called before openListener.
 func (c *credentials) loadFiles(options *AccessOptions) error {
-	tokens := options.readTokens()
+	tokens := options.readTokens(c.getContext())
 	certificate, certificateErr := options.readCertificate()
 	c.files = options
 	c.entries = tokens.entries
@@ -113,7 +120,7 @@ func (c *credentials) formatURL(listener net.Listener) string {
 func (c *credentials) switchFiles(options *AccessOptions) error {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
-	next, tokens := *options, options.readTokens()
+	next, tokens := *options, options.readTokens(c.getContext())
 	if tokens.list.IsUnreadable {
 		next.AccessFile = cmp.Or(c.files.AccessFile, next.AccessFile)
 	}
@@ -122,7 +129,7 @@ func (c *credentials) switchFiles(options *AccessOptions) error {
 	}
 	if next != *options {
 		switchErr := tokens.err
-		tokens = next.readTokens()
+		tokens = next.readTokens(c.getContext())
 		tokens.err = switchErr
 	}
 	if _, err := options.readCertificate(); err != nil {
@@ -147,7 +154,7 @@ func (c *credentials) switchFilesOfSettings(options *AccessOptions, settingsErr 
 func (c *credentials) revokeAfterSettingsError(settingsErr error) error {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
-	tokens := c.files.readTokens()
+	tokens := c.files.readTokens(c.getContext())
 	tokens.err = errors.Join(settingsErr, tokens.err)
 	return c.replacePolicy(tokens)
 }
@@ -156,7 +163,7 @@ func (c *credentials) revokeAfterSettingsError(settingsErr error) error {
 // the other tokens, and can end inside a cluster's ID.
 func (c *credentials) pollFiles() error {
 	c.reloadMutex.Lock()
-	first := c.files.readTokens()
+	first := c.files.readTokens(c.getContext())
 	hasChanged := !reflect.DeepEqual(first.selectEntries(c.entries), c.entries)
 	delay := min(c.files.AccessPollInterval, maxDebounceDelay)
 	if !hasChanged {
@@ -167,7 +174,7 @@ func (c *credentials) pollFiles() error {
 	time.Sleep(cmp.Or(delay, maxDebounceDelay))
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
-	second := c.files.readTokens()
+	second := c.files.readTokens(c.getContext())
 	if !reflect.DeepEqual(first.list, second.list) || !reflect.DeepEqual(first.entries, second.entries) {
 		return errors.New("the tokens have changed between two reads")
 	}

@@ -17,6 +17,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/lowpriority"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/scheduler"
@@ -56,10 +57,14 @@ func Run(ctx context.Context, options Options) error {
 	d := &daemon{options: options, logger: newLogger(logs, &options)}
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
 	d.reloader = newReloader(&d.options, d.logger)
+	d.pacedContext = pacing.WithGate(groupContext, d.scheduler.yieldToFirings)
+	d.reloader.credentials.pacedContext = d.pacedContext
 	d.reloader.scheduler = d.scheduler
 	d.scheduler.reloader = d.reloader
 	d.reloads, d.registry = newReloadQueue(d.reloader.reloadFiles), newMetricsRegistry(options.Version, logs, d.reloader)
-	d.reloader.tokenClusters = tokenClusterCheck{&d.reloader.credentials.Guard, d.scheduler.ListValidators, d.logger}
+	d.reloader.tokenClusters = tokenClusterCheck{
+		&d.reloader.credentials, d.scheduler.ListValidators, d.logger,
+	}
 	LockMemory(d.logger)
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
 		return err
@@ -82,6 +87,8 @@ type daemon struct {
 	options  Options
 	logger   *slog.Logger
 	registry *prometheus.Registry
+	// pacedContext gives reloads and polls the lowest priority.
+	pacedContext context.Context
 
 	scheduler *startingScheduler
 	reloader  *reloader
@@ -128,6 +135,7 @@ func (d *daemon) createScheduler() (err error) {
 	}
 	logKernelSourceHint(d.logger, &config, "/proc/self/status", host.ReadKernelState)
 	d.loader = newValidatorLoader(&d.options.ValidatorSource, d.options.Version, &d.reloader.listPoller)
+	d.loader.pacedContext = d.pacedContext
 	d.reloader.loader = d.loader
 	config.LoadValidators = d.loader.loadValidators
 	tuneGarbageCollector()
@@ -170,7 +178,7 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 
 func (d *daemon) pollValidators(ctx context.Context) {
 	if current, err := d.scheduler.waitForStart(); err == nil {
-		poll := func() error { return d.loader.pollList(ctx, current) }
+		poll := func() error { return d.loader.pollList(d.pacedContext, current) }
 		d.reloader.listPoller.pollUntilCancelled(ctx, d.options.getPollInterval(), poll)
 	}
 }

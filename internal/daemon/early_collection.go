@@ -4,10 +4,10 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
-	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
 )
 
 // With thousands of streams, a garbage collection takes about as long as the delivery of one event to all of them, and
@@ -45,13 +45,7 @@ func collectBeforeDueTimes(ctx context.Context, getStatus func() duty.NodeStatus
 // times that follow each other closely share one.
 func listCollectionTimes(status *duty.NodeStatus) (instants []time.Time) {
 	spec, margin := status.Chain, time.Duration(status.Clock.MarginSeconds*float64(time.Second))
-	var dueTimes []time.Time
-	for _, slot := range []duty.Slot{status.Slot, status.Slot + 1} {
-		for dutyType := range duty.TypeCount {
-			dueTimes = append(dueTimes, spec.SlotStart(slot).Add(max(margin, spec.Offset(dutyType, spec.EpochOf(slot)))))
-		}
-	}
-	slices.SortFunc(dueTimes, time.Time.Compare)
+	dueTimes := eventlog.ListDueTimes(spec, status.Clock.Estimate, margin)
 	for index, dueAt := range dueTimes {
 		isSeparate := index == 0 || dueAt.Sub(dueTimes[index-1]) > 2*collectionLead
 		if instant := dueAt.Add(-collectionLead); isSeparate && instant.After(status.Clock.Estimate) {

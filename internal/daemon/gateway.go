@@ -13,6 +13,7 @@ import (
 	"bifrost.internal/dutyd/gateway"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/httpapi"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -59,6 +60,7 @@ func RunGateway(ctx context.Context, options GatewayOptions) error {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	d.reloader.credentials.pacedContext = pacing.WithGate(groupContext, d.gateway.YieldToFirings)
 	d.reloader.tokenClusters = d.newClusterCheck(groupContext)
 	reloads := newReloadQueue(d.reloadFiles)
 	api := httpapi.Options{

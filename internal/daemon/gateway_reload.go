@@ -47,7 +47,7 @@ func (d *gatewayDaemon) readNextPolicy() (access.Policy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return next.readValidPolicy(), nil
+	return next.readValidPolicy(d.reloader.credentials.getContext()), nil
 }
 
 func (d *gatewayDaemon) pollCredentials() error {

@@ -99,7 +99,7 @@ func (r *reloader) readNextPolicy() (access.Policy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return next.readValidPolicy(), nil
+	return next.readValidPolicy(r.credentials.getContext()), nil
 }
 
 // addWarnings reports the failures of the last poll of the validator list, and of the last reload.

@@ -64,6 +64,12 @@ func runUnlessStartIsCancelled(ctx context.Context, current *scheduler.Scheduler
 	}
 }
 
+func (s *startingScheduler) yieldToFirings(ctx context.Context) {
+	if current := s.current.Load(); current != nil {
+		current.YieldToFirings(ctx)
+	}
+}
+
 func (s *startingScheduler) QueryFilteredDuty(
 	dutyType duty.Type, slot duty.Slot, validator duty.Validator, clusterIDs []string,
 ) duty.Result {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
@@ -20,30 +20,32 @@ const maxLoggedClusterCount = 20
 // tokenClusterCheck finds the clusters that a token names and the validator list lacks, as after a typing error. They
 // are no error, because a cluster can leave the list before its token is revoked, or join it afterwards.
 type tokenClusterCheck struct {
-	guard          *access.Guard
+	credentials    *credentials
 	listValidators func(ctx context.Context, clusterIDs []string) (iter.Seq[duty.ValidatorStatus], error)
 	logger         *slog.Logger
 }
 
 // reportUnlistedClusters logs those clusters, and returns them sorted.
 func (c *tokenClusterCheck) reportUnlistedClusters() []string {
-	unlisted := map[string]bool{}
-	for _, grant := range c.guard.GetPolicy() {
-		for _, id := range grant.Clusters {
+	ctx, unlisted := c.credentials.getContext(), map[string]bool{}
+	for _, grant := range c.credentials.GetPolicy() {
+		for id := range pacing.PaceValues(ctx, slices.Values(grant.Clusters)) {
 			unlisted[id] = true
 		}
 	}
 	if len(unlisted) == 0 {
 		return nil
 	}
-	validators, err := c.listValidators(context.Background(), slices.Collect(maps.Keys(unlisted)))
+	_ = pacing.Yield(ctx) // After a cancellation, the list fails.
+	validators, err := c.listValidators(ctx, slices.Collect(maps.Keys(unlisted)))
 	if err != nil {
 		c.logger.Warn("the clusters of --access-file are not compared with the validator list", "error", err)
 		return nil
 	}
-	for validator := range validators {
+	for validator := range pacing.PaceValues(ctx, validators) {
 		delete(unlisted, validator.Cluster)
 	}
+	_ = pacing.Yield(ctx)
 	ids := slices.Sorted(maps.Keys(unlisted))
 	if len(ids) > 0 {
 		c.logger.Warn("--access-file names clusters that no listed validator has, so their tokens receive no duty of them",
@@ -55,9 +57,9 @@ func (c *tokenClusterCheck) reportUnlistedClusters() []string {
 // wrapPoll returns a function that calls poll, and checks the tokens if that has replaced them.
 func (c *tokenClusterCheck) wrapPoll(poll func() error) func() error {
 	return func() error {
-		previous := c.guard.GetPolicy()
+		previous := c.credentials.GetPolicy()
 		err := poll()
-		if !reflect.DeepEqual(previous, c.guard.GetPolicy()) {
+		if !reflect.DeepEqual(previous, c.credentials.GetPolicy()) {
 			c.reportUnlistedClusters()
 		}
 		return err
@@ -71,7 +73,7 @@ func (d *gatewayDaemon) newClusterCheck(ctx context.Context) tokenClusterCheck {
 		defer cancel()
 		return gatewayAPI{d.gateway, ctx, d}.ListValidators(ctx, clusterIDs)
 	}
-	return tokenClusterCheck{&d.reloader.credentials.Guard, listValidators, d.reloader.logger}
+	return tokenClusterCheck{&d.reloader.credentials, listValidators, d.reloader.logger}
 }
 
 // checkClustersOnceReady checks the tokens of the start, once the replicas can send their lists.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -20,13 +21,13 @@ type tokenFiles struct {
 	err error
 }
 
-func (o *AccessOptions) readTokens() (tokens tokenFiles) {
+func (o *AccessOptions) readTokens(ctx context.Context) (tokens tokenFiles) {
 	if !o.hasTokens() {
 		return tokens
 	}
 	if o.AccessFile != "" {
 		var err error
-		tokens.list, err = settings.ReadAccessFile(o.AccessFile)
+		tokens.list, err = settings.ReadAccessFile(ctx, o.AccessFile)
 		if err != nil {
 			tokens.err = fmt.Errorf("--access-file: %w", err)
 		}
@@ -104,4 +105,6 @@ func newPolicy(entries []settings.AccessEntry) access.Policy {
 
 // readValidPolicy returns the tokens of the valid entries. They can request a reload that fails on another entry, which
 // still applies revocations.
-func (o *AccessOptions) readValidPolicy() access.Policy { return newPolicy(o.readTokens().entries) }
+func (o *AccessOptions) readValidPolicy(ctx context.Context) access.Policy {
+	return newPolicy(o.readTokens(ctx).entries)
+}

@@ -34,6 +34,8 @@ type validatorLoader struct {
 	source  atomic.Pointer[ValidatorSource]
 	release string
 	logger  *slog.Logger
+	// pacedContext paces the reads after the start.
+	pacedContext context.Context
 	// poller has the outcome of the polls, and of a start that has used the stored list.
 	poller *poller
 	// getStoredCount must be set before the first load of a node that polls.
@@ -51,7 +53,7 @@ type validatorLoader struct {
 // newValidatorLoader starts to hash the list, so that this overlaps with loading the store. At 1,000,000 public keys
 // it takes 110 ms.
 func newValidatorLoader(source *ValidatorSource, release string, polls *poller) *validatorLoader {
-	l := &validatorLoader{release: release, logger: polls.logger, poller: polls}
+	l := &validatorLoader{release: release, logger: polls.logger, poller: polls, pacedContext: context.Background()}
 	l.source.Store(source)
 	polls.getDelay = l.getPollDelay
 	l.firstDigest = make(chan validatorfile.Digest, 1)
@@ -59,7 +61,7 @@ func newValidatorLoader(source *ValidatorSource, release string, polls *poller) 
 		defer close(l.firstDigest)
 		var digest validatorfile.Digest
 		if !source.isURL() {
-			digest = validatorfile.ComputeDigest(source.ValidatorsPath, release)
+			digest = validatorfile.ComputeDigest(context.Background(), source.ValidatorsPath, release)
 		}
 		l.firstDigest <- digest
 	}()
@@ -74,7 +76,7 @@ func (l *validatorLoader) loadValidators(
 	digest, isStart := <-l.firstDigest
 	if !isStart {
 		l.digestInUse.Store(nil)
-		validators, digest, err = l.readList(context.Background(), source)
+		validators, digest, err = l.readList(l.pacedContext, source)
 		return validators, digest, wrapListError(err)
 	}
 	validators, digest, err = l.loadAtStart(source, digest, storedDigest)
@@ -133,18 +135,19 @@ func (l *validatorLoader) loadAtStart(
 func (l *validatorLoader) reloadList(target reloadedScheduler, source *ValidatorSource) (duty.ValidatorChanges, error) {
 	previous := l.source.Load()
 	changes, err := target.ReloadValidatorsFrom(func([32]byte) ([]duty.Validator, [32]byte, error) {
-		validators, digest, err := l.readList(context.Background(), source)
+		validators, digest, err := l.readList(l.pacedContext, source)
 		if err == nil && source.isURL() && len(validators) == 0 {
 			err = errEmptyList
 		}
 		if err == nil { // No poll may read the previous source after this list.
 			l.source.Store(source)
-			l.digestInUse.Store(nil)
+			l.digestInUse.Store(&digest)
 		}
 		return validators, digest, wrapListError(err)
 	})
 	if err != nil {
 		l.source.Store(previous)
+		l.digestInUse.Store(nil)
 		return changes, err
 	}
 	l.isUnconfirmed.Store(false)

@@ -51,12 +51,12 @@ func (s *ValidatorSource) getName() string {
 	return s.ValidatorsPath
 }
 
-// readList uses ctx only for a URL.
+// readList ends when ctx is cancelled, unless the list is a short file.
 func (s *ValidatorSource) readList(
 	ctx context.Context, release string, logger *slog.Logger,
 ) ([]duty.Validator, validatorfile.Digest, error) {
 	if !s.isURL() {
-		return validatorfile.LoadWithDigest(s.ValidatorsPath, release, logger)
+		return validatorfile.LoadWithDigest(ctx, s.ValidatorsPath, release, logger)
 	}
 	request, client, err := s.newRequest(ctx)
 	if err != nil {
@@ -67,14 +67,14 @@ func (s *ValidatorSource) readList(
 		return nil, validatorfile.Digest{}, markTransient(fmt.Errorf("GET %s failed: %w", s.getName(), urlErr.Err))
 	}
 	defer response.Body.Close()
-	validators, digest, err := validatorfile.ParseResponse(response, logger)
+	validators, digest, err := validatorfile.ParseResponse(ctx, response, logger)
 	return validators, digest, markTransient(err)
 }
 
 // readDigest returns the digest of readList, without parsing files. It is zero if the list cannot be read.
 func (s *ValidatorSource) readDigest(ctx context.Context, release string) validatorfile.Digest {
 	if !s.isURL() {
-		return validatorfile.ComputeDigest(s.ValidatorsPath, release)
+		return validatorfile.ComputeDigest(ctx, s.ValidatorsPath, release)
 	}
 	_, digest, _ := s.readList(ctx, release, slog.New(slog.DiscardHandler)) // The next readList reports the error.
 	return digest

@@ -1,6 +1,7 @@
 package dutyset_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -35,7 +36,7 @@ func BenchmarkRegistry(b *testing.B) {
 		})
 		b.Run("reload"+suffix, func(b *testing.B) {
 			for b.Loop() {
-				reduced, err := confirmed.ReplaceValidators(validators[1:])
+				reduced, err := confirmed.ReplaceValidators(context.Background(), validators[1:])
 				if err != nil || len(reduced.ListChanges(confirmed).Removed) != 1 {
 					b.Fatalf("ReplaceValidators did not remove one validator: %v", err)
 				}
@@ -43,7 +44,10 @@ func BenchmarkRegistry(b *testing.B) {
 		})
 		b.Run("lookup-one"+suffix, func(b *testing.B) {
 			added := newActiveRow(duty.ValidatorIndex(validatorCount))
-			extended, err := confirmed.ReplaceValidators(append(validators, duty.Validator{Index: added.Index}))
+			extended, err := confirmed.ReplaceValidators(
+				context.Background(),
+				append(validators, duty.Validator{Index: added.Index}),
+			)
 			require.NoError(b, err)
 			for b.Loop() {
 				dutysettest.ApplyLookup(extended, []dutyset.LookupRow{added})

@@ -24,6 +24,9 @@ type binding struct {
 	omittedExits map[record.ClusterKey]duty.Epoch
 	// slots is parallel to Set.slots.
 	slots []boundSlot
+	// hasKeyMismatch is computed by the first call of HasKeyMismatch.
+	keyOnce        sync.Once
+	hasKeyMismatch bool
 }
 
 // boundSlot is computed by the first query of its slot.

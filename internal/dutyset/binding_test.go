@@ -1,6 +1,7 @@
 package dutyset_test
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"testing"
@@ -26,7 +27,7 @@ func drawClusters(t *rapid.T, registry *dutyset.Registry) (*dutyset.Registry, ma
 		validators, rows = append(validators, duty.Validator{Index: index, Cluster: clusters[index]}), append(rows,
 			newActiveRow(index))
 	}
-	registry, err := registry.ReplaceValidators(validators)
+	registry, err := registry.ReplaceValidators(context.Background(), validators)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,11 +91,11 @@ func TestRemovalDoesNotMakeQueriesCopyRows(t *testing.T) {
 func TestAddedValidatorMakesOnlyItsClustersLookupPending(t *testing.T) {
 	validators := []duty.Validator{{Index: 1, Cluster: "confirmed"}, {Index: 2, Cluster: "unknown"}}
 	registry := dutysettest.ApplyLookup(newRegistry(t, validators...), []dutyset.LookupRow{newActiveRow(1)})
-	if unchanged, err := registry.ReplaceValidators(validators); unchanged != registry {
+	if unchanged, err := registry.ReplaceValidators(context.Background(), validators); unchanged != registry {
 		t.Errorf("an unchanged list yields another registry, and error %v", err)
 	}
 	validators = append(validators, duty.Validator{Index: 3, Cluster: "added"})
-	registry, err := registry.ReplaceValidators(validators)
+	registry, err := registry.ReplaceValidators(context.Background(), validators)
 	require.NoError(t, err)
 	for _, validator := range validators {
 		hasUnconfirmed, isPending := registry.GetClusterLookupState(record.NewClusterKey(validator.Cluster))

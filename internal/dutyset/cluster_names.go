@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -21,10 +22,12 @@ type clusterNames struct {
 }
 
 // newClusterNames also returns the cluster key of each validator.
-func newClusterNames(validators []duty.Validator) (names clusterNames, keys []record.ClusterKey) {
+func newClusterNames(
+	ctx context.Context, validators []duty.Validator,
+) (names clusterNames, keys []record.ClusterKey, err error) {
 	keys = make([]record.ClusterKey, len(validators))
 	order := make([]sortEntry, 0, len(validators))
-	for listIndex := range validators {
+	err = pacing.ForEach(ctx, len(validators), func(listIndex int) {
 		// A cluster's validators are usually adjacent, so its ID is hashed once.
 		if cluster := validators[listIndex].Cluster; listIndex > 0 && cluster == validators[listIndex-1].Cluster {
 			keys[listIndex] = keys[listIndex-1]
@@ -32,18 +35,20 @@ func newClusterNames(validators []duty.Validator) (names clusterNames, keys []re
 			keys[listIndex] = record.NewClusterKey(cluster)
 			order = append(order, sortEntry{uint32(keys[listIndex] >> 32), uint32(listIndex)})
 		}
+	})
+	err = cmp.Or(err, sortEntries(ctx, order, func(a, b uint32) int { return cmp.Compare(keys[a], keys[b]) }))
+	if err != nil {
+		return names, nil, err
 	}
-	// Only a cancellation makes this call fail.
-	_ = sortEntries(context.Background(), order, func(a, b uint32) int { return cmp.Compare(keys[a], keys[b]) })
 	order = slices.CompactFunc(order, func(a, b sortEntry) bool { return keys[a.position] == keys[b.position] })
 	names.keys, names.ends = make([]record.ClusterKey, len(order)), make([]uint32, len(order))
 	var text strings.Builder
-	for rank, entry := range order {
-		text.WriteString(validators[entry.position].Cluster)
-		names.keys[rank], names.ends[rank] = keys[entry.position], uint32(text.Len())
-	}
+	err = pacing.ForEach(ctx, len(order), func(rank int) {
+		text.WriteString(validators[order[rank].position].Cluster)
+		names.keys[rank], names.ends[rank] = keys[order[rank].position], uint32(text.Len())
+	})
 	names.text = text.String()
-	return names, keys
+	return names, keys, err
 }
 
 // findRank starts at the rank that a uniform digest has on average. Its neighbors share cache lines, unlike the probes

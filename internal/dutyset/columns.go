@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -42,10 +43,12 @@ func (r *Registry) appendMember(index duty.ValidatorIndex, l lifetime, cluster r
 
 // copyMembers sets the confirmed validators to those of previous that have names, in clusters. Both slices are parallel
 // to the columns of previous, whose members are shared if nothing changes.
-func (r *Registry) copyMembers(previous *Registry, names []nameKinds, clusters []record.ClusterKey) {
+func (r *Registry) copyMembers(
+	ctx context.Context, previous *Registry, names []nameKinds, clusters []record.ClusterKey,
+) error {
 	if !slices.Contains(names, 0) && slices.Equal(clusters, previous.clusters) {
 		r.members, r.lifetimes, r.listedNames = previous.members, previous.lifetimes, names
-		return
+		return nil
 	}
 	newPositions := make([]uint32, len(names))
 	retainedCount := 0
@@ -57,24 +60,27 @@ func (r *Registry) copyMembers(previous *Registry, names []nameKinds, clusters [
 	}
 	r.allocateColumns(retainedCount)
 	var keys keyColumnBuilder
-	for position := range names {
+	err := pacing.ForEach(ctx, len(names), func(position int) {
 		if names[position] != 0 {
 			r.appendMember(previous.indices[position], previous.lifetimes[position], clusters[position], names[position])
 			keys.addKey(&previous.publicKeys, position)
 		}
+	})
+	if err != nil {
+		return err
 	}
 	r.publicKeys = keys.buildColumn(&previous.publicKeys)
 	r.positionsByKey = make([]uint32, 0, retainedCount)
-	for _, position := range previous.positionsByKey {
-		if names[position] != 0 {
+	return pacing.ForEach(ctx, len(previous.positionsByKey), func(rank int) {
+		if position := previous.positionsByKey[rank]; names[position] != 0 {
 			r.positionsByKey = append(r.positionsByKey, newPositions[position])
 		}
-	}
+	})
 }
 
 // mergeMembers adds the confirmed validators of added, whose columns are sorted and have none of r's indices.
 // Beyond one copy of the narrow columns, its cost follows the number of added validators.
-func (r *Registry) mergeMembers(added *Registry) error {
+func (r *Registry) mergeMembers(ctx context.Context, added *Registry) error {
 	if len(r.indices) == 0 {
 		r.members, r.lifetimes, r.listedNames = added.members, added.lifetimes, added.listedNames
 		return nil
@@ -85,6 +91,9 @@ func (r *Registry) mergeMembers(added *Registry) error {
 	count := len(r.indices) + len(added.indices)
 	var keys keyColumnBuilder
 	for r.allocateColumns(count); len(r.indices) < count; {
+		if err := pacing.YieldAt(ctx, len(r.indices)); err != nil {
+			return err
+		}
 		first, second, next := len(newPositions[0]), len(newPositions[1]), 0
 		if first == len(sources[0].indices) ||
 			second < len(added.indices) && added.indices[second] < sources[0].indices[first] {
@@ -104,7 +113,10 @@ func (r *Registry) mergeMembers(added *Registry) error {
 			r.positionsByKey = append(r.positionsByKey, newPositions[0][retained.positionsByKey[retainedRank]])
 		}
 	}
-	for _, position := range added.positionsByKey {
+	for addedRank, position := range added.positionsByKey {
+		if err := pacing.YieldAt(ctx, addedRank); err != nil {
+			return err
+		}
 		rank, found := retained.findKeyRank(added.publicKeys.first[position])
 		if found {
 			return fmt.Errorf("%w: %w",

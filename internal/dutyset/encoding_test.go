@@ -2,6 +2,7 @@ package dutyset_test
 
 import (
 	"bytes"
+	"context"
 	"reflect"
 	"slices"
 	"testing"
@@ -22,7 +23,7 @@ func TestStoredRegistryEqualsTheOriginal(t *testing.T) {
 	unscheduled.ActivationEpoch = duty.FarFutureEpoch
 	registry := dutysettest.ApplyLookup(newRegistry(t, validators...),
 		[]dutyset.LookupRow{newActiveRow(1), newActiveRow(2), unscheduled})
-	registry, err := registry.ReplaceValidators(append(validators, duty.Validator{Index: 6}))
+	registry, err := registry.ReplaceValidators(context.Background(), append(validators, duty.Validator{Index: 6}))
 	require.NoError(t, err)
 	var file bytes.Buffer
 	stream := &codec.Stream{Writer: &file, Reader: &file}

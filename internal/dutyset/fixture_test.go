@@ -1,6 +1,7 @@
 package dutyset_test
 
 import (
+	"context"
 	"crypto/sha512"
 	"encoding/binary"
 
@@ -45,7 +46,7 @@ func confirmIndices(t reporter, registry *dutyset.Registry, indices ...duty.Vali
 	for _, index := range indices {
 		validators, rows = append(validators, duty.Validator{Index: index}), append(rows, newActiveRow(index))
 	}
-	registry, err := registry.ReplaceValidators(validators)
+	registry, err := registry.ReplaceValidators(context.Background(), validators)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package dutyset_test
 
 import (
+	"context"
 	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
@@ -27,7 +28,7 @@ func replaceAndLookUp(t *testing.T, previous *dutyset.Registry, isListed []bool)
 			validators = append(validators, duty.Validator{Index: index})
 		}
 	}
-	next, err := previous.ReplaceValidators(validators)
+	next, err := previous.ReplaceValidators(context.Background(), validators)
 	require.NoError(t, err)
 	var rows []dutyset.LookupRow
 	for validator := range next.GetLookupIDs(nil) {

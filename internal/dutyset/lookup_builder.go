@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -140,7 +141,7 @@ func (b *LookupBuilder) BuildRegistry(ctx context.Context) (*Registry, error) {
 		if err := b.added.sortColumns(ctx); err != nil {
 			return nil, err
 		}
-		if err := next.mergeMembers(b.added); err != nil {
+		if err := next.mergeMembers(ctx, b.added); err != nil {
 			return nil, err
 		}
 	}
@@ -171,15 +172,38 @@ func (r *Registry) applyRows(ctx context.Context, rows []LookupRow, notFound []l
 	return next, nil
 }
 
+// preparedMerge is the result of MergeLookups for the registry with baseToken. Both inputs are immutable.
+type preparedMerge struct {
+	baseToken *byte
+	merged    *Registry
+}
+
+// PrepareMerge computes r.MergeLookups(other) at the priority of ctx, so that the actor's call takes constant time. It
+// returns nil after an error.
+func (r *Registry) PrepareMerge(ctx context.Context, other *Registry) *Registry {
+	merged, err := r.mergeLookups(ctx, other)
+	if err == nil {
+		other.preparedMerge = &preparedMerge{r.token, merged}
+	}
+	return merged
+}
+
 // MergeLookups confirms the unconfirmed validators of r that other has confirmed. The others keep their lookup state.
 func (r *Registry) MergeLookups(other *Registry) (*Registry, error) {
+	prepared := other.preparedMerge
+	other.preparedMerge = nil
+	if prepared != nil && prepared.baseToken == r.token {
+		return prepared.merged, nil
+	}
+	return r.mergeLookups(context.Background(), other)
+}
+
+func (r *Registry) mergeLookups(ctx context.Context, other *Registry) (*Registry, error) {
 	var rows []LookupRow
-	for _, entry := range r.unconfirmed {
+	for entry := range pacing.PaceValues(ctx, slices.Values(r.unconfirmed)) {
 		if position, found := other.findPosition(entry.validatorName); found {
-			lifetime := other.lifetimes[position]
-			rows = append(rows,
-				LookupRow{other.indices[position], *other.publicKeys.At(position), lifetime.activationEpoch, lifetime.exitEpoch})
+			rows = append(rows, other.getRow(position))
 		}
 	}
-	return r.applyRows(context.Background(), rows, r.notFound)
+	return r.applyRows(ctx, rows, r.notFound)
 }

@@ -1,15 +1,18 @@
 package dutyset
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 )
 
 // Merge returns a set of all confirmed validators of registry. addition has the duties of ListUncovered(registry)
 // under the same dependent root, and s has those of the others. It takes time per row, so call it outside the actor.
-func (s *Set) Merge(addition *Set, registry *Registry) *Set {
+// It fails only if ctx is cancelled.
+func (s *Set) Merge(ctx context.Context, addition *Set, registry *Registry) (*Set, error) {
 	merged := &Set{
 		Epoch: s.Epoch, DependentRoot: s.DependentRoot, endpoint: s.endpoint, firstSlot: s.firstSlot,
 		members: registry.members,
@@ -35,7 +38,10 @@ func (s *Set) Merge(addition *Set, registry *Registry) *Set {
 			view, position, isFromSource := &merged.slots[offset], 0, false
 			view.set, view.slot = merged, s.slots[offset].slot
 			view.rows = slices.Grow(view.rows, len(source.slots[offset].rows)+len(addition.slots[offset].rows))
-			for _, r := range source.slots[offset].rows {
+			for rowIndex, r := range source.slots[offset].rows {
+				if err := pacing.YieldAt(ctx, rowIndex); err != nil {
+					return nil, err
+				}
 				if position, isFromSource = findPosition(position, source.members.indices[r.position]); !isFromSource {
 					continue
 				}
@@ -54,5 +60,5 @@ func (s *Set) Merge(addition *Set, registry *Registry) *Set {
 	}
 	slices.Sort(merged.omitted)
 	merged.sortRows()
-	return merged
+	return merged, nil
 }

@@ -1,6 +1,7 @@
 package dutyset_test
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"testing"
@@ -58,7 +59,7 @@ func TestMergeEqualsARequestForTheWholeList(t *testing.T) {
 			for _, index := range uncovered { // An attestation that the last response omitted can be in the next one.
 				slotMasks[index] = rapid.IntRange(0, 15).Draw(t, "slotMask")
 			}
-			merged = merged.Merge(buildResponseSet(t, registry.SelectValidators(uncovered), endpoint, slotMasks), registry)
+			merged = mergeSets(merged, buildResponseSet(t, registry.SelectValidators(uncovered), endpoint, slotMasks), registry)
 
 			expected := buildResponseSet(t, registry, endpoint, slotMasks)
 			if merged.GetDutyCount() != expected.GetDutyCount() || merged.DependentRoot != expected.DependentRoot ||
@@ -81,7 +82,7 @@ func TestMergeEqualsARequestForTheWholeList(t *testing.T) {
 func TestMergedSetDoesNotCoverAValidatorThatIsActivatedEarlierThanItsLookupShowed(t *testing.T) {
 	slotMasks, index := []int{1, 1, 1}, duty.ValidatorIndex(2)
 	first := confirmIndices(t, newRegistry(t), 0)
-	listed, err := first.ReplaceValidators([]duty.Validator{{Index: 0}, {Index: 1}, {Index: index}})
+	listed, err := first.ReplaceValidators(context.Background(), []duty.Validator{{Index: 0}, {Index: 1}, {Index: index}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,11 +90,16 @@ func TestMergedSetDoesNotCoverAValidatorThatIsActivatedEarlierThanItsLookupShowe
 	pendingRow.ActivationEpoch = duty.FarFutureEpoch
 	registry := dutysettest.ApplyLookup(listed, []dutyset.LookupRow{newActiveRow(1), pendingRow})
 	base := buildResponseSet(t, first, dutyset.AttesterEndpoint, slotMasks)
-	merged := base.Merge(buildResponseSet(t, registry.SelectValidators(base.ListUncovered(registry)),
+	merged := mergeSets(base, buildResponseSet(t, registry.SelectValidators(base.ListUncovered(registry)),
 		dutyset.AttesterEndpoint, slotMasks), registry)
 	activated := dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(index)})
 	if !merged.CoversRegistry(registry) || merged.CoversValidator(activated, index) {
 		t.Fatalf("the merged set lacks %v, and %v after the activation, expected none and %d",
 			merged.ListUncovered(registry), merged.ListUncovered(activated), index)
 	}
+}
+
+func mergeSets(base, addition *dutyset.Set, registry *dutyset.Registry) *dutyset.Set {
+	merged, _ := base.Merge(context.Background(), addition, registry) // Only a cancellation fails it.
+	return merged
 }

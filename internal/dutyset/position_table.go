@@ -1,23 +1,29 @@
 package dutyset
 
 import (
+	"cmp"
+	"context"
 	"hash/maphash"
 	"math/bits"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 )
 
 // findPositions returns the position plus 1 of each validator that is confirmed, and 0 for the others.
-func (m *members) findPositions(validators []duty.Validator) []uint32 {
+func (m *members) findPositions(ctx context.Context, validators []duty.Validator) ([]uint32, error) {
 	positions := make([]uint32, len(validators))
-	findInColumn(len(m.indices), m.publicKeys.At, positions, func(listIndex int) (*duty.PublicKey, bool) {
+	err := findInColumn(ctx, len(m.indices), m.publicKeys.At, positions, func(listIndex int) (*duty.PublicKey, bool) {
 		return &validators[listIndex].PublicKey, !validators[listIndex].PublicKey.IsZero()
 	})
+	if err != nil {
+		return nil, err
+	}
 	getIndex := func(position int) *duty.ValidatorIndex { return &m.indices[position] }
-	findInColumn(len(m.indices), getIndex, positions, func(listIndex int) (*duty.ValidatorIndex, bool) {
+	err = findInColumn(ctx, len(m.indices), getIndex, positions, func(listIndex int) (*duty.ValidatorIndex, bool) {
 		return &validators[listIndex].Index, validators[listIndex].PublicKey.IsZero()
 	})
-	return positions
+	return positions, err
 }
 
 // findInColumn sets the elements of positions for which getName returns true. The count values of the column are
@@ -27,34 +33,35 @@ func (m *members) findPositions(validators []duty.Validator) []uint32 {
 // Hashing, probing and comparing are separate passes, so that the processor overlaps each pass's cache misses.
 // A binary search per public key took twice as long as parsing the list. See journal/list-changes.md.
 func findInColumn[T comparable](
-	count int, getValue func(position int) *T, positions []uint32, getName func(listIndex int) (*T, bool),
-) {
+	ctx context.Context, count int, getValue func(position int) *T, positions []uint32,
+	getName func(listIndex int) (*T, bool),
+) error {
 	if count == 0 {
-		return
+		return nil
 	}
 	seed, entries := maphash.MakeSeed(), []uint64(nil)
 	newEntry := func(name *T, number int) uint64 { return maphash.Comparable(seed, *name)<<32 | uint64(number) }
-	for listIndex := range positions {
+	err := pacing.ForEach(ctx, len(positions), func(listIndex int) {
 		if name, isSelected := getName(listIndex); isSelected {
 			if entries == nil {
 				entries = make([]uint64, 0, len(positions)-listIndex)
 			}
 			entries = append(entries, newEntry(name, listIndex))
 		}
-	}
-	if len(entries) == 0 {
-		return
+	})
+	if err != nil || len(entries) == 0 {
+		return err
 	}
 	table := make([]uint64, 1<<bits.Len(uint(count+count/4)))
 	mask := uint64(len(table) - 1)
-	for position := range count {
+	err = pacing.ForEach(ctx, count, func(position int) {
 		entry := newEntry(getValue(position), position+1)
 		bucket := entry >> 32
 		for table[bucket&mask] != 0 {
 			bucket++
 		}
 		table[bucket&mask] = entry
-	}
+	})
 	// findBucket returns the first bucket from start that is empty or has the hash of entry.
 	findBucket := func(entry, start uint64) uint64 {
 		for table[start&mask] != 0 && table[start&mask]>>32 != entry>>32 {
@@ -62,10 +69,12 @@ func findInColumn[T comparable](
 		}
 		return start & mask
 	}
-	for _, entry := range entries {
+	err = cmp.Or(err, pacing.ForEach(ctx, len(entries), func(number int) {
+		entry := entries[number]
 		positions[uint32(entry)] = uint32(table[findBucket(entry, entry>>32)])
-	}
-	for _, entry := range entries {
+	}))
+	return cmp.Or(err, pacing.ForEach(ctx, len(entries), func(number int) {
+		entry := entries[number]
 		name, _ := getName(int(uint32(entry)))
 		// The body runs only if two values have the same hash.
 		for position, bucket := &positions[uint32(entry)], entry>>32; *position != 0 &&
@@ -73,5 +82,5 @@ func findInColumn[T comparable](
 			bucket = findBucket(entry, bucket)
 			*position = uint32(table[bucket])
 		}
-	}
+	}))
 }

@@ -31,6 +31,10 @@ type Registry struct {
 	// conflicts holds the validators that a lookup found listed by public key and by index in different clusters.
 	conflicts map[duty.ValidatorIndex]clusterConflict
 
+	// preparedMerge is nil, or the result of PrepareMerge with this registry as its argument. It is set before
+	// the actor receives the registry, and only the actor reads it.
+	preparedMerge *preparedMerge
+
 	// computeSummary derives the remaining fields.
 
 	// token is a pointer that no other registry has.
@@ -160,6 +164,12 @@ func (r *Registry) IsUnconfirmed(validator duty.Validator) bool {
 	return found
 }
 
+// HasName reports whether the validator is confirmed, or is listed by this name.
+func (r *Registry) HasName(validator duty.Validator) bool {
+	_, isConfirmed := r.FindIndex(validator)
+	return isConfirmed || r.IsUnconfirmed(validator)
+}
+
 // MayBeUnconfirmed reports whether a lookup can show that the validator is one of the unconfirmed ones. Until then,
 // a validator that is listed by public key can have any index, and the reverse.
 func (r *Registry) MayBeUnconfirmed(validator duty.Validator) bool {
@@ -209,11 +219,31 @@ func (m *members) findPosition(name validatorName) (int, bool) {
 	return int(m.positionsByKey[rank]), true
 }
 
+// FindSortedKeys returns the indices of the confirmed validators among publicKeys, which is sorted. It is an exponential
+// search from each key to the next.
+func (r *Registry) FindSortedKeys(publicKeys []duty.PublicKey) (indices []duty.ValidatorIndex) {
+	remaining := r.positionsByKey
+	for _, publicKey := range publicKeys {
+		end := 1
+		for end < len(remaining) && r.compareKey(remaining[end-1], publicKey) < 0 {
+			end *= 2
+		}
+		rank, found := slices.BinarySearchFunc(remaining[:min(end, len(remaining))], publicKey, r.compareKey)
+		if found {
+			indices = append(indices, r.indices[remaining[rank]])
+		}
+		remaining = remaining[rank:]
+	}
+	return indices
+}
+
+func (m *members) compareKey(position uint32, publicKey duty.PublicKey) int {
+	return bytes.Compare(m.publicKeys.At(int(position))[:], publicKey[:])
+}
+
 // findKeyRank searches positionsByKey.
 func (m *members) findKeyRank(publicKey duty.PublicKey) (int, bool) {
-	return slices.BinarySearchFunc(m.positionsByKey, publicKey, func(position uint32, key duty.PublicKey) int {
-		return bytes.Compare(m.publicKeys.At(int(position))[:], key[:])
-	})
+	return slices.BinarySearchFunc(m.positionsByKey, publicKey, m.compareKey)
 }
 
 // seekIndex returns the first position from start whose index is at least index. It is an exponential search, so a

@@ -138,7 +138,7 @@ func TestRegistryMatchesModelAndIsImmutable(t *testing.T) {
 			var err error
 			if rapid.Bool().Draw(t, "isLookup") {
 				registry = dutysettest.ApplyLookup(registry, model.drawLookup(t))
-			} else if registry, err = registry.ReplaceValidators(model.drawList(t)); err != nil {
+			} else if registry, err = registry.ReplaceValidators(context.Background(), model.drawList(t)); err != nil {
 				t.Fatal(err)
 			}
 			model.checkRegistry(t, registry)
@@ -154,7 +154,7 @@ func TestLookupIsPendingOnlyForNewValidators(t *testing.T) {
 	}
 	registry = dutysettest.ApplyLookup(registry, nil)
 	for index, expected := range map[duty.ValidatorIndex]bool{1: false, 2: true} {
-		next, err := registry.ReplaceValidators([]duty.Validator{{Index: 1}, {Index: index}})
+		next, err := registry.ReplaceValidators(context.Background(), []duty.Validator{{Index: 1}, {Index: index}})
 		if err != nil || next.IsLookupPending() != expected {
 			t.Errorf("after adding validator %d: expected IsLookupPending = %t, error is %v", index, expected, err)
 		}
@@ -163,7 +163,10 @@ func TestLookupIsPendingOnlyForNewValidators(t *testing.T) {
 
 func TestListChangesNamesAddedRemovedAndPendingValidators(t *testing.T) {
 	previous := confirmIndices(t, newRegistry(t), 1, 2)
-	next, err := previous.ReplaceValidators([]duty.Validator{{PublicKey: getPublicKey(2)}, {Index: 3}})
+	next, err := previous.ReplaceValidators(
+		context.Background(),
+		[]duty.Validator{{PublicKey: getPublicKey(2)}, {Index: 3}},
+	)
 	require.NoError(t, err)
 	changes, added := next.ListChanges(previous), []duty.Validator{{Index: 3}}
 	if !slices.Equal(changes.Added, added) || !slices.Equal(changes.Pending, added) ||
@@ -180,7 +183,7 @@ func TestInvalidListIsRejected(t *testing.T) {
 		"cluster ID of 257 bytes":                       {{Cluster: strings.Repeat("x", 257)}},
 		"2000001 validators exceed":                     make([]duty.Validator, dutyset.MaxValidatorCount+1),
 	} {
-		_, err := registry.ReplaceValidators(validators)
+		_, err := registry.ReplaceValidators(context.Background(), validators)
 		checkError(t, err, expected)
 	}
 }

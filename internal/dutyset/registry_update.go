@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -20,22 +21,31 @@ const (
 
 // NewRegistry returns a registry in which no validator is confirmed.
 func NewRegistry(validators []duty.Validator) (*Registry, error) {
-	return (&Registry{members: &members{}, token: new(byte)}).ReplaceValidators(validators)
+	return (&Registry{members: &members{}, token: new(byte)}).ReplaceValidators(context.Background(), validators)
 }
 
 // ReplaceValidators returns a registry of validators that keeps what r has confirmed about them, or r itself if
 // the list is unchanged.
-// A repeated validator counts once, and different clusters for one name are an error.
-func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, error) {
+// A repeated validator counts once, and different clusters for one name are an error. ctx paces the work.
+func (r *Registry) ReplaceValidators(ctx context.Context, validators []duty.Validator) (*Registry, error) {
 	if len(validators) > MaxValidatorCount {
 		return nil, fmt.Errorf("%d validators exceed the limit of %d", len(validators), MaxValidatorCount)
 	}
-	names, clusterKeys := newClusterNames(validators)
+	names, clusterKeys, err := newClusterNames(ctx, validators)
+	if err != nil {
+		return nil, err
+	}
+	positions, err := r.findPositions(ctx, validators)
+	if err != nil {
+		return nil, err
+	}
 	next := &Registry{notFound: r.notFound, clusterNames: names, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
 	retainedNames, retainedClusters := make([]nameKinds, len(r.indices)), make([]record.ClusterKey, len(r.indices))
-	positions := r.findPositions(validators)
 	for listIndex, validator := range validators {
+		if err := pacing.YieldAt(ctx, listIndex); err != nil {
+			return nil, err
+		}
 		if len(validator.Cluster) > MaxClusterIDLength {
 			return nil, fmt.Errorf("validator %s: cluster ID of %d bytes exceeds the limit of %d",
 				validator, len(validator.Cluster), MaxClusterIDLength)
@@ -55,10 +65,12 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 			retainedNames[position], retainedClusters[position] = entry.getKind(), entry.cluster
 		}
 	}
-	if err := next.sortUnconfirmed(); err != nil {
+	if err := next.sortUnconfirmed(ctx); err != nil {
 		return nil, err
 	}
-	next.copyMembers(r, retainedNames, retainedClusters)
+	if err := next.copyMembers(ctx, r, retainedNames, retainedClusters); err != nil {
+		return nil, err
+	}
 	if next.hasSameList(r) {
 		return r, nil
 	}
@@ -80,22 +92,37 @@ func (r *Registry) ClearLookups() *Registry {
 		members: &members{}, clusterNames: r.clusterNames,
 		unconfirmed: slices.Grow(slices.Clone(r.unconfirmed), len(r.indices)),
 	}
+	next.unconfirmed = slices.AppendSeq(next.unconfirmed, r.listConfirmedEntries)
+	_ = next.sortUnconfirmed(context.Background()) // No name occurs twice.
+	next.computeSummary()
+	return next
+}
+
+// listConfirmedEntries yields the confirmed validators by the names and with the clusters that the list has.
+func (r *Registry) listConfirmedEntries(yield func(listEntry) bool) {
 	for position, index := range r.indices {
 		clusters, hasConflict := r.conflicts[index]
 		if !hasConflict {
 			clusters = clusterConflict{r.clusters[position], r.clusters[position]}
 		}
-		if r.listedNames[position]&listedByKey != 0 {
-			next.unconfirmed = append(next.unconfirmed,
-				listEntry{validatorName{publicKey: *r.publicKeys.At(position)}, clusters[0]})
+		names := r.listedNames[position]
+		if names&listedByKey != 0 && !yield(listEntry{validatorName{publicKey: *r.publicKeys.At(position)}, clusters[0]}) {
+			return
 		}
-		if r.listedNames[position]&listedByIndex != 0 {
-			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{index: index}, clusters[1]})
+		if names&listedByIndex != 0 && !yield(listEntry{validatorName{index: index}, clusters[1]}) {
+			return
 		}
 	}
-	_ = next.sortUnconfirmed() // No name occurs twice.
-	next.computeSummary()
-	return next
+}
+
+// ListEntries yields a list for which ReplaceValidators returns r.
+func (r *Registry) ListEntries(yield func(duty.Validator) bool) {
+	for _, entry := range r.unconfirmed {
+		if !yield(r.getEntryValidator(entry)) {
+			return
+		}
+	}
+	r.listConfirmedEntries(func(entry listEntry) bool { return yield(r.getEntryValidator(entry)) })
 }
 
 // addRepeatedEntry returns the cluster of a confirmed validator that the list has had by names in cluster, and now has
@@ -141,16 +168,20 @@ func (r *Registry) ListNewConflicts(previous *Registry) (added []Conflict) {
 }
 
 // sortUnconfirmed also removes repeated entries.
-func (r *Registry) sortUnconfirmed() error {
+func (r *Registry) sortUnconfirmed(ctx context.Context) error {
 	entries, order := r.unconfirmed, make([]sortEntry, len(r.unconfirmed))
 	for position := range entries {
 		order[position] = sortEntry{entries[position].getSortPrefix(), uint32(position)}
 	}
-	// Only a cancellation makes these calls fail.
-	_ = sortEntries(context.Background(), order, func(a, b uint32) int {
+	err := sortEntries(ctx, order, func(a, b uint32) int {
 		return compareNames(&entries[a].validatorName, &entries[b].validatorName)
 	})
-	_ = applyOrder(context.Background(), order, func(a, b uint32) { entries[a], entries[b] = entries[b], entries[a] })
+	if err == nil {
+		err = applyOrder(ctx, order, func(a, b uint32) { entries[a], entries[b] = entries[b], entries[a] })
+	}
+	if err != nil {
+		return err
+	}
 	var conflict error
 	r.unconfirmed = slices.CompactFunc(r.unconfirmed, func(a, b listEntry) bool {
 		if a.validatorName == b.validatorName && a.cluster != b.cluster {

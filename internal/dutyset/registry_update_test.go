@@ -1,6 +1,7 @@
 package dutyset_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -26,24 +27,27 @@ func TestClusterConflictInUseDoesNotFailReloads(t *testing.T) {
 		for range 3 {
 			registry = dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(1)})
 			checkOnlyValidator(t, registry, duty.Validator{Index: 1, Cluster: test.expected})
-			_, err := registry.ReplaceValidators(append(slices.Clone(validators), duty.Validator{Index: 1, Cluster: "c"}))
+			_, err := registry.ReplaceValidators(
+				context.Background(),
+				append(slices.Clone(validators), duty.Validator{Index: 1, Cluster: "c"}),
+			)
 			checkError(t, err, `and "c"`)
 
 			slices.Reverse(validators)
-			if registry, err = registry.ReplaceValidators(validators); err != nil {
+			if registry, err = registry.ReplaceValidators(context.Background(), validators); err != nil {
 				t.Fatalf("%+v: %v", test, err)
 			}
 		}
 
 		corrected := duty.Validator{Index: 1, Cluster: test.indexCluster}
-		registry, err := registry.ReplaceValidators([]duty.Validator{corrected})
+		registry, err := registry.ReplaceValidators(context.Background(), []duty.Validator{corrected})
 		if err != nil {
 			t.Fatalf("%+v: %v", test, err)
 		}
 		checkOnlyValidator(t, registry, corrected)
 		for range 2 {
 			slices.Reverse(validators)
-			repeated, err := registry.ReplaceValidators(validators)
+			repeated, err := registry.ReplaceValidators(context.Background(), validators)
 			if err != nil {
 				t.Fatalf("%+v: %v", test, err)
 			}

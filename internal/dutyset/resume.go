@@ -1,6 +1,7 @@
 package dutyset
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -19,7 +20,7 @@ func (r *Registry) SelectValidators(indices []duty.ValidatorIndex) *Registry {
 		}
 	}
 	selection := &Registry{token: new(byte)}
-	selection.copyMembers(r, names, r.clusters)
+	_ = selection.copyMembers(context.Background(), r, names, r.clusters) // Only a cancellation fails it.
 	return selection
 }
 

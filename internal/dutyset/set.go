@@ -53,6 +53,8 @@ type Set struct {
 
 	// byValidator is derived from slots by the first call of AppendDuties.
 	byValidator validatorRows
+	// slotColumn is derived from slots by its first use.
+	slotColumn slotColumn
 	// bindings is derived from the other fields. Its zero value is valid, and it must not be copied.
 	bindings bindingCache
 }
@@ -134,22 +136,6 @@ func (s *Set) FindDuty(slot duty.Slot, index duty.ValidatorIndex) (duty.Definiti
 		return duty.Definition{}, false
 	}
 	return view.At(rowIndex), true
-}
-
-// ListValidators returns, in increasing index, the validators of an attester set whose slot is in [firstSlot, endSlot).
-func (s *Set) ListValidators(firstSlot, endSlot duty.Slot) (indices []duty.ValidatorIndex) {
-	isSelected := make([]bool, len(s.members.indices))
-	for slot := max(firstSlot, s.firstSlot); slot < min(endSlot, s.firstSlot+duty.Slot(len(s.slots))); slot++ {
-		for _, r := range s.getSlot(slot).rows {
-			isSelected[r.position] = true
-		}
-	}
-	for position, index := range s.members.indices {
-		if isSelected[position] {
-			indices = append(indices, index)
-		}
-	}
-	return indices
 }
 
 func (s *Set) getSlot(slot duty.Slot) *View { return &s.slots[s.getSlotOffset(slot)] }

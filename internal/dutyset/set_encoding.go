@@ -1,10 +1,12 @@
 package dutyset
 
 import (
+	"context"
 	"math"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/store/codec"
 )
 
@@ -16,6 +18,12 @@ const rowColumnCount = 5
 
 // Encode returns the set without public keys and clusters. Sets with equal content have equal encodings.
 func (s *Set) Encode() []byte {
+	content, _ := s.EncodePaced(context.Background()) // Only a cancellation fails it.
+	return content
+}
+
+// EncodePaced is Encode at the priority of ctx. Its cancellation fails the call, unless the set is small.
+func (s *Set) EncodePaced(ctx context.Context) ([]byte, error) {
 	buffer := make([]byte, 0, 256+2*len(s.members.indices)+4*s.dutyCount)
 	buffer = append(codec.AppendUvarints(buffer, uint64(s.endpoint), uint64(s.Epoch), uint64(s.firstSlot)),
 		s.DependentRoot[:]...)
@@ -26,6 +34,9 @@ func (s *Set) Encode() []byte {
 		count := len(view.rows)
 		values = slices.Grow(values[:0], rowColumnCount*count)[:rowColumnCount*count]
 		for index, r := range view.rows {
+			if err := pacing.YieldAt(ctx, index); err != nil {
+				return nil, err
+			}
 			values[index] = uint64(r.position)
 			values[count+index], values[2*count+index] = uint64(r.committeeIndex), uint64(r.committeeLength)
 			values[3*count+index], values[4*count+index] = uint64(r.committeesAtSlot), uint64(r.validatorCommitteeIndex)
@@ -38,7 +49,7 @@ func (s *Set) Encode() []byte {
 			buffer = codec.AppendDeltas(buffer, s.syncIndices[view.rows[index].position])
 		}
 	}
-	return buffer
+	return buffer, nil
 }
 
 // DecodeSet decodes the result of Encode, and takes the public keys from registry. It leaves out the covered

@@ -1,6 +1,7 @@
 package dutyset_test
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"testing"
@@ -128,7 +129,10 @@ func TestBuildRowsUsesCurrentClusters(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1, 2)
 	set, err := buildSet(registry, dutyset.PTCEndpoint, newDefinition(2, 4), newDefinition(1, 4))
 	require.NoError(t, err)
-	if registry, err = registry.ReplaceValidators([]duty.Validator{{Index: 2, Cluster: "b"}}); err != nil {
+	if registry, err = registry.ReplaceValidators(
+		context.Background(),
+		[]duty.Validator{{Index: 2, Cluster: "b"}},
+	); err != nil {
 		t.Fatal(err)
 	}
 	rows := set.GetView(registry, 4).BuildRows(registry)

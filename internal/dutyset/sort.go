@@ -1,31 +1,29 @@
 package dutyset
 
 import (
+	"cmp"
 	"context"
 	"slices"
-)
 
-// cancellationInterval is the number of comparisons or swaps between two checks of a context.
-const cancellationInterval = 4096
+	"bifrost.internal/dutyd/internal/pacing"
+)
 
 // sortEntry holds the first 32 bits of a sort key, so that sorting rarely accesses the element at position.
 type sortEntry struct{ prefix, position uint32 }
 
 // sortEntries sorts order by prefix, then by comparePositions.
 func sortEntries(ctx context.Context, order []sortEntry, comparePositions func(a, b uint32) int) error {
-	sortByPrefix(order)
-	err, comparisonCount := ctx.Err(), 0
+	err, comparisonCount := cmp.Or(ctx.Err(), sortByPrefix(ctx, order)), 0
 	compareEntries := func(a, b sortEntry) int {
 		if err != nil {
 			// Once all entries compare equal, the sort ends in linear time.
 			return 0
 		}
-		if comparisonCount++; comparisonCount%cancellationInterval == 0 {
-			err = ctx.Err()
-		}
+		comparisonCount++
+		err = pacing.YieldAt(ctx, comparisonCount)
 		return comparePositions(a.position, b.position)
 	}
-	for start, end := 0, 1; end <= len(order); end++ {
+	for start, end := 0, 1; end <= len(order) && err == nil; end++ {
 		if end == len(order) || order[end].prefix != order[start].prefix {
 			slices.SortFunc(order[start:end], compareEntries)
 			start = end
@@ -35,7 +33,7 @@ func sortEntries(ctx context.Context, order []sortEntry, comparePositions func(a
 }
 
 // sortByPrefix is a radix sort with one pass per byte. The even number of passes leaves the result in order.
-func sortByPrefix(order []sortEntry) {
+func sortByPrefix(ctx context.Context, order []sortEntry) error {
 	source, target := order, make([]sortEntry, len(order))
 	for shift := 0; shift < 32; shift += 8 {
 		var offsets [256]int
@@ -46,13 +44,17 @@ func sortByPrefix(order []sortEntry) {
 		for digit, count := range offsets {
 			offsets[digit], total = total, total+count
 		}
-		for _, entry := range source {
+		for rank, entry := range source {
+			if err := pacing.YieldAt(ctx, rank); err != nil {
+				return err
+			}
 			digit := byte(entry.prefix >> shift)
 			target[offsets[digit]] = entry
 			offsets[digit]++
 		}
 		source, target = target, source
 	}
+	return nil
 }
 
 // applyOrder moves the element at order[i].position to position i, in place. It overwrites order.
@@ -63,8 +65,9 @@ func applyOrder(ctx context.Context, order []sortEntry, swapPositions func(a, b 
 		for source := order[target].position; source != start; source = order[target].position {
 			swapPositions(target, source)
 			order[target].position, target = target, source
-			if swapCount++; swapCount%cancellationInterval == 0 && ctx.Err() != nil {
-				return ctx.Err()
+			swapCount++
+			if err := pacing.YieldAt(ctx, swapCount); err != nil {
+				return err
 			}
 		}
 		order[target].position = target

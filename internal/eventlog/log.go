@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/deliveries"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -48,6 +49,7 @@ type Log struct {
 	deliveries       deliveries.History
 	notifier         notifier
 	replays, resumes *replayQueue
+	pacedWork        lowpriority.Queue
 	// batches holds idle *batch values. A goroutine that allocates during a garbage collection must assist it,
 	// which delays every subscriber behind it.
 	batches sync.Pool
@@ -74,6 +76,7 @@ func New(readClock func() clock.Reading) *Log {
 		replays:           newReplayQueue(&replayMutex),
 		resumes:           newReplayQueue(&replayMutex),
 		batches:           sync.Pool{New: func() any { return &batch{} }},
+		pacedWork:         lowpriority.NewQueue(1, pacedTimeSlice),
 		closed:            make(chan struct{}),
 	}
 	l.notifier = notifier{

@@ -3,8 +3,10 @@ package settings
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,11 +15,15 @@ import (
 
 	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/textfile"
 )
 
 // maxAccessFileSize holds 100,000 cluster IDs of the length of a lock hash.
 const maxAccessFileSize = 8 << 20
+
+// minPacedEntryCount entries take about a millisecond.
+const minPacedEntryCount = 64
 
 // AccessEntry is one token with its grant.
 type AccessEntry struct {
@@ -39,8 +45,8 @@ type AccessList struct {
 }
 
 // ReadAccessFile reads the YAML list at path. The error is the first one, and names the file and the line. The list is
-// valid with an error too, so that a reload can apply its revocations.
-func ReadAccessFile(path string) (AccessList, error) {
+// valid with an error too, so that a reload can apply its revocations. ctx paces the parser.
+func ReadAccessFile(ctx context.Context, path string) (AccessList, error) {
 	content, err := textfile.Read(path, maxAccessFileSize)
 	if err != nil {
 		return AccessList{IsUnreadable: true}, err
@@ -49,22 +55,27 @@ func ReadAccessFile(path string) (AccessList, error) {
 		return AccessList{IsUnreadable: true}, fmt.Errorf("%s: the file is empty; write [] for a list without tokens", path)
 	}
 	list := AccessList{invalidWords: map[string]bool{}}
-	root, err := decodeAccessDocument(content)
-	if err != nil {
-		_ = list.addEntries(list.decodeEntriesSeparately(string(content)), path) // err is the first error.
+	root, err := decodeAccessDocument(pacing.NewReader(ctx, bytes.NewReader(content)))
+	if err != nil && ctx.Err() != nil {
+		return AccessList{IsUnreadable: true}, fmt.Errorf("%s: %w", path, ctx.Err())
+	} else if err != nil {
+		_ = list.addEntries(ctx, list.decodeEntriesSeparately(ctx, string(content)), path) // err is the first error.
 		return list, fmt.Errorf("%s: %w", path, err)
 	}
-	err = list.addEntries(root.Content, path)
+	err = list.addEntries(ctx, root.Content, path)
 	return list, err
 }
 
-func decodeAccessDocument(content []byte) (*yaml.Node, error) {
+func decodeAccessDocument(content io.Reader) (*yaml.Node, error) {
 	return decodeDocument(content, yaml.SequenceNode, `"- {token-file: FILE, role: ROLE}"`)
 }
 
-func (l *AccessList) addEntries(nodes []*yaml.Node, path string) (firstErr error) {
+func (l *AccessList) addEntries(ctx context.Context, nodes []*yaml.Node, path string) (firstErr error) {
 	lines := map[string]int{}
 	for _, node := range nodes {
+		if len(nodes) >= minPacedEntryCount {
+			_ = pacing.Yield(ctx) // Each entry reads a file.
+		}
 		entry, err := decodeAccessEntry(resolveAlias(node), filepath.Dir(path))
 		if line, isRepeated := lines[entry.Token]; isRepeated && err == nil {
 			err = fmt.Errorf("the token is the same as on line %d; merge the entries", line)

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"context"
 	"fmt"
 	"reflect"
 	"strings"
@@ -14,7 +15,7 @@ func readAccessFile(t *testing.T, content string) (map[string]*access.Grant, err
 	directory := t.TempDir()
 	harness.WriteFile(t, directory, "first", "secret-1\r\n")
 	harness.WriteFile(t, directory, "second", "secret-2")
-	list, err := ReadAccessFile(harness.WriteFile(t, directory, "access.yaml", content))
+	list, err := ReadAccessFile(context.Background(), harness.WriteFile(t, directory, "access.yaml", content))
 	grants := map[string]*access.Grant{}
 	for _, entry := range list.Entries {
 		grants[entry.Token] = entry.Grant

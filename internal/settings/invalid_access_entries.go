@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/textfile"
 )
 
@@ -30,7 +32,7 @@ func (e *AccessEntry) IsRevokedByTokenFile() bool {
 
 // decodeEntriesSeparately returns the entries of a file with a syntax error that are valid YAML by themselves. An entry
 // starts at a line with a dash in the column of the first one.
-func (l *AccessList) decodeEntriesSeparately(content string) (nodes []*yaml.Node) {
+func (l *AccessList) decodeEntriesSeparately(ctx context.Context, content string) (nodes []*yaml.Node) {
 	content = "\n" + commentPattern.ReplaceAllString(content, "")
 	separator := regexp.MustCompile(`\n *- `).FindString(content)
 	if separator == "" {
@@ -40,7 +42,12 @@ func (l *AccessList) decodeEntriesSeparately(content string) (nodes []*yaml.Node
 	texts := strings.Split(content, separator)
 	l.addInvalidText(texts[0])
 	for _, text := range texts[1:] {
-		if root, err := decodeAccessDocument([]byte(separator + text)); err == nil {
+		if len(texts) >= minPacedEntryCount {
+			_ = pacing.Yield(ctx)
+		}
+		// A cancellation must not make a valid entry invalid.
+		reader := pacing.NewReader(context.WithoutCancel(ctx), strings.NewReader(separator+text))
+		if root, err := decodeAccessDocument(reader); err == nil {
 			nodes = append(nodes, root.Content...)
 		} else {
 			l.addInvalidText(text)

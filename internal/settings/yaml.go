@@ -21,7 +21,7 @@ func visitYAMLFile(path string, visit func(key, value *yaml.Node) error) error {
 	if err != nil {
 		return err
 	}
-	root, err := decodeDocument(content, yaml.MappingNode, `"key: value"`)
+	root, err := decodeDocument(bytes.NewReader(content), yaml.MappingNode, `"key: value"`)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -40,9 +40,9 @@ func visitYAMLFile(path string, visit func(key, value *yaml.Node) error) error {
 }
 
 // decodeDocument returns the only non-empty document of content, which must be of kind, or an empty node.
-func decodeDocument(content []byte, kind yaml.Kind, entrySyntax string) (*yaml.Node, error) {
+func decodeDocument(content io.Reader, kind yaml.Kind, entrySyntax string) (*yaml.Node, error) {
 	root := &yaml.Node{}
-	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
+	for decoder := yaml.NewDecoder(content); ; {
 		var document yaml.Node
 		switch err := decoder.Decode(&document); {
 		case errors.Is(err, io.EOF):

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/store/keytable"
 )
 
@@ -98,7 +100,7 @@ func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 	s.catalog.keyTables.setCurrent(tables)
 	for _, table := range tables {
 		if err == nil {
-			err = s.directory.verifyKeys(table)
+			err = s.directory.verifyKeys(s.stateContext, table)
 		}
 	}
 	if err != nil {
@@ -108,9 +110,9 @@ func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 	return tables, nil
 }
 
-func (d *dataDirectory) verifyKeys(table *keytable.Table) error {
+func (d *dataDirectory) verifyKeys(ctx context.Context, table *keytable.Table) error {
 	return d.readFile(getKeyTableName(table.ID), func(reader *fileReader) error {
-		return table.VerifyKeys(reader.newStream(table.GetKeyOffset(0)))
+		return table.VerifyKeys(pacing.NewReader(ctx, reader.newStream(table.GetKeyOffset(0))))
 	})
 }
 
@@ -127,11 +129,14 @@ func (s *Store) saveKeyTables(registry *dutyset.Registry) (err error) {
 	if registry == nil || registry == saver.keyTableSource {
 		return nil
 	}
-	tables, added := saver.keyTables.PlanUpdate(s.catalog.keyTables.setListedNames(registry))
+	tables, added, err := saver.keyTables.PlanUpdate(s.stateContext, s.catalog.keyTables.setListedNames(registry))
+	if err != nil {
+		return err
+	}
 	if len(added.Indices) > 0 {
 		id := s.directory.fileSystem.GenerateID()
 		if err := s.writeStateFile(getKeyTableName(id), func(writer io.Writer) error {
-			table, err := keytable.Write(writer, id, added)
+			table, err := keytable.Write(s.stateContext, writer, id, added)
 			tables = append(tables, table)
 			return err
 		}); err != nil {

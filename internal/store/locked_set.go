@@ -95,7 +95,7 @@ func (s *Store) encodeSavedSet(digest record.SetDigest) []byte {
 		if savedDigest != digest {
 			continue
 		}
-		if content := set.Encode(); sha256.Sum256(content) == digest {
+		if content, err := set.EncodePaced(s.stateContext); err == nil && sha256.Sum256(content) == digest {
 			return content
 		}
 	}

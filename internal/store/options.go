@@ -26,6 +26,9 @@ type Options struct {
 	Faults *fault.Injector
 	// FileSystem replaces the host's file system in tests and simulations. It can be nil.
 	FileSystem vfs.FileSystem
+	// StateContext paces SaveState, and can be nil. Cancelling it fails the write of a large list or set, as a full disk
+	// does.
+	StateContext context.Context
 }
 
 func (o *Options) newFileSystem(ctx context.Context) vfs.FileSystem {

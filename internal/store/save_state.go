@@ -11,6 +11,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/codec"
@@ -118,7 +119,10 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 }
 
 func (s *Store) writeStateFile(name string, write func(io.Writer) error) error {
-	err := s.directory.writeFile(name, write)
+	err := s.directory.writeFile(
+		name,
+		func(writer io.Writer) error { return write(pacing.NewWriter(s.stateContext, writer)) },
+	)
 	s.saver.hasUnsyncedEntries = s.saver.hasUnsyncedEntries || err == nil
 	return err
 }
@@ -156,7 +160,10 @@ func (s *Store) saveSet(set *dutyset.Set) (record.SetDigest, error) {
 	if isSaved {
 		return digest, nil
 	}
-	content := set.Encode()
+	content, err := set.EncodePaced(s.stateContext)
+	if err != nil {
+		return digest, err
+	}
 	// A lock may name the file of an equal set, so that is never written again.
 	if digest = sha256.Sum256(content); !slices.Contains(slices.Collect(maps.Values(s.saver.setDigests)), digest) {
 		if err := s.writeSetFile(getSetName(digest), content); err != nil {

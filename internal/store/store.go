@@ -25,6 +25,7 @@ type Store struct {
 	markers                 *markerSet
 	clockRecord, listRecord *runtimeFile
 	orphanedSetsFile        *runtimeFile
+	stateContext            context.Context
 
 	// Open sets these.
 	historyLoss string
@@ -109,6 +110,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	directory := &dataDirectory{fileSystem: fileSystem, path: configuredPath} // A symbolic link can get another target.
 	return &Store{
 		directory:        directory,
+		stateContext:     cmp.Or(options.StateContext, context.Background()),
 		catalog:          &catalog{directory: directory},
 		markers:          newMarkerSet(baseFile, configuredPath),
 		clockRecord:      baseFile.appendExtension(clockRecordExtension),

@@ -115,7 +115,7 @@ func (c *catalog) verifyKeyTable(id uint64) error {
 	if err != nil {
 		return err
 	}
-	return c.directory.verifyKeys(table)
+	return c.directory.verifyKeys(context.Background(), table)
 }
 
 // removeRepeatedErrors also removes nil.

@@ -1,6 +1,7 @@
 package validatorfile
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/textfile"
 )
 
@@ -38,18 +40,21 @@ func (w *digestWriter) endFile(path string) {
 
 // ComputeDigest returns the digest of LoadWithDigest without parsing. It returns zero if a file cannot be read, which
 // LoadWithDigest then reports.
-func ComputeDigest(path, release string) Digest {
+func ComputeDigest(ctx context.Context, path, release string) Digest {
 	paths, err := listFiles(path, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return Digest{}
 	}
 	digest := newDigestWriter(release)
-	for _, path := range paths {
+	for index, path := range paths {
+		if yieldBeforeFile(ctx, index) != nil {
+			return Digest{}
+		}
 		file, err := textfile.OpenRaw(path, maxFileSize)
 		if err != nil {
 			return Digest{}
 		}
-		_, err = io.Copy(digest, file)
+		_, err = io.Copy(digest, pacing.NewReader(ctx, file))
 		file.Close()
 		if err != nil {
 			return Digest{}
@@ -60,8 +65,9 @@ func ComputeDigest(path, release string) Digest {
 }
 
 // LoadWithDigest is Load with the digest of the bytes that it has parsed, which an edit in the meantime cannot change.
-func LoadWithDigest(path, release string, logger *slog.Logger) ([]duty.Validator, Digest, error) {
+// ctx paces it.
+func LoadWithDigest(ctx context.Context, path, release string, logger *slog.Logger) ([]duty.Validator, Digest, error) {
 	digest := newDigestWriter(release)
-	validators, err := loadFiles(path, logger, digest, digest.endFile)
+	validators, err := loadFiles(ctx, path, logger, digest, digest.endFile)
 	return validators, Digest(digest.hash.Sum(nil)), err
 }

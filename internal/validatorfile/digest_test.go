@@ -1,6 +1,7 @@
 package validatorfile_test
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,8 +16,8 @@ func TestDigestChangesWithTheFilesAndTheRelease(t *testing.T) {
 	directory, seen := t.TempDir(), map[[32]byte]bool{{}: true}
 	assertNewDigest := func(release string) {
 		t.Helper()
-		digest := validatorfile.ComputeDigest(directory, release)
-		if seen[digest] || digest != validatorfile.ComputeDigest(directory, release) {
+		digest := validatorfile.ComputeDigest(context.Background(), directory, release)
+		if seen[digest] || digest != validatorfile.ComputeDigest(context.Background(), directory, release) {
 			t.Errorf("digest %x is zero, repeated or unstable", digest)
 		}
 		seen[digest] = true
@@ -28,7 +29,11 @@ func TestDigestChangesWithTheFilesAndTheRelease(t *testing.T) {
 		assertNewDigest("1")
 	}
 	assertNewDigest("2")
-	if digest := validatorfile.ComputeDigest(filepath.Join(directory, "missing"), "1"); digest != [32]byte{} {
+	if digest := validatorfile.ComputeDigest(
+		context.Background(),
+		filepath.Join(directory, "missing"),
+		"1",
+	); digest != [32]byte{} {
 		t.Errorf("the digest of a missing file is %x, expected zero", digest)
 	}
 }
@@ -41,9 +46,19 @@ func TestLoadingYieldsTheDigestOfEveryFormat(t *testing.T) {
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
-	validators, digest, err := validatorfile.LoadWithDigest(directory, "1", slog.New(slog.DiscardHandler))
+	validators, digest, err := validatorfile.LoadWithDigest(
+		context.Background(),
+		directory,
+		"1",
+		slog.New(slog.DiscardHandler),
+	)
 	require.NoError(t, err)
-	if expected := validatorfile.ComputeDigest(directory, "1"); len(validators) != 4 || digest != expected {
+	if expected := validatorfile.ComputeDigest(
+		context.Background(),
+		directory,
+		"1",
+	); len(validators) != 4 ||
+		digest != expected {
 		t.Errorf("%d validators with digest %x, expected 4 with %x", len(validators), digest, expected)
 	}
 }

@@ -1,6 +1,8 @@
 package validatorfile
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -11,10 +13,13 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/pacing"
 )
 
 // validatorList accumulates the validators of several files and merges repeated ones.
 type validatorList struct {
+	// ctx paces addValidator.
+	ctx        context.Context
 	paths      []string
 	validators []duty.Validator
 	// locations is parallel to validators.
@@ -26,8 +31,8 @@ type validatorList struct {
 
 type location struct{ pathIndex, line int32 }
 
-func newValidatorList() *validatorList {
-	return &validatorList{positions: map[uint32]int32{}, seed: maphash.MakeSeed()}
+func newValidatorList(ctx context.Context) *validatorList {
+	return &validatorList{ctx: ctx, positions: map[uint32]int32{}, seed: maphash.MakeSeed()}
 }
 
 // reserveCapacity allocates an empty list for capacity validators, because growing allocates five times the final size.
@@ -54,7 +59,7 @@ func (l *validatorList) locateError(line int, err error) error {
 
 // addValidator adds the validator on a line of the current file.
 func (l *validatorList) addValidator(validator duty.Validator, line int) error {
-	if err := validateCluster(validator.Cluster); err != nil {
+	if err := cmp.Or(validateCluster(validator.Cluster), pacing.YieldAt(l.ctx, len(l.validators))); err != nil {
 		return err
 	}
 	hash := uint32(maphash.Bytes(l.seed, validator.PublicKey[:]) ^ maphash.Comparable(l.seed, validator.Index))

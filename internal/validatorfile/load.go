@@ -6,6 +6,7 @@ package validatorfile
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/textfile"
 )
 
@@ -25,24 +27,27 @@ const (
 // Load reads a file, or the files of a directory in name order. Each validator is returned once.
 // Skipped directory entries and title lines are reported to logger.
 func Load(path string, logger *slog.Logger) ([]duty.Validator, error) {
-	return loadFiles(path, logger, io.Discard, func(string) {})
+	return loadFiles(context.Background(), path, logger, io.Discard, func(string) {})
 }
 
 // loadFiles copies each file to rawCopy, and then calls endFile.
 func loadFiles(
-	path string, logger *slog.Logger, rawCopy io.Writer, endFile func(path string),
+	ctx context.Context, path string, logger *slog.Logger, rawCopy io.Writer, endFile func(path string),
 ) ([]duty.Validator, error) {
 	paths, err := listFiles(path, logger)
 	if err != nil {
 		return nil, err
 	}
-	list, reader := newValidatorList(), bufio.NewReaderSize(nil, maxLineLength)
-	for _, path := range paths {
+	list, reader := newValidatorList(ctx), bufio.NewReaderSize(nil, maxLineLength)
+	for index, path := range paths {
+		if err := yieldBeforeFile(ctx, index); err != nil {
+			return nil, err
+		}
 		file, err := textfile.OpenRaw(path, maxFileSize)
 		if err != nil {
 			return nil, err
 		}
-		reader.Reset(textfile.NewDecoder(io.TeeReader(file, rawCopy)))
+		reader.Reset(textfile.NewDecoder(io.TeeReader(pacing.NewReader(ctx, file), rawCopy)))
 		err = parseFile(path, reader, list, logger)
 		file.Close()
 		if err != nil {
@@ -51,6 +56,15 @@ func loadFiles(
 		endFile(path)
 	}
 	return list.validators, nil
+}
+
+// yieldBeforeFile paces a directory of short files.
+func yieldBeforeFile(ctx context.Context, index int) error {
+	const filesPerPart = 32
+	if index%filesPerPart != filesPerPart-1 {
+		return nil
+	}
+	return pacing.Yield(ctx)
 }
 
 func listFiles(path string, logger *slog.Logger) ([]string, error) {

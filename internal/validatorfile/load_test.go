@@ -2,6 +2,7 @@ package validatorfile
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -217,7 +218,7 @@ func TestInputOverALimitIsRefused(t *testing.T) {
 	require.NoError(t, os.Truncate(path, maxFileSize+1))
 	assertError(t, path, "limit of 256 MiB")
 
-	list := newValidatorList()
+	list := newValidatorList(context.Background())
 	list.locations = make([]location, dutyset.MaxValidatorCount)
 	if err := list.addValidator(duty.Validator{}, 1); err == nil || !strings.Contains(err.Error(), "limit of 2000000") {
 		t.Errorf("addValidator to a full list = %v, expected the limit", err)
@@ -227,7 +228,7 @@ func TestInputOverALimitIsRefused(t *testing.T) {
 // About ten pairs of 300,000 names have equal 32-bit hashes.
 func TestCollidingNamesAreMergedExactly(t *testing.T) {
 	const count = 300_000
-	list := newValidatorList()
+	list := newValidatorList(context.Background())
 	for index := range duty.ValidatorIndex(2 * count) {
 		require.NoError(t, list.addValidator(duty.Validator{Index: index % count}, 1))
 	}
@@ -248,7 +249,13 @@ func FuzzParseFile(f *testing.F) {
 	}
 	f.Add("title\r\"cluster\";index\r\na;1 # comment\r")
 	f.Fuzz(func(t *testing.T, content string) {
-		list, bytewiseList, logger := newValidatorList(), newValidatorList(), slog.New(slog.DiscardHandler)
+		list, bytewiseList, logger := newValidatorList(
+			context.Background(),
+		), newValidatorList(
+			context.Background(),
+		), slog.New(
+			slog.DiscardHandler,
+		)
 		err := parseFile("list", bufio.NewReader(strings.NewReader(content)), list, logger)
 		bytewiseErr := parseFile("list", bufio.NewReaderSize(iotest.OneByteReader(strings.NewReader(content)), 512),
 			bytewiseList, logger)

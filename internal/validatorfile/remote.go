@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/textfile"
 )
 
@@ -26,15 +28,19 @@ func IsURL(source string) bool {
 
 // ParseResponse returns the list in a response, sorted, and a digest of it. Signers list their keys in no fixed order.
 // Errors name the URL without its credentials, path and query.
-func ParseResponse(response *http.Response, logger *slog.Logger) ([]duty.Validator, Digest, error) {
+func ParseResponse(
+	ctx context.Context,
+	response *http.Response,
+	logger *slog.Logger,
+) ([]duty.Validator, Digest, error) {
 	name := response.Request.URL.Scheme + "://" + response.Request.URL.Host
-	body, err := readBody(response)
+	body, err := readBody(ctx, response)
 	if err != nil {
 		return nil, Digest{}, fmt.Errorf("%s %w", name, err)
 	}
-	list := newValidatorList()
+	list := newValidatorList(ctx)
 	list.startFile(response.Request.URL.Hostname() + " response")
-	reader := bufio.NewReaderSize(textfile.NewDecoder(bytes.NewReader(body)), maxLineLength)
+	reader := bufio.NewReaderSize(textfile.NewDecoder(pacing.NewReader(ctx, bytes.NewReader(body))), maxLineLength)
 	switch {
 	case isJSON(reader):
 		err = parseJSON(reader, list, logger)
@@ -46,13 +52,16 @@ func ParseResponse(response *http.Response, logger *slog.Logger) ([]duty.Validat
 	if err != nil {
 		return nil, Digest{}, err
 	}
+	comparisonCount := 0
 	slices.SortFunc(list.validators, func(a, b duty.Validator) int {
+		comparisonCount++
+		_ = pacing.YieldAt(ctx, comparisonCount) // The list is complete, so it stays valid.
 		return cmp.Or(cmp.Compare(a.Index, b.Index), bytes.Compare(a.PublicKey[:], b.PublicKey[:]))
 	})
-	return list.validators, computeListDigest(list.validators), nil
+	return list.validators, computeListDigest(ctx, list.validators), nil
 }
 
-func readBody(response *http.Response) ([]byte, error) {
+func readBody(ctx context.Context, response *http.Response) ([]byte, error) {
 	switch code := response.StatusCode; {
 	case code == http.StatusUnauthorized || code == http.StatusForbidden:
 		return nil, fmt.Errorf("has refused the request with status %d: check the token, and the hosts that it allows", code)
@@ -63,7 +72,7 @@ func readBody(response *http.Response) ([]byte, error) {
 	case strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
 		return nil, errors.New("has answered with a web page, expected a list of keys")
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxFileSize+1))
+	body, err := io.ReadAll(io.LimitReader(pacing.NewReader(ctx, response.Body), maxFileSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("has sent an incomplete response: %w", err)
 	}
@@ -84,10 +93,10 @@ func hasKnownEnd(response *http.Response) bool {
 	return hasFraming || response.Uncompressed || response.ProtoMajor > 1
 }
 
-func computeListDigest(validators []duty.Validator) Digest {
+func computeListDigest(ctx context.Context, validators []duty.Validator) Digest {
 	hash := sha256.New()
 	var row []byte
-	for _, validator := range validators {
+	for validator := range pacing.PaceValues(ctx, slices.Values(validators)) {
 		row = binary.AppendUvarint(append(row[:0], validator.PublicKey[:]...), uint64(validator.Index))
 		hash.Write(append(append(row, validator.Cluster...), '\n'))
 	}

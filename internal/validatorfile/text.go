@@ -48,6 +48,8 @@ type textParser struct {
 	titleErr error
 	// cluster is the previous row's cluster ID, which consecutive rows share.
 	cluster string
+	// clusterText holds the latest cluster IDs.
+	clusterText strings.Builder
 }
 
 func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Logger) error {
@@ -162,15 +164,27 @@ func (p *textParser) parseRow(fields []string) error {
 		return err
 	}
 	if validator.Cluster != p.cluster {
-		p.cluster = strings.Clone(validator.Cluster) // A substring would retain the whole line.
+		p.cluster = p.copyCluster(validator.Cluster)
 	}
 	validator.Cluster, p.hasValidator = p.cluster, true
 	return p.list.addValidator(validator, p.line)
 }
 
+// copyCluster packs the IDs into shared blocks. A substring would retain the whole window, and an object per row would
+// lengthen each garbage collection.
+func (p *textParser) copyCluster(cluster string) string {
+	const maxBlockBytes = 64 << 10
+	if capacity := p.clusterText.Cap(); capacity-p.clusterText.Len() < len(cluster) {
+		p.clusterText.Reset()
+		p.clusterText.Grow(min(2*capacity, maxBlockBytes) + len(cluster))
+	}
+	p.clusterText.WriteString(cluster)
+	return p.clusterText.String()[p.clusterText.Len()-len(cluster):]
+}
+
 // checkFirstCell refuses a row that can have been commented out: its validator may now run on another node.
 func (p *textParser) checkFirstCell(cell string) error {
-	if spreadsheetError.MatchString(cell) {
+	if strings.HasPrefix(cell, "#") && spreadsheetError.MatchString(cell) {
 		return nil
 	}
 	isRowNumber := strings.HasPrefix(cell, "#") && rowNumber.MatchString(cell)

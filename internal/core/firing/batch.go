@@ -1,6 +1,7 @@
 package firing
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -48,7 +49,13 @@ func (l *exclusionList) markRow(rowIndex int, value exclusion) {
 
 // markValidators marks the rows of validators, which is sorted.
 func (l *exclusionList) markValidators(validators []duty.ValidatorIndex, value exclusion) {
+	const minSearchRatio = 16 // A binary search takes about as long as this many steps of the merge.
+	isSparse := len(validators) > minSearchRatio*l.rows.Len()
 	for rowIndex, validator := range l.rows.Validators {
+		if isSparse {
+			position, _ := slices.BinarySearch(validators, validator)
+			validators = validators[position:]
+		}
 		for len(validators) > 0 && validators[0] < validator {
 			validators = validators[1:]
 		}

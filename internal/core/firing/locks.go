@@ -141,13 +141,15 @@ func (f *fencer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclus
 		if l.Epoch != f.spec.EpochOf(slot) || l.set != nil && l.set == set {
 			continue
 		}
-		var permitted []duty.ValidatorIndex
+		isPermitted := make([]bool, exclusions.rows.Len())
 		if l.set != nil {
-			permitted = l.set.ListValidators(f.findFirstUnfencedSlot(slot), slot+1)
+			firstSlot := f.findFirstUnfencedSlot(slot)
+			for rowIndex, namedSlot := range l.set.FindSlots(exclusions.rows.Validators) {
+				isPermitted[rowIndex] = firstSlot <= namedSlot && namedSlot <= slot
+			}
 		}
 		for rowIndex, validator := range exclusions.rows.Validators {
-			_, isPermitted := slices.BinarySearch(permitted, validator)
-			if !isPermitted && !f.isHandedOverUnder(l, set, validator) {
+			if !isPermitted[rowIndex] && !f.isHandedOverUnder(l, set, validator) {
 				exclusions.markRow(rowIndex, excludedByLock)
 			}
 		}

@@ -149,12 +149,13 @@ func (f *Firer) listMovedAttestations() []miss.Duties {
 	source.Key = miss.Key{Endpoint: dutyset.AttesterEndpoint, FirstSlot: firstSlot, EndSlot: slot}
 	source.Fences = f.fencer.listFences()
 	timing := miss.Timing{Spec: f.spec, MaxDrift: f.config.MaxDrift}
-	assignment := source.BuildAssignment(timing, func(earlier duty.Slot) bool {
+	isSkipped := func(earlier duty.Slot) bool {
 		root, isClosed := f.report.rootsBySlot[earlier]
 		return isClosed && root == source.Set.DependentRoot || earlier < f.report.FirstCoveredSlot
-	})
+	}
+	var historySlot duty.Slot
 	if !f.report.hasGapMisses {
-		assignment.HistorySlot = max(assignment.HistorySlot, f.history.firstSlot)
+		historySlot = f.history.firstSlot
 	}
 	records := slices.Clone(f.report.Records)
 	records = slices.DeleteFunc(records, func(r record.Record) bool { return r.Header.Slot < firstSlot })
@@ -164,5 +165,5 @@ func (f *Firer) listMovedAttestations() []miss.Duties {
 			records = append(records, record.Record{Header: header, Rows: &record.Rows{Validators: entry.validators}})
 		}
 	}
-	return assignment.ListMoved(firstSlot, slot, records)
+	return source.ListMoved(timing, isSkipped, historySlot, records)
 }

@@ -41,16 +41,19 @@ func (a *EarlierAttestations) ListMoved(registry *dutyset.Registry) (moved []dut
 	if a == nil {
 		return nil
 	}
+	var candidates dutyset.IndexSet
 	for _, entry := range a.entries {
-		for _, index := range entry.validators {
-			if _, isInSlot := a.inUse.FindDuty(entry.slot, index); isInSlot {
-				continue
-			}
-			if _, isListed := registry.FindCluster(index); isListed && a.inUse.CoversValidator(registry, index) {
-				moved = append(moved, index)
+		isInSlot := make([]bool, len(entry.validators))
+		for position, slot := range a.inUse.FindSlots(entry.validators) {
+			isInSlot[position] = slot == entry.slot
+		}
+		for position, index := range entry.validators {
+			if !isInSlot[position] {
+				candidates.AddIndices(index)
 			}
 		}
 	}
-	slices.Sort(moved)
-	return moved
+	var uncovered dutyset.IndexSet
+	uncovered.AddIndices(a.inUse.ListUncovered(registry)...)
+	return slices.DeleteFunc(candidates.SelectIndices(registry.GetIndices()), uncovered.HasIndex)
 }

@@ -187,11 +187,9 @@ func (f *fencer) listMovedValidators(standby *fence, replaced *dutyset.Set) []du
 	endSlot := f.spec.SlotAt(standby.DueBefore) + 1
 	moved := replaced.ListValidators(standby.FirstSlot, endSlot)
 	if inUse := f.schedule.GetSet(duty.Attester, endSlot-1); inUse != nil {
-		unmoved := inUse.ListValidators(standby.FirstSlot, endSlot)
-		moved = slices.DeleteFunc(moved, func(index duty.ValidatorIndex) bool {
-			_, isFound := slices.BinarySearch(unmoved, index)
-			return isFound
-		})
+		var unmoved dutyset.IndexSet
+		unmoved.AddIndices(inUse.ListValidators(standby.FirstSlot, endSlot)...)
+		moved = slices.DeleteFunc(moved, unmoved.HasIndex)
 	}
 	return moved
 }
@@ -206,9 +204,15 @@ func (f *fencer) blocksMovedAttestations(inUse *dutyset.Set) bool {
 		return false
 	}
 	return slices.ContainsFunc(f.fences, func(moved fence) bool {
-		isBlocked := func(index duty.ValidatorIndex) bool { return moved.CoversValidator(index, duty.PublicKey{}) }
 		isOfMovedAttestations := moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && !moved.IsHandover
-		return isOfMovedAttestations && moved.LastEpoch == epoch &&
-			slices.ContainsFunc(inUse.ListValidators(f.cursor.slot, f.spec.FirstSlot(epoch+1)), isBlocked)
+		if !isOfMovedAttestations || moved.LastEpoch != epoch {
+			return false
+		}
+		for _, slot := range inUse.FindSlots(moved.Indices) {
+			if slot >= f.cursor.slot {
+				return true
+			}
+		}
+		return false
 	})
 }

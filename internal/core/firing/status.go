@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // Status holds what can keep duties from firing. The fields after HasStarted are zero until the cursor has started.
@@ -55,8 +56,8 @@ type FenceStatus struct {
 	End, ProposalEnd time.Time
 	IsGlobal         bool
 	Cause            string
-	// CoversValidator is safe for concurrent use.
-	CoversValidator func(duty.ValidatorIndex, duty.PublicKey) bool
+	// Names holds the fence's Indices and PublicKeys, which must not be modified.
+	Names record.Fence
 }
 
 // GetStatus returns the status as of the last step.
@@ -97,7 +98,7 @@ func (f *fencer) fillStatus(status *Status) {
 		if !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
 			status.Fences = append(status.Fences, FenceStatus{
 				end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), f.describeFence(fence),
-				new(fence.Fence).CoversValidator,
+				record.Fence{Indices: fence.Indices, PublicKeys: fence.PublicKeys},
 			})
 		}
 		if fence.IsGlobal() && f.blocksEveryType(fence, f.cursor.slot) {

@@ -50,15 +50,10 @@ type Source struct {
 	IsLookupRecent bool
 }
 
-// BuildAssignment takes time in proportion to the duties, and is safe to call outside the actor. It leaves out the
-// slots for which isSkipped, which can be nil, is true.
-func (s *Source) BuildAssignment(timing Timing, isSkipped func(duty.Slot) bool) *Assignment {
-	assignment := &Assignment{Key: s.Key, Rows: make([]*record.Rows, s.EndSlot-s.FirstSlot)}
-	for _, fence := range s.Fences {
-		if fence.IsOfHistoryLoss() && fence.DueBefore.After(timing.Spec.GenesisTime) {
-			endSlot := timing.Spec.SlotAt(fence.DueBefore.Add(-time.Nanosecond)) + 1
-			assignment.HistorySlot = max(assignment.HistorySlot, endSlot)
-		}
+// BuildAssignment takes time in proportion to the duties, so call it outside the actor.
+func (s *Source) BuildAssignment(timing Timing) *Assignment {
+	assignment := &Assignment{
+		Key: s.Key, HistorySlot: s.getHistorySlot(timing), Rows: make([]*record.Rows, s.EndSlot-s.FirstSlot),
 	}
 	if s.Set == nil {
 		return assignment
@@ -66,11 +61,19 @@ func (s *Source) BuildAssignment(timing Timing, isSkipped func(duty.Slot) bool) 
 	assignment.Root = s.Set.DependentRoot
 	assignment.UnresolvedClusters = s.Set.ListUnresolvedClusters(s.Registry, s.IsLookupRecent)
 	for slot := s.FirstSlot; slot < s.EndSlot; slot++ {
-		if isSkipped == nil || !isSkipped(slot) {
-			assignment.Rows[slot-s.FirstSlot] = s.buildRows(timing, slot)
-		}
+		assignment.Rows[slot-s.FirstSlot] = s.buildRows(timing, slot)
 	}
 	return assignment
+}
+
+// getHistorySlot returns Assignment.HistorySlot.
+func (s *Source) getHistorySlot(timing Timing) (historySlot duty.Slot) {
+	for _, fence := range s.Fences {
+		if fence.IsOfHistoryLoss() && fence.DueBefore.After(timing.Spec.GenesisTime) {
+			historySlot = max(historySlot, timing.Spec.SlotAt(fence.DueBefore.Add(-time.Nanosecond))+1)
+		}
+	}
+	return historySlot
 }
 
 // buildRows returns the duties in slot of the validators that were listed at its deadline, or nil.
@@ -79,55 +82,29 @@ func (s *Source) buildRows(timing Timing, slot duty.Slot) *record.Rows {
 	if rows == nil {
 		return nil
 	}
+	laterAdditions := s.listLaterAdditions(timing, slot)
+	return rows.SelectRows(func(rowIndex int) bool {
+		return !isCovered(laterAdditions, rows.Validators[rowIndex], rows.Definitions[rowIndex].PublicKey)
+	}, false)
+}
+
+// listLaterAdditions returns the fences of the validators that were added after the deadline of slot.
+func (s *Source) listLaterAdditions(timing Timing, slot duty.Slot) []record.Fence {
 	// The fence of an addition has a clock, and ends 2 × MaxDrift after its request.
-	laterAdditions := slices.DeleteFunc(slices.Clone(s.Fences), func(fence record.Fence) bool {
+	return slices.DeleteFunc(slices.Clone(s.Fences), func(fence record.Fence) bool {
 		if fence.IsHandover {
 			return !fence.DueBefore.After(timing.Spec.SlotStart(slot))
 		}
 		isAddition := !fence.IsGlobal() && fence.Clock != record.FenceClock{}
 		return !isAddition || !fence.DueBefore.After(timing.Spec.SlotStart(slot+1).Add(timing.MaxDrift))
 	})
-	return rows.SelectRows(func(rowIndex int) bool {
-		return !slices.ContainsFunc(laterAdditions, func(fence record.Fence) bool {
-			return fence.CoversValidator(rows.Validators[rowIndex], rows.Definitions[rowIndex].PublicKey)
-		})
-	}, false)
 }
 
-// ListMoved returns the attestations from firstSlot until before endSlot that have no record in their epoch, because
-// a reorg has moved them into a slot that had ended. records holds the events of the epoch. The duties are unknown
-// after a history loss in the epoch, because the lost process can have attested under another root.
-func (a *Assignment) ListMoved(firstSlot, endSlot duty.Slot, records []record.Record) []Duties {
-	records = record.SelectType(records, duty.Attester)
-	var parts []*record.Rows
-	for slot := max(firstSlot, a.FirstSlot); slot < endSlot; slot++ {
-		if rows := a.Rows[slot-a.FirstSlot]; rows != nil {
-			isOfOtherSlot := func(r record.Record) bool { return r.Header.Slot != slot }
-			ofSlot := slices.DeleteFunc(slices.Clone(records), isOfOtherSlot)
-			index := newRecordIndex(&duty.Event{Type: duty.Attester, Slot: slot}, ofSlot)
-			unrecorded, _ := index.splitUnrecorded(rows)
-			parts = append(parts, unrecorded)
+func isCovered(fences []record.Fence, index duty.ValidatorIndex, publicKey duty.PublicKey) bool {
+	for number := range fences {
+		if fences[number].CoversValidator(index, publicKey) {
+			return true
 		}
 	}
-	moved := mergeRows(parts...)
-	if moved == nil {
-		return nil
-	}
-	isRecorded := make([]bool, moved.Len())
-	for _, r := range records {
-		for rowIndex := range r.Rows.Len() {
-			if position, isFound := slices.BinarySearch(moved.Validators, r.Rows.Validators[rowIndex]); isFound {
-				isRecorded[position] = true
-			}
-		}
-	}
-	moved = moved.SelectRows(func(rowIndex int) bool { return !isRecorded[rowIndex] }, false)
-	switch {
-	case moved == nil:
-		return nil
-	case a.HistorySlot > a.FirstSlot:
-		return []Duties{{Reason: duty.ReasonReorg}}
-	default:
-		return []Duties{{Reason: duty.ReasonReorg, Rows: moved}}
-	}
+	return false
 }

@@ -1,6 +1,7 @@
 package schedule_test
 
 import (
+	"context"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
@@ -43,7 +44,8 @@ func TestOvertakingLookupLeavesOnlyNewOmissionsUnconfirmed(t *testing.T) {
 		s := schedule.New(nil, listed, 0)
 		s.ApplyLookup(&exchange.Request{Registry: listed}, dutysettest.ApplyLookup(listed, []dutyset.LookupRow{newRow(1)}), 0,
 			0)
-		extended, err := s.GetRegistry().ReplaceValidators([]duty.Validator{{Index: 1}, {Index: 2}, {Index: 3}})
+		extended, err := s.GetRegistry().
+			ReplaceValidators(context.Background(), []duty.Validator{{Index: 1}, {Index: 2}, {Index: 3}})
 		require.NoError(t, err)
 		s.ReplaceRegistry(extended, 1)
 		s.ApplyOvertakingLookup(&exchange.Request{Registry: extended}, dutysettest.ApplyLookup(extended, test.rows), 0, 0, 2)

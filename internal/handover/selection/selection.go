@@ -16,9 +16,12 @@ type Names struct {
 }
 
 // NewNames returns the names by which a list has its validators.
-func NewNames(validators []duty.Validator) Names {
+func NewNames(validators []duty.Validator) Names { return CollectEntries(slices.Values(validators)) }
+
+// CollectEntries is NewNames for an iterator.
+func CollectEntries(validators iter.Seq[duty.Validator]) Names {
 	names := Names{map[duty.ValidatorIndex]bool{}, map[duty.PublicKey]bool{}}
-	for _, validator := range validators {
+	for validator := range validators {
 		if validator.PublicKey.IsZero() {
 			names.indices[validator.Index] = true
 		} else {

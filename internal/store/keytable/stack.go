@@ -1,9 +1,11 @@
 package keytable
 
 import (
+	"context"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
 )
@@ -24,13 +26,16 @@ func (s Stack) ListIDs() (ids []uint64) {
 
 // PlanUpdate returns the tables to keep and the names of a table to put after them, so that the stack has all of
 // names. added is empty if no table is needed.
-func (s Stack) PlanUpdate(names Names) (retained Stack, added Names) {
+func (s Stack) PlanUpdate(ctx context.Context, names Names) (retained Stack, added Names, err error) {
 	if len(s) == 0 {
-		return nil, names
+		return nil, names, nil
 	}
 	whole, base, isComplete := s.NewSearch(), s[:1].NewSearch(), true
 	limit := len(names.Indices) / maxOverlayFraction
 	for position, index := range names.Indices {
+		if err := pacing.YieldAt(ctx, position); err != nil {
+			return nil, Names{}, err
+		}
 		cluster, publicKey := names.Clusters[position], names.PublicKeys.At(position)
 		isComplete = isComplete && whole.HasName(index, cluster, publicKey)
 		if len(added.Indices) <= limit && !base.HasName(index, cluster, publicKey) {
@@ -40,11 +45,11 @@ func (s Stack) PlanUpdate(names Names) (retained Stack, added Names) {
 	}
 	switch {
 	case len(added.Indices) > limit || len(s[0].Indices) > 2*len(names.Indices):
-		return nil, names
+		return nil, names, nil
 	case isComplete:
-		return s, Names{}
+		return s, Names{}, nil
 	default:
-		return s[:1:1], added
+		return s[:1:1], added, nil
 	}
 }
 

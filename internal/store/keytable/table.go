@@ -3,10 +3,12 @@
 package keytable
 
 import (
+	"context"
 	"io"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/pacing"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
 )
@@ -35,12 +37,12 @@ type Table struct {
 }
 
 // Write writes the file of a table. The result shares the slices of names.
-func Write(writer io.Writer, id uint64, names Names) (*Table, error) {
+func Write(ctx context.Context, writer io.Writer, id uint64, names Names) (*Table, error) {
 	t := &Table{id, names.Indices, names.Clusters, make([]uint32, len(names.Indices))}
-	for position := range names.Indices {
-		t.keyChecksums[position] = codec.ComputeChecksum(names.PublicKeys.At(position)[:])
-	}
 	s := &codec.Stream{Writer: writer}
+	s.Err = pacing.ForEach(ctx, len(names.Indices), func(position int) {
+		t.keyChecksums[position] = codec.ComputeChecksum(names.PublicKeys.At(position)[:])
+	})
 	s.WriteChecked(func() {
 		codec.WriteIntegers(s, []uint64{id, uint64(len(t.Indices))}, 8)
 		codec.WriteIntegers(s, t.Indices, 8)
