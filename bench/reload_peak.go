@@ -104,13 +104,13 @@ func measureAccessReloadsAtPeak(w *worker) {
 		d.arguments = append(d.arguments, "--auth-token-file", adminPath)
 		d.startUntilReady()
 		admin := fatal.RequireValue(client.New(d.getURL(), client.Options{AuthToken: "admin"}))
+		scoped := fatal.RequireValue(client.New(d.getURL(), client.Options{AuthToken: "large"}))
 		return d, func(number int) {
 			cluster := fmt.Sprint("added-", number)
 			replaceFile(accessPath, fmt.Appendf(slices.Clip(grants), "%s]}\n", cluster))
 			start := time.Now()
 			fatal.RequireValue(admin.Reload(context.Background()))
 			w.addDuration("node/reload_by_request", time.Since(start))
-			scoped := fatal.RequireValue(client.New(d.getURL(), client.Options{AuthToken: "large"}))
 			fatal.RequireValue(scoped.QueryClusterDuties(context.Background(), duty.Attester, w.getCurrentSlot(), cluster))
 		}
 	})
@@ -127,7 +127,7 @@ func (w *worker) measureBesidePeak(startServer func() (d *daemon, applyChange fu
 	if slot := w.getCurrentSlot(); slot >= peakFirstSlot-1 {
 		log.Fatalf("the daemon was ready in slot %d, expected it before slot %d", slot, peakFirstSlot-1)
 	}
-	peak := peakConfig{w.instance, w.chain.GetConfig(), d.address}
+	peak := peakConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address}
 	var changes sync.WaitGroup
 	changes.Go(func() {
 		time.Sleep(time.Until(w.chain.GetSpec().SlotStart(peakFirstSlot).Add(rand.N(slotDuration))))
