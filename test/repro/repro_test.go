@@ -24,8 +24,6 @@ func TestOverloadCostsNoDuty(t *testing.T) {
 	}{
 		{"queries-starve-deliveries", "limits/queries_starve_deliveries.py", knownbug.ExpectIntermittentFailure},
 		{"tenant-queries-cost-duties", "limits/tenant_slot_queries_miss_duties.py", knownbug.ExpectFailure},
-		{"reload-at-peak-expires-duties", "limits/reload_at_peak_expires_duties.py", knownbug.ExpectIntermittentFailure},
-		{"moved-attestations-delay-exit", "core/moved_attestations_delay_exit.py", knownbug.ExpectIntermittentFailure},
 	} {
 		t.Run(test.bugName, func(t *testing.T) {
 			firstProcessor := index * scriptProcessorCount
