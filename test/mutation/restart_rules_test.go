@@ -66,7 +66,7 @@ func listRestartMutants() []restartMutant {
 		}},
 		{
 			"lock permits an earlier slot", "TestLockBindsAProcessWithACompleteHistory",
-			[]replacement{{locks, "slot+1)", "slot+2)"}},
+			[]replacement{{locks, "namedSlot <= slot", "namedSlot < slot+2"}},
 		},
 		{"fence ends at the due time", "TestFenceCoversAnEarlierOffset", []replacement{
 			{
