@@ -6,6 +6,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
@@ -48,7 +49,7 @@ func main() {
 	rows := set.GetView(registry, 0).BuildRows(registry)
 	var names keytable.Names
 	names.Indices, names.Clusters, names.PublicKeys = registry.GetColumns()
-	table := fatal.RequireValue(keytable.Write(io.Discard, 1, names))
+	table := fatal.RequireValue(keytable.Write(context.Background(), io.Discard, 1, names))
 	tableSize, storedSet := int(table.GetKeyOffset(*validatorCount)), set.Encode()
 	validatorBlock, _ := frame.EncodeRows(rows, nil).GetBlocks()
 	digest := sha256.Sum256(storedSet)
