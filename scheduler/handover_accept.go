@@ -47,8 +47,7 @@ func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceip
 	}
 	s.beaconClients.AssignClusters(draft.Validators)
 	_, added := splitValidators(&draft)
-	entries := append(s.listEntries(selection.Names{}, false, len(added)), added...)
-	_, err = s.actor.GetSnapshot().Registry.ReplaceValidators(s.pacedContext, entries)
+	_, err = s.actor.GetSnapshot().Registry.AddValidators(s.pacedContext, added)
 	if err == nil {
 		s.handovers.setExpected(ticket, draft.Validators)
 	}
@@ -74,8 +73,7 @@ func (s *Scheduler) AcceptValidators(_ context.Context, receipt duty.HandoverRec
 		return acceptance, err
 	}
 	unfenced, fenced := splitValidators(&receipt)
-	entries := s.listEntries(selection.Names{}, false, len(receipt.Validators))
-	reload := actor.Reload{Validators: append(append(entries, unfenced...), fenced...)}
+	reload := actor.Reload{Added: slices.Concat(unfenced, fenced)}
 	reload.Origin, reload.Accepted = actor.OriginAcceptance, selection.ListNames(receipt.Validators)
 	reload.Handover = appendHandoverFence(nil, unfenced, receipt.DependentRoot, receipt.FirstSlot, spec)
 	reload.Handover = appendHandoverFence(reload.Handover, fenced, duty.Root{}, receipt.FirstSlot, spec)

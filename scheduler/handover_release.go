@@ -91,9 +91,7 @@ func (s *Scheduler) ensureRelease(
 	if err != nil {
 		return nil, false, err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, idleTimeoutSlots*spec.SlotDuration, errNoIdleInstant)
-	defer cancel()
-	released, err := s.removeValidators(ctx, selected)
+	released, err := s.removeValidators(ctx, selected, idleTimeoutSlots*spec.SlotDuration)
 	if err != nil {
 		return nil, false, err
 	}
@@ -158,9 +156,17 @@ func (s *Scheduler) selectValidators(request duty.Selection) ([]duty.ValidatorSt
 		pacing.PaceValues(s.pacedContext, registry.ListValidators(s.getMachineStatus().Epoch, nil)), request)
 }
 
+// removeValidators builds the next list before it waits for an idle instant, so that the removal follows that at once.
 func (s *Scheduler) removeValidators(
-	ctx context.Context, validators []duty.ValidatorStatus,
+	ctx context.Context, validators []duty.ValidatorStatus, idleTimeout time.Duration,
 ) (released actor.Released, err error) {
+	entries := s.listEntries(selection.CollectNames(slices.Values(validators)), false)
+	remaining, err := s.actor.PrepareList(pacing.WithGate(ctx, s.YieldToFirings), entries)
+	if err != nil {
+		return released, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, idleTimeout, errNoIdleInstant)
+	defer cancel()
 	registry := s.actor.GetSnapshot().Registry
 	var indices []duty.ValidatorIndex
 	for _, validator := range validators {
@@ -177,7 +183,7 @@ func (s *Scheduler) removeValidators(
 		Context:   ctx,
 		Moved:     registry.SelectValidators(indices),
 		Names:     selection.ListNames(validators),
-		Remaining: s.listEntries(selection.CollectNames(slices.Values(validators)), false, 0),
+		Remaining: remaining,
 		Done:      func(released actor.Released, err error) { results <- result{released, err} },
 	}
 	select {

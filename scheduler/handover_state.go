@@ -182,7 +182,7 @@ func (s *Scheduler) replaceKeepingAccepted(
 		return s.replaceValidators(reload)
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(s.handovers.accepted), s.collectListNames(validators).Contains)
-	retained := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true, 0)
+	retained := s.listEntries(selection.CollectNames(slices.Values(unlisted)), true)
 	if len(retained) > 0 { // Without a digest, a start reads the list instead of the stored one.
 		reload = actor.Reload{Validators: slices.Concat(validators, retained), Origin: actor.OriginPoll}
 	}
@@ -217,11 +217,11 @@ func (s *Scheduler) updateUnlistedCount(source selection.Names, accepted []duty.
 }
 
 // listEntries returns the list in use, with the names that it was given by, where names.ContainsEntry equals
-// isContained. The result has capacity for addedCount further elements.
-func (s *Scheduler) listEntries(names selection.Names, isContained bool, addedCount int) (entries []duty.Validator) {
+// isContained.
+func (s *Scheduler) listEntries(names selection.Names, isContained bool) (entries []duty.Validator) {
 	registry := s.actor.GetSnapshot().Registry
 	if !isContained {
-		entries = make([]duty.Validator, 0, registry.GetValidatorCount()+addedCount)
+		entries = make([]duty.Validator, 0, registry.GetValidatorCount())
 	}
 	for validator := range pacing.PaceValues(s.pacedContext, registry.ListEntries) {
 		if names.ContainsEntry(validator) == isContained {

@@ -19,7 +19,7 @@ type Release struct {
 	Moved *dutyset.Registry
 	// Names has an element for each index and each public key of the validators that Remaining lacks.
 	Names     []duty.Validator
-	Remaining []duty.Validator
+	Remaining *PreparedList
 	// Done is called by a later Step, and must not block. After an error the old list stays in use, unless that is
 	// ErrUnknownHistory.
 	Done func(Released, error)
@@ -109,7 +109,9 @@ func (a *Actor) removeIfIdle(r *pendingRelease) {
 			r.hasReloaded, r.reloadError = true, err
 			a.finishRelease(r)
 		}
-		a.enqueueReload(Reload{Validators: r.Remaining, Origin: originRelease, Done: finishReload})
+		a.enqueueReload(Reload{
+			Validators: r.Remaining.validators, prepared: r.Remaining, Origin: originRelease, Done: finishReload,
+		})
 	}
 }
 

@@ -47,17 +47,53 @@ const (
 // Reload is the input that replaces the validator list. Reloads are applied one at a time, in order.
 type Reload struct {
 	Validators []duty.Validator
-	Origin     ReloadOrigin
+	// Added replaces Validators unless it is nil. The list in use gains its elements.
+	Added  []duty.Validator
+	Origin ReloadOrigin
 	// SourceDigest is what Config.LoadValidators returns for this list, or zero.
 	SourceDigest [32]byte
 	// Handover is firing.ListChange.Handover. It must cover every added validator.
 	Handover []record.Fence
-	// Accepted has both names of the validators that a handover adds, of which Validators has only one. Neither counts
+	// Accepted has both names of the validators that a handover adds, of which Added has only one. Neither counts
 	// as released any more.
 	Accepted []duty.Validator
 	// Done is called by a later Step, once the machine uses the list and a removal is stored.
 	// After an error the old list stays in use. It must not block, and is not called after Stop.
 	Done func(duty.ValidatorChanges, error)
+
+	// prepared is nil, or has been built from Validators.
+	prepared *PreparedList
+}
+
+// PreparedList is a list whose registry has been built ahead. That is used unless a lookup has replaced its base.
+type PreparedList struct {
+	validators []duty.Validator
+	base       *dutyset.Registry
+	change     *listChange
+}
+
+// PrepareList builds the registry of validators at the priority of ctx. It is safe for concurrent use.
+func (a *Actor) PrepareList(ctx context.Context, validators []duty.Validator) (_ *PreparedList, err error) {
+	prepared := &PreparedList{validators: validators, base: a.GetSnapshot().Registry}
+	prepared.change, err = newListChange(ctx, prepared.base, validators)
+	return prepared, err
+}
+
+// buildChange takes validators instead of r.Validators, which a poll filters.
+func (r *Reload) buildChange(
+	ctx context.Context, base *dutyset.Registry, validators []duty.Validator,
+) (*listChange, error) {
+	switch {
+	case r.prepared != nil && r.prepared.base == base:
+		return r.prepared.change, nil
+	case r.Added == nil:
+		return newListChange(ctx, base, validators)
+	}
+	registry, err := base.AddValidators(ctx, r.Added)
+	if err != nil {
+		return nil, err
+	}
+	return compareLists(base, registry), nil
 }
 
 // listChange is a registry that a task has built. It is built again if a lookup replaces its base meanwhile.
@@ -73,6 +109,10 @@ func newListChange(ctx context.Context, base *dutyset.Registry, validators []dut
 	if err != nil {
 		return nil, err
 	}
+	return compareLists(base, registry), nil
+}
+
+func compareLists(base, registry *dutyset.Registry) *listChange {
 	change := &listChange{registry: registry, changes: registry.ListChanges(base)}
 	if len(change.changes.Added) > 0 {
 		change.added = new(record.NewFence(change.changes.Added))
@@ -80,7 +120,7 @@ func newListChange(ctx context.Context, base *dutyset.Registry, validators []dut
 	if len(change.changes.Removed) > 0 {
 		change.removed = new(record.NewFence(change.changes.Removed))
 	}
-	return change, nil
+	return change
 }
 
 // initialRemovals holds the validators that SetInitialValidators has removed. No commit records their removal, so they
@@ -128,7 +168,7 @@ func (a *Actor) buildListChange() {
 		if isFiltered { // Without a digest, a start reads the list instead of the stored one.
 			reload.SourceDigest = [32]byte{}
 		}
-		change, err := newListChange(ctx, base, validators)
+		change, err := reload.buildChange(ctx, base, validators)
 		var removed *record.Fence
 		if err == nil {
 			released = released.removeInUse(change.registry, reload.Accepted)

@@ -69,11 +69,14 @@ func (n *clusterNames) findRank(key record.ClusterKey) (rank int, found bool) {
 
 // getID returns the empty ID for an unknown key.
 func (n *clusterNames) getID(key record.ClusterKey) string {
-	rank, found := n.findRank(key)
-	switch {
-	case !found:
-		return ""
-	case rank == 0:
+	if rank, found := n.findRank(key); found {
+		return n.getIDAt(rank)
+	}
+	return ""
+}
+
+func (n *clusterNames) getIDAt(rank int) string {
+	if rank == 0 {
 		return n.text[:n.ends[0]]
 	}
 	return n.text[n.ends[rank-1]:n.ends[rank]]

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/pacing"
+	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 // A cancellation at any part must give an error, and never a registry with a part of the list.
@@ -68,4 +72,39 @@ func TestPreparedMergeServesOnlyItsOwnList(t *testing.T) {
 	if err != nil || !slices.Equal(merged.GetIndices(), []duty.ValidatorIndex{2}) {
 		t.Errorf("a later list has the indices %v and the error %v, expected [2] and nil", merged.GetIndices(), err)
 	}
+}
+
+func TestAdditionEqualsAReplacement(t *testing.T) {
+	drawList := func(t *rapid.T, label string, maxIndex uint64) (validators []duty.Validator) {
+		for _, index := range drawDistinctIndices(t, label, maxIndex) {
+			validator := duty.Validator{Index: index, Cluster: rapid.StringMatching(`[a-f]?`).Draw(t, "cluster")}
+			if rapid.Bool().Draw(t, "isNamedByKey") {
+				validator.Index, validator.PublicKey = 0, getPublicKey(index)
+			}
+			validators = append(validators, validator)
+		}
+		return validators
+	}
+	encodeRegistry := func(registry *dutyset.Registry, err error) string {
+		var content strings.Builder
+		if err == nil {
+			dutyset.WriteRegistry(&codec.Stream{Writer: &content}, registry)
+		}
+		return content.String()
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		listed, added := drawList(t, "listed", 20), drawList(t, "added", 200)
+		var rows []dutyset.LookupRow
+		for _, index := range drawDistinctIndices(t, "found", 20) {
+			rows = append(rows, newActiveRow(index))
+		}
+		base, err := newRegistry(t, listed...).ApplyStoredLookups(t.Context(), rows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected := encodeRegistry(base.ReplaceValidators(t.Context(), slices.Concat(listed, added)))
+		if encodeRegistry(base.AddValidators(t.Context(), added)) != expected {
+			t.Fatalf("adding %v to %v gives another registry than replacing the list", added, listed)
+		}
+	})
 }
