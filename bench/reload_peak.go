@@ -97,7 +97,11 @@ func measureAccessReloadsAtPeak(w *worker) {
 		accessPath, adminPath := filepath.Join(w.Directory, "access.yaml"), filepath.Join(w.Directory, "admin")
 		replaceFile(adminPath, []byte("admin"))
 		replaceFile(filepath.Join(w.Directory, "large"), []byte("large"))
-		grants := append(fatal.RequireValue(os.ReadFile(accessPath)), "- {token-file: large, role: read, clusters: ["...)
+		// The queries get no scope, which the gateway would forward with each of them.
+		queryScope := regexp.MustCompile(`(/` + queryToken + `", role: read), clusters: \[.*]`)
+		grants := queryScope.ReplaceAll(fatal.RequireValue(os.ReadFile(accessPath)), []byte("$1"))
+		replaceFile(accessPath, grants)
+		grants = append(grants, "- {token-file: large, role: read, clusters: ["...)
 		for index := range accessClusterCount / w.Divisor {
 			grants = fmt.Appendf(grants, "%s,", getClusterID(index))
 		}
