@@ -48,10 +48,9 @@ type setQuery struct {
 
 // setCopy is the answer that has entityTag.
 type setCopy struct {
-	entityTag string
-	bodyBytes int
-	// getResult decodes the answer in its first call.
-	getResult     func() (duty.SetResult, error)
+	entityTag     string
+	bodyBytes     int
+	result        duty.SetResult
 	readAheadOnce sync.Once
 }
 
@@ -99,23 +98,26 @@ func (c *setCopies) findCopy(entityTag string, added *setCopy) *setCopy {
 	return added
 }
 
-// addCopy takes a complete body, so that no query waits for a slow replica's transfer beside two fast ones.
-func (c *setCopies) addCopy(entityTag string, body []byte) *setCopy {
-	added := &setCopy{entityTag: entityTag, bodyBytes: len(body)}
-	added.getResult = sync.OnceValues(func() (result duty.SetResult, err error) {
-		if len(body) <= maxSmallSetBytes {
-			err = result.UnmarshalJSON(body)
-		} else {
-			c.decodeWork.RunTask(func() { err = result.UnmarshalJSON(body) })
+// addCopy decodes body unless another replica's has had entityTag. It takes a complete body, so that no query waits
+// for a slow replica's transfer beside two fast ones.
+func (c *setCopies) addCopy(entityTag string, body []byte) (found *setCopy, err error) {
+	decode := func() {
+		found = c.findCopy(entityTag, nil)
+		if found != nil {
+			return
 		}
-		if err != nil { // The next query transfers the set again.
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.copies = slices.DeleteFunc(c.copies, func(known *setCopy) bool { return known == added })
+		added := &setCopy{entityTag: entityTag, bodyBytes: len(body)}
+		err = added.result.UnmarshalJSON(body)
+		if err == nil {
+			found = c.findCopy(entityTag, added)
 		}
-		return result, err
-	})
-	return c.findCopy(entityTag, added)
+	}
+	if len(body) <= maxSmallSetBytes {
+		decode()
+	} else {
+		c.decodeWork.RunTask(decode)
+	}
+	return found, err
 }
 
 // readLargeSet is ReadFilteredDuties with conditional requests.
@@ -131,8 +133,8 @@ func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetRes
 			if found.entityTag != "" {
 				found.readAheadOnce.Do(func() { g.readNextSlot(answer.Voter, query) })
 			}
-			answer.Value, err = found.getResult()
-			return err
+			answer.Value = found.result
+			return nil
 		},
 		isSufficient: func(answers []replicas.Answer[duty.SetResult]) (isAgreed bool) {
 			merged, isAgreed = replicas.MergeSetResults(answers)
@@ -175,8 +177,7 @@ func (g *Gateway) fetchSet(ctx context.Context, target *replica, query setQuery)
 	if found == nil {
 		return nil, cmp.Or(err, fmt.Errorf("the copy with ETag %.100s has been evicted since the request", entityTag))
 	}
-	_, err = found.getResult() // target.transfers also bounds the bodies that wait for decodeWork.
-	return found, err
+	return found, nil
 }
 
 // requestSet returns no copy if the response has only the tag of a set that is not stored.
@@ -201,5 +202,6 @@ func (g *Gateway) requestSet(
 	if size, err := body.ReadFrom(io.LimitReader(response.Body, maxBytes+1)); err != nil || size > maxBytes {
 		return nil, "", cmp.Or(err, fmt.Errorf("the set exceeds %d bytes", maxBytes))
 	}
-	return g.sets.addCopy(entityTag, body.Bytes()), entityTag, nil
+	found, err := g.sets.addCopy(entityTag, body.Bytes())
+	return found, entityTag, err
 }
