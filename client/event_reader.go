@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
@@ -99,6 +100,9 @@ func (r *eventReader) readLine() ([]byte, error) {
 		fragment, err := r.reader.ReadSlice('\n')
 		if err == nil && len(r.longLine) == 0 {
 			return fragment, nil
+		}
+		if len(fragment) > cap(r.longLine)-len(r.longLine) { // append grows by a quarter, and so copies a line five times.
+			r.longLine = slices.Grow(r.longLine, len(r.longLine))
 		}
 		r.longLine = append(r.longLine, fragment...)
 		if !errors.Is(err, bufio.ErrBufferFull) {

@@ -19,6 +19,11 @@ type EventDecoder struct {
 	header            Event
 	beforeID, afterID []byte
 	object            []byte
+	// lastRows is the text of the last rows with cluster keys and without definitions, which decode to lastEvent's. In
+	// a replica's history, a slot's attester and aggregator events have equal ones. Much shorter rows between those, as
+	// of the sync committee, do not replace them.
+	lastRows  []byte
+	lastEvent Event
 }
 
 // Decode sets event, whose slices can be shared with other results. It does not retain data.
@@ -42,8 +47,17 @@ func (d *EventDecoder) Decode(data []byte, event *Event) error {
 		d.beforeID = append(append(d.beforeID[:0], beforeID...), idKey...)
 		d.afterID = append(d.afterID[:0], rest[bytes.IndexByte(rest, '"'):]...)
 	}
+	if bytes.Equal(rows, d.lastRows) {
+		event.ClusterKeys = d.lastEvent.ClusterKeys
+		event.Validators = d.lastEvent.Validators
+		return nil
+	}
 	if !decodeRowsLayout(rows, event) {
 		return event.UnmarshalJSON(data)
+	}
+	if len(event.ClusterKeys) > 0 && len(event.Definitions) == 0 && len(rows) > len(d.lastRows)/2 {
+		d.lastRows = append(d.lastRows[:0], rows...)
+		d.lastEvent = *event
 	}
 	return nil
 }

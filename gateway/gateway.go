@@ -113,7 +113,10 @@ func New(config Config) (*Gateway, error) {
 	g.summaries = newBulkQueue[duty.Upcoming](g, "summaries", 1)
 	g.explanations = newBulkQueue[duty.Explanation](g, "explanations", maxWaitingLargeExplanationCount)
 	g.explainWork = explain.NewQueue(g.log)
-	g.bulkWork = newBackgroundWork(g.explainWork.YieldProcessor)
+	g.bulkWork = newBackgroundWork(func() {
+		g.log.WaitForBroadcast()
+		g.explainWork.YieldProcessor()
+	})
 	g.historyWork = newBackgroundWork(lowpriority.NewQueue(1, historyTimeSlice).YieldProcessor)
 	g.logQueue, g.config.Logger = telemetry.NewLogQueue(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
 	g.telemetry = telemetry.NewGateway(g.config.Logger, g.GetStatus)

@@ -109,7 +109,7 @@ func AppendMember(buffer []byte, noticeNumber uint64) []byte {
 
 // RestoreRows is the inverse of RemoveRows and AppendMember, for the event that data has been decoded to.
 func (t *Table) RestoreRows(data []byte, event *duty.Event) (err error) {
-	if len(event.Definitions) == 0 {
+	if len(event.Definitions) == 0 && t.noticeCount > 0 { // The search takes 2 ms in an event of a replay.
 		if _, value, hasReference := bytes.Cut(data, []byte(memberKey)); hasReference {
 			err = t.resolveReference(value[:max(bytes.IndexAny(value, ",}"), 0)], event)
 		}
