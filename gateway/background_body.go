@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 )
@@ -41,6 +42,8 @@ func (w *backgroundWork) releasePermit() {
 
 // bodyPolicy says how the responses of one request to the replicas are read.
 type bodyPolicy struct {
+	// header is added to the requests.
+	header http.Header
 	// work is nil for the normal priority.
 	work *backgroundWork
 	// cancel is nil, or is called with errResponseTooLarge once a response exceeds maxBytes.
@@ -67,8 +70,13 @@ func getMaxDrainBytes(ctx context.Context) int64 {
 type backgroundTransport struct{ base http.RoundTripper }
 
 func (t backgroundTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	policy, hasPolicy := request.Context().Value(bodyPolicyKey{}).(bodyPolicy)
+	if len(policy.header) > 0 {
+		request = request.Clone(request.Context())
+		maps.Copy(request.Header, policy.header)
+	}
 	response, err := t.base.RoundTrip(request)
-	if policy, hasPolicy := request.Context().Value(bodyPolicyKey{}).(bodyPolicy); hasPolicy && err == nil {
+	if hasPolicy && err == nil {
 		response.Body = &backgroundBody{body: response.Body, policy: policy, getRequestError: request.Context().Err}
 	}
 	return response, err

@@ -44,7 +44,7 @@ func (q bulkQueue[T]) runRequest(
 		value, err := q.small.runCall(ctx, key, func(ctx context.Context) (T, error) {
 			ctx, cancel := context.WithCancelCause(ctx)
 			defer cancel(nil)
-			value, err := fetch(ctx, bodyPolicy{work, cancel, maxSmallResponseBytes})
+			value, err := fetch(ctx, bodyPolicy{work: work, cancel: cancel, maxBytes: maxSmallResponseBytes})
 			return value, cmp.Or(context.Cause(ctx), err)
 		})
 		if !errors.Is(err, errResponseTooLarge) {

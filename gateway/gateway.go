@@ -109,6 +109,7 @@ func New(config Config) (*Gateway, error) {
 	g.log = eventlog.NewPerValidator(func() clock.Reading {
 		return replicas.ReadClock(g.clock.Now().Wall, config.MaxDrift)
 	})
+	g.log.SetClusterReader(g.rebuildClusters)
 	g.lists = newBulkQueue[[]duty.ValidatorStatus](g, "validator lists", maxWaitingLargeListCount)
 	g.summaries = newBulkQueue[duty.Upcoming](g, "summaries", 1)
 	g.explanations = newBulkQueue[duty.Explanation](g, "explanations", maxWaitingLargeExplanationCount)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -34,6 +35,8 @@ type Archive interface {
 type slotEvents struct {
 	slot    duty.Slot
 	records []record.Record
+	// clusters is nil unless records has only the rows of those.
+	clusters *clusterset.Set
 	// err is set if records is incomplete because of a failure, and isPruned if the store no longer has all of them.
 	err      error
 	isPruned bool
@@ -44,12 +47,15 @@ type slotEvents struct {
 // slotCache holds the slots that were last read from the archive, and evicts the least recently used.
 type slotCache struct {
 	archive Archive
+	// readClusters is called only in a log with a ClusterReader.
+	readClusters func(duty.Slot, []string) ([]record.Record, bool)
 
 	mutex     sync.Mutex
 	elements  map[duty.Slot]*list.Element
 	useOrder  list.List // of slotEvents, the most recently used first
 	sizeBytes int
-	// reads holds the reads in progress, so cursors that need the same slot cause one.
+	// reads holds the reads in progress, so cursors that need the same slot cause one. A read of the whole slot
+	// replaces one of some clusters, here and in elements.
 	reads map[duty.Slot]*slotRead
 	// generation counts the calls of DropCachedSlots.
 	generation atomic.Uint64
@@ -57,7 +63,7 @@ type slotCache struct {
 
 // readSlot caches no result without records: a failed read can succeed later, and a long downtime must evict nothing.
 func (c *slotCache) readSlot(slot duty.Slot) slotEvents {
-	if cached, found := c.findSlot(slot); found {
+	if cached, found := c.findSlot(slot, nil); found {
 		return cached
 	}
 	generation := c.generation.Load()
@@ -66,11 +72,10 @@ func (c *slotCache) readSlot(slot duty.Slot) slotEvents {
 	if errors.Is(err, record.ErrNoRecord) {
 		events.err, events.isPruned = nil, true
 	}
-	if len(records) > 0 {
-		events.hasReader = new(atomic.Bool)
-		c.addSlot(events, generation)
+	if len(records) == 0 {
+		return events
 	}
-	return events
+	return c.addSlot(events, generation)
 }
 
 // DropCachedSlots is called after a change of slots that the archive may have returned. The publisher calls it, after
@@ -111,27 +116,33 @@ func (c *slotCache) removeElement(element *list.Element) {
 	c.sizeBytes -= estimateBytes(removed.records)
 }
 
-func (c *slotCache) findSlot(slot duty.Slot) (slotEvents, bool) {
+func (c *slotCache) findSlot(slot duty.Slot, needed *clusterset.Set) (slotEvents, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	element, found := c.elements[slot]
-	if !found {
+	if !found || !coversClusters(element.Value.(slotEvents).clusters, needed) {
 		return slotEvents{}, false
 	}
 	c.useOrder.MoveToFront(element)
 	return element.Value.(slotEvents), true
 }
 
-// addSlot ignores events whose read began in an earlier generation.
-func (c *slotCache) addSlot(events slotEvents, generation uint64) {
+// addSlot returns events with hasReader. It does not cache them if their read began in an earlier generation.
+func (c *slotCache) addSlot(events slotEvents, generation uint64) slotEvents {
+	events.hasReader = new(atomic.Bool)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.elements[events.slot] != nil || generation != c.generation.Load() {
-		return
+	existing := c.elements[events.slot]
+	if generation != c.generation.Load() || (existing != nil && existing.Value.(slotEvents).clusters == nil) {
+		return events
+	}
+	if existing != nil {
+		c.removeElement(existing)
 	}
 	c.elements[events.slot] = c.useOrder.PushFront(events)
 	c.sizeBytes += estimateBytes(events.records)
 	for c.sizeBytes > maxCacheBytes && c.useOrder.Len() > minCacheSlotCount {
 		c.removeElement(c.useOrder.Back())
 	}
+	return events
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clusterset"
 )
 
 const (
@@ -25,29 +26,44 @@ type slotRead struct {
 	cache    *slotCache
 	slot     duty.Slot
 	deadline time.Time
+	// clusters is nil in a read of the whole slot.
+	clusters *clusterset.Set
 	// events is valid once done is closed.
 	events slotEvents
 	done   chan struct{}
 }
 
+// isUsable is false on a nil receiver.
+func (r *slotRead) isUsable(cache *slotCache, slot duty.Slot, needed *clusterset.Set) bool {
+	isSameSlot := r != nil && r.cache == cache && r.slot == slot
+	return isSameSlot && coversClusters(r.clusters, needed)
+}
+
 // ensureRead returns the read of slot that is in progress, or starts one. It fails if limiter refuses it, or if
 // logClosed is closed while it waits for limiter.
-func (c *slotCache) ensureRead(slot duty.Slot, limiter *readLimiter, logClosed <-chan struct{}) *slotRead {
+func (c *slotCache) ensureRead(
+	slot duty.Slot, needed *clusterset.Set, limiter *readLimiter, logClosed <-chan struct{},
+) *slotRead {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if read := c.reads[slot]; read != nil {
+	if read := c.reads[slot]; read != nil && coversClusters(read.clusters, needed) {
 		return read
+	} else if read != nil || c.hasOtherClusters(slot, needed) {
+		needed = nil // Another selection needs the slot too.
 	}
 	read := &slotRead{cache: c, slot: slot, deadline: time.Now().Add(stalledReadTimeout), done: make(chan struct{})}
+	read.clusters = needed
 	c.reads[slot] = read
 	go func() {
-		err := limiter.runRead(c.archive.GetLogNumber(slot), logClosed, func() { read.events = c.readSlot(slot) })
+		err := limiter.runRead(c.archive.GetLogNumber(slot), logClosed, func() { read.events = c.readClusterSlot(slot, needed) })
 		if err != nil {
 			read.events = slotEvents{slot: slot, err: err}
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		delete(c.reads, slot)
+		if c.reads[slot] == read {
+			delete(c.reads, slot)
+		}
 		close(read.done)
 	}()
 	return read
@@ -60,11 +76,12 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 	if queue == nil || !cache.archive.NeedsDisk(slot) {
 		return cache.readSlot(slot), nil
 	}
-	if read := b.pendingRead; read == nil || read.cache != cache || read.slot != slot {
-		if cached, found := cache.findSlot(slot); found {
+	needed := b.getNeededClusters(slot)
+	if !b.pendingRead.isUsable(cache, slot, needed) {
+		if cached, found := cache.findSlot(slot, needed); found {
 			return cached, nil
 		}
-		b.pendingRead = cache.ensureRead(slot, queue.limiter, b.log.closed)
+		b.pendingRead = cache.ensureRead(slot, needed, queue.limiter, b.log.closed)
 		if b.log.isPerValidator {
 			b.readAhead(slot, queue.limiter)
 		}
@@ -80,8 +97,9 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 func (b *batch) readAhead(slot duty.Slot, limiter *readLimiter) {
 	cache, lastSlot := &b.current.cache, min(slot+ReadAheadSlotCount, b.lastSlot, b.current.getOldestSlot()-1)
 	for next := slot + 1; next <= lastSlot; next++ {
-		if _, found := cache.findSlot(next); !found {
-			cache.ensureRead(next, limiter, b.log.closed)
+		needed := b.getNeededClusters(next)
+		if _, found := cache.findSlot(next, needed); !found {
+			cache.ensureRead(next, needed, limiter, b.log.closed)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clusterset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/rowdigest"
 )
 
 // filter selects a cursor's duty events and their rows.
@@ -16,6 +17,7 @@ type filter struct {
 	clusters        *clusterset.Set // nil selects every validator
 	omitDefinitions bool
 	hasClusterKeys  bool
+	hasRowDigests   bool
 	notices         []duty.EventKind
 }
 
@@ -45,7 +47,7 @@ func (f *filter) matchesType(dutyType duty.Type) bool {
 }
 
 func (f *filter) matchesRecord(stored *record.Record) bool {
-	return f.matchesType(stored.Header.Type) && f.clusters.MatchesRecord(stored)
+	return f.matchesType(stored.Header.Type) && (f.hasRowDigests || f.clusters.MatchesRecord(stored))
 }
 
 // selectRows sets the event's Validators and Definitions. A cluster's rows are copied to buffer.
@@ -78,6 +80,9 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 	event.Validators = buffer.validators
 	if len(definitions) > 0 {
 		event.Definitions = buffer.definitions
+	}
+	if f.hasRowDigests {
+		rowdigest.AppendRow(event, rows)
 	}
 }
 

@@ -42,6 +42,9 @@ type Log struct {
 	// listUnknownMisses is nil unless SetUnknownMisses is called.
 	listUnknownMisses func(duty.Slot) []record.Record
 
+	// readClusters is nil unless SetClusterReader is called.
+	readClusters ClusterReader
+
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
 	notices  atomic.Pointer[noticeList]
@@ -93,6 +96,9 @@ func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
 	l.chain = &chain{
 		spec: spec, cache: slotCache{
 			archive: archive, elements: map[duty.Slot]*list.Element{}, reads: map[duty.Slot]*slotRead{},
+			readClusters: func(slot duty.Slot, clusterIDs []string) ([]record.Record, bool) {
+				return l.readClusters(spec, slot, clusterIDs)
+			},
 		},
 	}
 	if previous := l.snapshot.Load(); previous != nil {

@@ -27,7 +27,8 @@ type position struct {
 	// fromMemory is the progress through the slot's records in memory. The archive can order them differently.
 	fromMemory progress
 	// rebuilt is nil unless a per-validator log has read the slot from the archive. Another read can have other
-	// records before lastID, which the cursor would skip.
+	// records before lastID, which the cursor would skip. If it has only some clusters, one that SetClusters
+	// adds starts with the next slot.
 	rebuilt *slotEvents
 	// isRequested is true until the subscriber's own cursor, which is lastID, has been compared with the slot's
 	// records.

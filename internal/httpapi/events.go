@@ -7,6 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/rowdigest"
 	"bifrost.internal/dutyd/internal/rowreference"
 	"bifrost.internal/dutyd/scheduler"
 )
@@ -29,6 +30,9 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	cursor := (*eventlog.Cursor)(subscription)
+	if request.Header.Get(rowdigest.RequestHeader) == "true" && !getGrant(request).IsScoped() {
+		cursor.EnableRowDigests()
+	}
 	if cursor.PeekEOF(request.Context()) {
 		cursor.Close()
 		writer.WriteHeader(http.StatusNoContent) // Any other status makes an EventSource reconnect or fail.

@@ -31,9 +31,7 @@ func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
 		return r.Header.Status != duty.Expired
 	})
 	for _, history := range histories {
-		votes := slices.DeleteFunc(slices.Clone(history.Events), func(event duty.Event) bool {
-			return event.Status != duty.Fired && event.Status != duty.Expired
-		})
+		votes := slices.DeleteFunc(slices.Clone(history.Events), func(event duty.Event) bool { return !isVote(event) })
 		isEqual := slices.EqualFunc(votes, firings, func(vote duty.Event, firing record.Record) bool {
 			isSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
 			return isSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
