@@ -74,3 +74,26 @@ func TestContinuationNeedsAPreviousEventOfItsSlotAndType(t *testing.T) {
 		}
 	}
 }
+
+func TestDecoderReusesOnlyEqualRowsOfAHistory(t *testing.T) {
+	var decoder duty.EventDecoder
+	var previous duty.Event
+	for index, c := range []struct {
+		validator duty.ValidatorIndex
+		cluster   duty.ClusterKey
+		isReused  bool
+	}{{1, 5, false}, {1, 5, true}, {1, 6, false}, {2, 6, false}, {2, 6, true}} {
+		expected := duty.Event{
+			ID: duty.EventID{Slot: 1, Incarnation: 1, Sequence: uint32(index + 1)}, Kind: duty.DutyEvent, Slot: 1,
+			Type: duty.Type(index), Status: duty.Expired,
+			Validators: []duty.ValidatorIndex{c.validator}, ClusterKeys: []duty.ClusterKey{c.cluster},
+		}
+		var actual duty.Event
+		require.NoError(t, decoder.Decode(expected.AppendJSON(nil), &actual))
+		isReused := index > 0 && &actual.Validators[0] == &previous.Validators[0]
+		if !reflect.DeepEqual(actual, expected) || isReused != c.isReused {
+			t.Errorf("event %d is %+v with reused rows %t, expected %+v and %t", index, actual, isReused, expected, c.isReused)
+		}
+		previous = actual
+	}
+}
