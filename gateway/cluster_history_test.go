@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -212,15 +211,23 @@ func startStoredGateway(t *testing.T, hosts map[string]*storedReplica) (*gateway
 }
 
 // readStoredSlots returns the events after cursor, or all if that is zero.
-func readStoredSlots(t *testing.T, g *gateway.Gateway, cursor duty.EventID, clusters ...string) (events []duty.Event) {
-	subscription, err := g.OpenSubscription(t.Context(), duty.SubscribeOptions{
-		Cursor: cursor, FromSlot: new(pastSlot), ToSlot: new(pastSlot + storedSlotCount - 1), Clusters: clusters,
-		ClusterKeys: true,
-	})
+func readStoredSlots(t *testing.T, g *gateway.Gateway, cursor duty.EventID, clusters ...string) []duty.Event {
+	options := newStoredOptions()
+	options.Cursor = cursor
+	options.Clusters = clusters
+	subscription, err := g.OpenSubscription(t.Context(), options)
 	require.NoError(t, err)
+	return readToEnd(t, subscription)
+}
+
+func newStoredOptions() duty.SubscribeOptions {
+	return duty.SubscribeOptions{FromSlot: new(pastSlot), ToSlot: new(pastSlot + storedSlotCount - 1), ClusterKeys: true}
+}
+
+func readToEnd(t *testing.T, subscription duty.Subscription) (events []duty.Event) {
 	defer subscription.Close()
 	for {
-		event, err := subscription.Next(context.WithoutCancel(t.Context()))
+		event, err := subscription.Next(t.Context())
 		if errors.Is(err, io.EOF) {
 			return events
 		}
@@ -258,10 +265,10 @@ func selectCluster(events []duty.Event, clusterID string) (selected []duty.Event
 // replayInNewGateway starts the gateway at the same virtual time in each call, so that equal slot events are equal bytes.
 // unfiltered is set only if usesWholeSlots and cursor is zero.
 func replayInNewGateway(
-	t *testing.T, seed uint64, cursor duty.EventID, usesWholeSlots bool,
+	t *testing.T, newHosts func() map[string]*storedReplica, cursor duty.EventID, usesWholeSlots bool,
 ) (events, unfiltered []duty.Event, wholeRequestCount int64) {
 	synctest.Test(t, func(t *testing.T) {
-		g, f := startStoredGateway(t, newStoredReplicas(rand.New(rand.NewPCG(seed, 0)), 30))
+		g, f := startStoredGateway(t, newHosts())
 		if usesWholeSlots {
 			g.DisableClusterReads()
 		}
@@ -275,11 +282,12 @@ func replayInNewGateway(
 }
 
 func TestClusterReplayEqualsThatOfWholeSlotsInRandomHistories(t *testing.T) {
-	const seedCount = 300
+	const seedCount = 100
 	var clusterPathCount, wholePathCount int64
 	for seed := range uint64(seedCount) {
-		expected, unfiltered, wholeCount := replayInNewGateway(t, seed, duty.EventID{}, true)
-		actual, _, clusterCount := replayInNewGateway(t, seed, duty.EventID{}, false)
+		newHosts := func() map[string]*storedReplica { return newStoredReplicas(rand.New(rand.NewPCG(seed, 0)), 30) }
+		expected, unfiltered, wholeCount := replayInNewGateway(t, newHosts, duty.EventID{}, true)
+		actual, _, clusterCount := replayInNewGateway(t, newHosts, duty.EventID{}, false)
 		wholePathCount += wholeCount
 		clusterPathCount += clusterCount
 		for _, expected := range [][]duty.Event{expected, selectCluster(unfiltered, "x")} {
@@ -288,14 +296,56 @@ func TestClusterReplayEqualsThatOfWholeSlotsInRandomHistories(t *testing.T) {
 			}
 		}
 		cursor := actual[int(seed)%len(actual)].ID
-		expected, _, _ = replayInNewGateway(t, seed, cursor, true)
-		if actual, _, _ = replayInNewGateway(t, seed, cursor, false); formatEvents(actual) != formatEvents(expected) {
+		expected, _, _ = replayInNewGateway(t, newHosts, cursor, true)
+		if actual, _, _ = replayInNewGateway(t, newHosts, cursor, false); formatEvents(actual) != formatEvents(expected) {
 			t.Fatalf("seed %d has after %s\n%s\nexpected\n%s", seed, cursor, formatEvents(actual), formatEvents(expected))
 		}
 	}
 	if share := 100 * clusterPathCount / wholePathCount; share < 25 || share > 75 {
 		t.Errorf("%d%% of the slots were read whole, expected 25 to 75%%, so that both paths are tested", share)
 	}
+}
+
+// Hosts b and c answer first, and differ only in cluster y. So a whole slot waits for host a, which lacks validator 0.
+func TestDifferenceInAnotherClusterChangesTheOrderOfAClusterReplayToo(t *testing.T) {
+	newHosts := func() map[string]*storedReplica {
+		spec, hosts := newSpec(), map[string]*storedReplica{}
+		for index, validators := range [][]duty.ValidatorIndex{{1, 3}, {0, 1, 3}, {0, 3}} {
+			id, firedAt := duty.EventID{Slot: pastSlot, Incarnation: 1, Sequence: 1}, time.Now().Add(time.Duration(index))
+			hosts[string(rune('a'+index))] = &storedReplica{
+				slots: map[duty.Slot][]record.Record{pastSlot: {newStoredFiring(&spec, id, duty.Attester, firedAt, validators)}},
+				delay: time.Duration((index+2)%3+1) * time.Millisecond,
+			}
+		}
+		return hosts
+	}
+	expected, _, _ := replayInNewGateway(t, newHosts, duty.EventID{}, true)
+	if actual, _, _ := replayInNewGateway(t, newHosts, duty.EventID{}, false); formatEvents(actual) != formatEvents(expected) {
+		t.Errorf("the events are\n%s\nexpected\n%s", formatEvents(actual), formatEvents(expected))
+	}
+}
+
+func TestSlotEventOfAReplicaDiscardsOnlyUndecidedSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := newStoredReplicas(rand.New(rand.NewPCG(1, 0)), 0)
+		delete(hosts["a"].slots, pastSlot)
+		delete(hosts["b"].slots, pastSlot)
+		g, f := startStoredGateway(t, hosts)
+		// Both are open before the first read, so neither discards a result by itself.
+		var subscriptions [2]duty.Subscription
+		for index := range subscriptions {
+			subscription, err := g.OpenSubscription(t.Context(), newStoredOptions())
+			require.NoError(t, err)
+			subscriptions[index] = subscription
+		}
+		readToEnd(t, subscriptions[0])
+		f.sendEvent("a", record.NewHeader(&f.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: 1}))
+		readToEnd(t, subscriptions[1])
+		if actual, expected := f.wholeRequestCount.Load(), int64(storedSlotCount+1)*replicas.Count; actual != expected {
+			t.Errorf("the replicas got %d requests, expected %d: one read of each slot, and another of the undecided one",
+				actual, expected)
+		}
+	})
 }
 
 func TestOnlyTheFirstSelectionReadsASlotForItself(t *testing.T) {

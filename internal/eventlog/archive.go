@@ -50,14 +50,16 @@ type slotCache struct {
 	// readClusters is called only in a log with a ClusterReader.
 	readClusters func(duty.Slot, []string) ([]record.Record, bool)
 
-	mutex     sync.Mutex
-	elements  map[duty.Slot]*list.Element
+	mutex    sync.Mutex
+	elements map[duty.Slot]*list.Element
+	// undecided is the subset of elements that another replica's history can change.
+	undecided map[duty.Slot]*list.Element
 	useOrder  list.List // of slotEvents, the most recently used first
 	sizeBytes int
 	// reads holds the reads in progress, so cursors that need the same slot cause one. A read of the whole slot
 	// replaces one of some clusters, here and in elements.
 	reads map[duty.Slot]*slotRead
-	// generation counts the calls of DropCachedSlots.
+	// generation counts the calls of DropCachedSlots and DropUndecidedSlots.
 	generation atomic.Uint64
 }
 
@@ -86,8 +88,26 @@ func (l *Log) DropCachedSlots() {
 	defer c.mutex.Unlock()
 	c.generation.Add(1)
 	clear(c.elements)
+	clear(c.undecided)
 	c.useOrder.Init()
 	c.sizeBytes = 0
+}
+
+// DropUndecidedSlots is DropCachedSlots for a gateway whose replica has ended a slot. That changes no old slot that two
+// replicas have decided, which a storm of resuming streams would otherwise rebuild three times per slot.
+func (l *Log) DropUndecidedSlots() {
+	c, current := &l.chain.cache, l.snapshot.Load()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.generation.Add(1)
+	for _, element := range c.undecided {
+		c.removeElement(element)
+	}
+	for offset := range duty.Slot(ResumeSlotCount + 1) {
+		if element := c.elements[current.getEnd().slot-offset]; element != nil {
+			c.removeElement(element)
+		}
+	}
 }
 
 // dropInconclusiveSlots makes a new cursor of a gateway ask the replicas again. The cursors that are already open share
@@ -97,14 +117,15 @@ func (l *Log) DropCachedSlots() {
 func (c *slotCache) dropInconclusiveSlots(opened *Cursor) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for slot, element := range c.elements {
-		events := element.Value.(slotEvents)
-		if !events.hasReader.Load() {
-			continue
+	for _, element := range c.undecided {
+		if element.Value.(slotEvents).hasReader.Load() {
+			c.removeElement(element)
 		}
-		records := events.records
-		canGainOrder := records[0].IsOrderUnknown && !records[0].IsConcluded
-		if slices.ContainsFunc(records, record.IsInconclusive) || (canGainOrder && opened.resumesInSlot(slot)) {
+	}
+	if element := c.elements[opened.requested.slot]; element != nil {
+		events := element.Value.(slotEvents)
+		canGainOrder := events.records[0].IsOrderUnknown && !events.records[0].IsConcluded
+		if canGainOrder && events.hasReader.Load() && opened.resumesInSlot(events.slot) {
 			c.removeElement(element)
 		}
 	}
@@ -113,6 +134,7 @@ func (c *slotCache) dropInconclusiveSlots(opened *Cursor) {
 func (c *slotCache) removeElement(element *list.Element) {
 	removed := c.useOrder.Remove(element).(slotEvents)
 	delete(c.elements, removed.slot)
+	delete(c.undecided, removed.slot)
 	c.sizeBytes -= estimateBytes(removed.records)
 }
 
@@ -140,6 +162,9 @@ func (c *slotCache) addSlot(events slotEvents, generation uint64) slotEvents {
 		c.removeElement(existing)
 	}
 	c.elements[events.slot] = c.useOrder.PushFront(events)
+	if events.isPruned || slices.ContainsFunc(events.records, record.IsInconclusive) {
+		c.undecided[events.slot] = c.elements[events.slot]
+	}
 	c.sizeBytes += estimateBytes(events.records)
 	for c.sizeBytes > maxCacheBytes && c.useOrder.Len() > minCacheSlotCount {
 		c.removeElement(c.useOrder.Back())

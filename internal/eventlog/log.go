@@ -96,6 +96,7 @@ func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
 	l.chain = &chain{
 		spec: spec, cache: slotCache{
 			archive: archive, elements: map[duty.Slot]*list.Element{}, reads: map[duty.Slot]*slotRead{},
+			undecided: map[duty.Slot]*list.Element{},
 			readClusters: func(slot duty.Slot, clusterIDs []string) ([]record.Record, bool) {
 				return l.readClusters(spec, slot, clusterIDs)
 			},

@@ -23,9 +23,10 @@ func TestOnlyAnUnscopedTokenReceivesRowDigests(t *testing.T) {
 		expectedCount int
 	}{{"reader", "true", 1}, {"reader", "false", 0}, {"tenant", "true", 0}} {
 		response := f.sendRequest(http.MethodGet, history, "Authorization", "Bearer "+c.token, rowdigest.RequestHeader, c.header)
-		if response.Code != http.StatusOK || strings.Count(response.Body, "event: duty") != c.expectedCount {
-			t.Errorf("token %s with the header value %s received %+v, expected %d duty events",
-				c.token, c.header, response, c.expectedCount)
+		body := f.readText(response.Body)
+		if response.Code != http.StatusOK || strings.Count(body, "event: duty") != c.expectedCount {
+			t.Errorf("token %s with the header value %s received %q, expected %d duty events",
+				c.token, c.header, body, c.expectedCount)
 		}
 	}
 }

@@ -66,8 +66,10 @@ func (e *Effects) Apply(log *eventlog.Log, rebuild RebuildFunc) {
 	if e.Chain != nil {
 		log.Start(e.Chain, archive{e.Chain, rebuild})
 	}
-	if e.HasRegainedReplica || e.hasNewHistory {
+	if e.HasRegainedReplica {
 		log.DropCachedSlots()
+	} else if e.hasNewHistory {
+		log.DropUndecidedSlots()
 	}
 	log.GetDeliveries().AddGatewayRecords(e.Publish)
 	log.Publish(e.Publish)
