@@ -115,6 +115,11 @@ paths:
             schemas are those of whole events.
           example: false
           schema: {type: boolean, default: false}
+        - name: Dutyd-Row-Digests
+          in: header
+          description: Whether one slot's events end with a digest for a gateway, as http-api.md describes.
+          example: false
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: Server-sent events. The schema describes one of them, with its data decoded as JSON.

@@ -55,7 +55,8 @@ func (d *EventDecoder) Decode(data []byte, event *Event) error {
 	if !decodeRowsLayout(rows, event) {
 		return event.UnmarshalJSON(data)
 	}
-	if len(event.ClusterKeys) > 0 && len(event.Definitions) == 0 && len(rows) > len(d.lastRows)/2 {
+	isOfHistory := bytes.HasPrefix(rows, []byte(clusterKeysKey)) && len(event.Definitions) == 0
+	if isOfHistory && len(rows) > len(d.lastRows)/2 {
 		d.lastRows = append(d.lastRows[:0], rows...)
 		d.lastEvent = *event
 	}

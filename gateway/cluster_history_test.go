@@ -96,7 +96,9 @@ func (f *storedReplicas) writeHistory(body io.Writer, request *http.Request) err
 	defer log.Close()
 	log.SetFirstCompleteSlot(0)
 	log.Start(&f.spec, replica)
-	log.Publish([]record.Record{{Header: record.NewHeader(&f.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: 1})}})
+	log.Publish(
+		[]record.Record{{Header: record.NewHeader(&f.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: 1})}},
+	)
 	number, _ := strconv.Atoi(query.Get("from_slot"))
 	options := replicas.GetHistoryOptions(duty.Slot(number))
 	options.Clusters = query["cluster"]
@@ -143,7 +145,10 @@ func applyRandomFault(random *rand.Rand, records []record.Record) []record.Recor
 	case 2:
 		changed.Header.DependentRoot = duty.Root{2}
 	case 3:
-		changed.Header = record.NewAbortedHeader(changed.Header, []duty.Reason{duty.ReasonReorg, duty.ReasonDowntime}[rowIndex%2])
+		changed.Header = record.NewAbortedHeader(
+			changed.Header,
+			[]duty.Reason{duty.ReasonReorg, duty.ReasonDowntime}[rowIndex%2],
+		)
 	case 4:
 		changed.Header = record.NewAbortedHeader(changed.Header, duty.ReasonUnresolved)
 		changed.UnresolvedClusters = changed.Rows.Clusters[:random.IntN(2)]
@@ -320,7 +325,16 @@ func TestDifferenceInAnotherClusterChangesTheOrderOfAClusterReplayToo(t *testing
 		return hosts
 	}
 	expected, _, _ := replayInNewGateway(t, newHosts, duty.EventID{}, true)
-	if actual, _, _ := replayInNewGateway(t, newHosts, duty.EventID{}, false); formatEvents(actual) != formatEvents(expected) {
+	if actual, _, _ := replayInNewGateway(
+		t,
+		newHosts,
+		duty.EventID{},
+		false,
+	); formatEvents(
+		actual,
+	) != formatEvents(
+		expected,
+	) {
 		t.Errorf("the events are\n%s\nexpected\n%s", formatEvents(actual), formatEvents(expected))
 	}
 }

@@ -55,7 +55,11 @@ func (c *slotCache) ensureRead(
 	read.clusters = needed
 	c.reads[slot] = read
 	go func() {
-		err := limiter.runRead(c.archive.GetLogNumber(slot), logClosed, func() { read.events = c.readClusterSlot(slot, needed) })
+		err := limiter.runRead(
+			c.archive.GetLogNumber(slot),
+			logClosed,
+			func() { read.events = c.readClusterSlot(slot, needed) },
+		)
 		if err != nil {
 			read.events = slotEvents{slot: slot, err: err}
 		}

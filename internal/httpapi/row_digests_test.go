@@ -22,7 +22,14 @@ func TestOnlyAnUnscopedTokenReceivesRowDigests(t *testing.T) {
 		token, header string
 		expectedCount int
 	}{{"reader", "true", 1}, {"reader", "false", 0}, {"tenant", "true", 0}} {
-		response := f.sendRequest(http.MethodGet, history, "Authorization", "Bearer "+c.token, rowdigest.RequestHeader, c.header)
+		response := f.sendRequest(
+			http.MethodGet,
+			history,
+			"Authorization",
+			"Bearer "+c.token,
+			rowdigest.RequestHeader,
+			c.header,
+		)
 		body := f.readText(response.Body)
 		if response.Code != http.StatusOK || strings.Count(body, "event: duty") != c.expectedCount {
 			t.Errorf("token %s with the header value %s received %q, expected %d duty events",

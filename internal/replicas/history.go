@@ -53,11 +53,24 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 	isOrderUnknown := !isOrderKnown(histories, records)
 	for index := range records {
 		records[index].IsOrderUnknown = isOrderUnknown
+		shareEqualRows(&records[index], records[:index])
 	}
 	if !complete.hasQuorum() {
 		return records, record.ErrNoRecord
 	}
 	return records, nil
+}
+
+// shareEqualRows gives a slot's attester and aggregator records one cluster index, which is most of a filtered read.
+func shareEqualRows(added *record.Record, earlier []record.Record) {
+	for index := 0; index < len(earlier) && added.Rows != nil; index++ {
+		rows := earlier[index].Rows
+		if rows != nil && slices.Equal(rows.Validators, added.Rows.Validators) &&
+			slices.Equal(rows.Clusters, added.Rows.Clusters) {
+			added.Rows = rows
+			return
+		}
+	}
 }
 
 // slotTallies holds the tally of each type.
