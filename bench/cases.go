@@ -61,6 +61,7 @@ func listExclusiveCases() []benchmarkCase {
 		{"flood-400k", 400_000, 1, measureFloods},
 		{"flood-400k-tls", 400_000, 1, func(w *worker) { w.enableTLS(); measureFloods(w) }},
 		{"flood-gateway-400k", 400_000, 1, func(w *worker) { w.PeakServer = gatewayServer; measureFloods(w) }},
+		{"flood-replicas-120k", 120_000, 1, measureReplicaFloods},
 		{"flood-40k", 40_000, 1, measureFloods},
 		{"flood-1m", 1_000_000, 1, measureFloods},
 		{"sets-40k", 40_000, 1, measureSetThroughput},

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,13 +55,28 @@ func (w *worker) listFloodPhases() []floodPhase {
 
 // measureFloods saturates a node or a gateway with one closed-loop load after another, beside the streams of the peak
 // load and 500 queries a second. The phase "idle" is the reference.
-func measureFloods(w *worker) {
+func measureFloods(w *worker) { w.applyFloods(false) }
+
+// measureReplicaFloods sends the loads to two of the replicas, and the streams and queries to their gateway.
+func measureReplicaFloods(w *worker) {
+	w.PeakServer = gatewayServer
+	w.applyFloods(true)
+}
+
+func (w *worker) applyFloods(isAimedAtReplicas bool) {
 	phases := w.listFloodPhases()
 	w.SlotCount = len(phases) * floodPhaseSlotCount
 	w.restartChain(6*time.Second + time.Duration(w.ValidatorCount)*15*time.Microsecond)
 	w.startUpstream(noLatency)
 	d, address := w.startPeakServer()
 	config := peakConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: address}
+	floodAddresses := []string{address}
+	if isAimedAtReplicas {
+		floodAddresses = nil
+		for _, url := range d.replicaURLs[1:] {
+			floodAddresses = append(floodAddresses, strings.TrimPrefix(url, "http://"))
+		}
+	}
 	streams := w.listPeakStreams()
 	for index := range streams {
 		streams[index].reserveMemory(w.SlotCount, w.PeakServer)
@@ -77,7 +93,7 @@ func measureFloods(w *worker) {
 	fatal.ExitOnError(dialers.Wait())
 	gcPercent := debug.SetGCPercent(-1)
 	for index, phase := range phases {
-		w.applyFlood(d, &config, phase, peakFirstSlot+duty.Slot(index*floodPhaseSlotCount), &group)
+		w.applyFlood(d, &config, floodAddresses, phase, peakFirstSlot+duty.Slot(index*floodPhaseSlotCount), &group)
 	}
 	group.Wait()
 	debug.SetGCPercent(gcPercent)
@@ -87,7 +103,7 @@ func measureFloods(w *worker) {
 
 // applyFlood returns at the end of the phase's load, and adds its processes to group.
 func (w *worker) applyFlood(
-	d *daemon, config *peakConfig, phase floodPhase, firstSlot duty.Slot, group *sync.WaitGroup,
+	d *daemon, config *peakConfig, addresses []string, phase floodPhase, firstSlot duty.Slot, group *sync.WaitGroup,
 ) {
 	start, end := w.chain.GetSpec().SlotStart(firstSlot), w.chain.GetSpec().SlotStart(firstSlot+floodSlotCount)
 	prefix := phase.name + "/"
@@ -97,8 +113,9 @@ func (w *worker) applyFlood(
 		QueriesPerSecond: probeQueriesPerSecond,
 	}
 	group.Go(func() { fatal.ExitOnError(w.collectSamples(prefix+"probe_", queryRole, probe)) })
-	if len(phase.kinds) > 0 {
+	for _, address := range addresses {
 		flood := floodConfig{*config, phase.kinds, start, end}
+		flood.Address = address
 		group.Go(func() { fatal.ExitOnError(w.collectSamples(prefix, floodRole, flood)) })
 	}
 	process, peakBytes := fatal.RequireValue(procfs.NewProc(d.process.GetID())), uint64(0)
@@ -118,18 +135,18 @@ func (w *worker) countLostDuties(streams []recordedStream, phases []floodPhase) 
 	for index := range streams {
 		options := duty.SubscribeOptions{FromSlot: new(duty.Slot), ToSlot: new(duty.Slot)}
 		listExpected := w.newClusterChecker(options, streams[index].members).listExpected
+		var expected [duty.TypeCount][]duty.ValidatorIndex
 		for data, receivedAt := range streams[index].listDataLines {
 			event := decodeEvent(data)
 			key, dueAt := broadcast{"slot", event.Slot}, w.getDueTime(duty.Proposer, event.Slot)
 			if event.Kind == duty.SlotEvent {
 				for dutyType := range duty.PayloadAttester {
-					root := getFinalRoot(w.chain, dutyType, event.Slot)
-					dutyCounts[getPhaseIndex(event.Slot)] += len(listExpected(dutyType, event.Slot, root))
+					expected[dutyType] = listExpected(dutyType, event.Slot, getFinalRoot(w.chain, dutyType, event.Slot))
+					dutyCounts[getPhaseIndex(event.Slot)] += len(expected[dutyType])
 				}
 			} else {
 				key.kind, dueAt = "duty", w.getDueTime(event.Type, event.Slot)
-				expected := listExpected(event.Type, event.Slot, getFinalRoot(w.chain, event.Type, event.Slot))
-				fatal.ExitOnError(checker.checkAfterReorg(event, expected, receivedAt))
+				fatal.ExitOnError(checker.checkAfterReorg(event, expected[event.Type], receivedAt))
 				fatal.ExitOnError(checker.checkNoRepeat(event))
 			}
 			if event.Status == duty.Fired && !receivedAt.After(event.Deadline) {

@@ -118,6 +118,7 @@ func runFlood(config floodConfig) {
 			})
 		}
 	}
+	<-ctx.Done()
 	group.Wait()
 	w.measureRecovery(&config)
 	for _, f := range floods {
