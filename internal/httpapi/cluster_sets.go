@@ -39,11 +39,11 @@ func (s *server) writeTenantSet(
 
 // writeUnsharedSet encodes a set of up to one page as a bulk task, so that it does not wait behind the long ones.
 func (s *server) writeUnsharedSet(writer http.ResponseWriter, request *http.Request, result duty.SetResult) error {
-	queue, maxWaitingCount := s.setWork, maxWaitingLongCount
+	isLong := result.Definitions.Len() > pageRowCount
+	queue, maxWaitingCount := s.selectSetQueue(isLong)
 	var body []byte
 	encode := func() { body = s.encodeSet(getFlow(request), result) }
-	if result.Definitions.Len() <= pageRowCount {
-		queue, maxWaitingCount = s.Budget.GetBulkQueue(), maxWaitingBulkCount
+	if !isLong {
 		encode = func() { body = append(result.AppendJSON(nil), '\n') }
 	}
 	if err := checkBacklog(request, queue, maxWaitingCount); err != nil {
@@ -51,6 +51,13 @@ func (s *server) writeUnsharedSet(writer http.ResponseWriter, request *http.Requ
 	}
 	queue.RunFlowTask(getFlow(request), encode)
 	return s.writeLargeBody(writer, request, body)
+}
+
+func (s *server) selectSetQueue(isLong bool) (queue lowpriority.Queue, maxWaitingCount int) {
+	if isLong {
+		return s.setWork, maxWaitingLongCount
+	}
+	return s.Budget.GetBulkQueue(), maxWaitingBulkCount
 }
 
 // encodeSet runs a bulk task for each page.

@@ -8,9 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/lowpriority"
@@ -20,30 +17,9 @@ import (
 const (
 	// outcomesPerTask keeps a bulk task near 0.5 ms.
 	outcomesPerTask = 100
-	// maxExplanationCount bounds the explanations in memory, each of 2 MB for 40,000 validators. Further requests wait.
+	// maxExplanationCount bounds the explanations in progress, each of 2 MB for 40,000 validators. Further requests wait.
 	maxExplanationCount = 8
-	// maxWaitingExplanationCount bounds those. A further one is refused.
-	maxWaitingExplanationCount = 64
-	// explanationWriteTimeout bounds that wait behind clients that do not read.
-	explanationWriteTimeout = 5 * time.Second
 )
-
-func (s *server) newExplainHandler() handlerFunc {
-	explanations := semaphore.NewWeighted(maxExplanationCount)
-	requests := semaphore.NewWeighted(maxExplanationCount + maxWaitingExplanationCount)
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		if !requests.TryAcquire(1) {
-			return newError(http.StatusServiceUnavailable, "%d other explanations are waiting, which is the limit",
-				maxWaitingExplanationCount)
-		}
-		defer requests.Release(1)
-		if err := explanations.Acquire(request.Context(), 1); err != nil {
-			return err
-		}
-		defer explanations.Release(1)
-		return s.handleExplain(writer, request)
-	}
-}
 
 func (s *server) handleExplain(writer http.ResponseWriter, request *http.Request) error {
 	var slot duty.Slot
@@ -58,17 +34,29 @@ func (s *server) handleExplain(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	explanation, err := s.Explain(request.Context(), slot, options)
+	if err := checkBacklog(request, s.explainWork, maxWaitingLongCount); err != nil {
+		return err
+	}
+	var body []byte
+	s.explainWork.RunFlowTask(getFlow(request), func() { body, err = s.buildExplanation(request, slot, options) })
 	if errors.Is(err, duty.ErrUnavailable) {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	} else if err != nil {
 		return err
 	}
-	body := s.encodeExplanation(getFlow(request), explanation)
-	// An error means that the client has disconnected.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(explanationWriteTimeout))
-	writeBody(writer, http.StatusOK, body)
-	return nil
+	return s.writeLargeBody(writer, request, body)
+}
+
+// buildExplanation does no work for a client that has disconnected while it waited.
+func (s *server) buildExplanation(request *http.Request, slot duty.Slot, options duty.ExplainOptions) ([]byte, error) {
+	if err := request.Context().Err(); err != nil {
+		return nil, err
+	}
+	explanation, err := s.Explain(request.Context(), slot, options)
+	if err != nil {
+		return nil, err
+	}
+	return append(s.encodeExplanation(getFlow(request), explanation), '\n'), nil
 }
 
 func parseExplainOptions(request *http.Request, query url.Values) (options duty.ExplainOptions, err error) {

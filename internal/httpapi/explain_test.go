@@ -18,7 +18,7 @@ func TestExplanationBeyondTheWaitingOnesIsRefused(t *testing.T) {
 			return duty.Explanation{}, ctx.Err()
 		}
 		handler := newServer(Options{Explain: explain}, limits{}).newHandler()
-		codes := make(chan int, maxExplanationCount+maxWaitingExplanationCount+1)
+		codes := make(chan int, maxExplanationCount+maxWaitingLongCount+1)
 		for range cap(codes) {
 			go func() {
 				request, response := httptest.NewRequest(
@@ -29,8 +29,8 @@ func TestExplanationBeyondTheWaitingOnesIsRefused(t *testing.T) {
 				handler.ServeHTTP(response, request.WithContext(attachConnection(t.Context(), &connection{})))
 				codes <- response.Code
 			}()
+			synctest.Wait()
 		}
-		synctest.Wait()
 		if len(codes) != 1 || <-codes != http.StatusServiceUnavailable {
 			t.Errorf("%d further requests have ended, expected only one with status 503", len(codes))
 		}

@@ -60,7 +60,7 @@ func (s *server) listRoutes() []route {
 		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics, role: access.Read})
 	}
 	if s.Explain != nil {
-		routes = append(routes, newClusterRoute(readMethods, "/v1/explain/{slot}", s.newExplainHandler()))
+		routes = append(routes, newClusterRoute(readMethods, "/v1/explain/{slot}", s.handleExplain))
 	}
 	if s.Reload != nil {
 		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: reloadPath, handle: s.handleReload})

@@ -87,8 +87,8 @@ type server struct {
 	// that a health check, a replay or a new connection does not wait behind those.
 	statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowpriority.Queue
 	// setWork selects and encodes the sets of many clusters, and selectionWork parses and subscribes to such lists.
-	setWork, selectionWork lowpriority.Queue
-	refusalWork            lowpriority.Queue
+	setWork, selectionWork   lowpriority.Queue
+	explainWork, refusalWork lowpriority.Queue
 	// statusCalls and setCalls hold the tasks that requests share.
 	statusCalls, setCalls singleflight.Group
 	bodies                bodyMemory
@@ -155,6 +155,7 @@ func newServer(options Options, limits limits) *server {
 		setWork:       options.Budget.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
 		selectionWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		refusalWork:   options.Budget.NewQueue(1, lowpriority.TimeSlice),
+		explainWork:   lowpriority.NewQueue(maxExplanationCount, lowpriority.TimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}

@@ -7,15 +7,14 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// handleUpcoming reads only the length of each set. Its queries are no bulk task, because those of a gateway
-// wait for the network.
+// handleUpcoming reads only the length of each set.
 func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Request) error {
 	clusterIDs, err := parseClusterQuery(request)
 	if err != nil {
 		return err
 	}
-	var status duty.NodeStatus
-	s.statusWork.RunTask(func() { status = s.Scheduler.GetStatus() })
+	status := s.getSharedStatus()
+	s.Budget.AdmitRequest(getFlow(request)) // As in writeInParts.
 	if status.Chain == nil {
 		return newError(http.StatusServiceUnavailable, "the node knows no chain yet: %s",
 			strings.Join(restrictReasons(status.NotReadyReasons, getGrant(request)), "; "))
@@ -27,12 +26,16 @@ func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Reques
 		}
 		return writeJSON(writer, upcoming)
 	}
+	queue, maxWaitingCount := s.selectSetQueue(len(clusterIDs) > 1)
+	if err := checkBacklog(request, queue, maxWaitingCount); err != nil {
+		return err
+	}
 	query := func(dutyType duty.Type, slot duty.Slot) duty.SetResult {
-		if request.Context().Err() != nil {
-			return duty.SetResult{Status: duty.Unresolved}
+		result := duty.SetResult{Status: duty.Unresolved}
+		if request.Context().Err() == nil {
+			queue.RunFlowTask(getFlow(request), func() { result = s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs) })
 		}
-		s.Budget.RunBulkTask(getFlow(request), func() {})
-		return s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
+		return result
 	}
 	return writeJSON(writer, duty.SummarizeUpcoming(status.Chain, status.Slot, query))
 }

@@ -16,20 +16,32 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
+	if err := checkBacklog(request, s.Budget.GetBulkQueue(), maxWaitingBulkCount); err != nil {
+		return err
+	}
 	validators, err := s.Scheduler.ListValidators(request.Context(), clusterIDs)
 	if err != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}
 	nextPage, stop := iter.Pull(encodeValidators(validators, request.Header.Get("Prefer") == duty.MinimalPreference))
 	defer stop()
+	var page []byte
+	var hasPage bool
+	encodePage := func() { page, hasPage = nextPage() }
+	s.Budget.RunBulkTask(getFlow(request), encodePage)
+	release, err := s.reserveBody(request, new(byte), cap(page))
+	if err != nil {
+		return err
+	}
+	defer release()
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	for hasPage := true; hasPage && err == nil; {
-		var page []byte
-		s.Budget.RunBulkTask(getFlow(request), func() { page, hasPage = nextPage() })
-		_, err = writer.Write(page)
+	for ; hasPage; s.Budget.RunBulkTask(getFlow(request), encodePage) {
+		if _, err := writer.Write(page); err != nil {
+			break // The client has disconnected.
+		}
 	}
-	return nil // An error means that the client has disconnected.
+	return nil
 }
 
 // encodeValidators yields the pages of a JSON array. Each is valid until the next.
