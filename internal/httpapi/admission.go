@@ -22,6 +22,8 @@ const (
 	bytesPerTask = 256 << 10
 	// maxInlineClusterCount is the number of clusters that a small request can select, in about 0.3 ms.
 	maxInlineClusterCount = 256
+	// turnLifetime is the time in which a request that has already arrived is read and parsed.
+	turnLifetime = time.Millisecond
 )
 
 // flowRoutes holds the first path segments, after /v1, that have a flow of their own. All others share one.
@@ -29,16 +31,50 @@ var flowRoutes = []string{
 	"duties", "events", "status", "validators", "upcoming", "explain", "metrics", "livez", "readyz", "reload", "handover",
 }
 
+// admissionState is a connection's part of the admission. The goroutine that serves the connection owns it.
+type admissionState struct {
+	// flow and token are those of the last request.
+	flow  lowpriority.Flow
+	token access.TokenDigest
+	// isBetweenRequests is true if the next read is the first one of a request.
+	isBetweenRequests bool
+	// admittedAt is zero unless admitNextRequest has waited for a turn since the last request.
+	admittedAt time.Time
+}
+
 // admitRequest waits for the request's turn, and stores its flow in its connection. All invalid tokens are one tenant.
 // It refuses nothing: a refusal costs as much as a small answer, and the limit of connections bounds the queue.
 func (s *server) admitRequest(request *http.Request) {
-	flow := lowpriority.Flow{Tenant: s.Guard.GetPolicy().FindGrant(access.ReadToken(request))}
-	segment, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(request.URL.Path, "/"), "v1/"), "/")
-	if index := slices.Index(flowRoutes, segment); index >= 0 {
-		flow.Route = flowRoutes[index]
+	token, previous := access.ReadToken(request), getConnection(request).admissionState
+	flow := lowpriority.Flow{Tenant: s.Guard.GetPolicy().FindGrant(token), Route: findFlowRoute(request.URL.Path)}
+	if token != previous.token && token != (access.TokenDigest{}) && previous.token != (access.TokenDigest{}) {
+		s.hasSharedConnections.Store(true)
 	}
-	getConnection(request).flow = flow
-	s.Budget.AdmitRequest(flow)
+	getConnection(request).admissionState = admissionState{
+		flow: flow, token: token, isBetweenRequests: request.ContentLength == 0,
+	}
+	if flow != previous.flow || previous.admittedAt.IsZero() || time.Since(previous.admittedAt) > turnLifetime {
+		s.Budget.AdmitRequest(flow)
+	}
+}
+
+func findFlowRoute(path string) string {
+	segment, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(path, "/"), "v1/"), "/")
+	if index := slices.Index(flowRoutes, segment); index >= 0 {
+		return flowRoutes[index]
+	}
+	return ""
+}
+
+// admitNextRequest takes a turn of the last request's flow before the next one is read, if requests are waiting. A
+// request that waits after it is parsed leaves the processor's cache meanwhile, which costs a quarter of the capacity.
+// Behind a proxy that sends several tokens over one connection, a request would wait in another tenant's flow.
+func (c *connection) admitNextRequest() {
+	if c.isBetweenRequests && c.server.Budget.HasWaitingRequests() && !c.server.hasSharedConnections.Load() {
+		c.server.Budget.AdmitRequest(c.flow)
+		c.admittedAt = time.Now()
+	}
+	c.isBetweenRequests = false
 }
 
 func getFlow(request *http.Request) lowpriority.Flow { return getConnection(request).flow }

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"bifrost.internal/dutyd/internal/access"
-	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 // connection is an accepted connection. Whether it is refused is decided once, so the limit affects no earlier one.
@@ -26,8 +25,7 @@ type connection struct {
 	pendingBody *pagedBody
 	// grant is that of the request in progress.
 	grant *access.Grant
-	// flow is that of the request in progress.
-	flow lowpriority.Flow
+	admissionState
 }
 
 // limitingListener counts connections, and bounds the refused ones by closing the oldest.
@@ -101,6 +99,9 @@ func (c *connection) CloseWrite() error {
 // thousands of connections are accepted before their requests arrive, and a query would wait until all of those are
 // served.
 func (c *connection) Read(buffer []byte) (int, error) {
+	if len(buffer) > 1 { // net/http reads one byte concurrently with the handler, to notice a disconnect.
+		c.admitNextRequest()
+	}
 	count, err := c.Conn.Read(buffer)
 	if err != nil {
 		answerPlainRequest(err)

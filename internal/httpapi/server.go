@@ -97,6 +97,8 @@ type server struct {
 	entityTags sync.Map
 	// tableGrowth makes room for limits.maxConnections, before a connection storm would wait for each doubling.
 	tableGrowth sync.Once
+	// hasSharedConnections is true once a connection has carried two tokens.
+	hasSharedConnections atomic.Bool
 	// eventLog is nil until the first stream opens.
 	eventLog atomic.Pointer[eventlog.Log]
 	// aheadWarning limits the warnings about cursors that are ahead of the node.

@@ -64,8 +64,11 @@ func (s *server) newStream(
 		isChunked: isChunked, isResumed: !options.Cursor.IsZero(), hasHeartbeatEvents: options.hasHeartbeatEvents,
 	}
 	opened.isSlowToEncode = len(options.Clusters) > maxInlineClusterCount
-	if options.Name == duty.GatewaySubscriber { // Its votes serve all of its subscribers, even without tokens.
+	// Even without tokens, neither a gateway's votes nor a cluster's signer wait behind the readers of all duties.
+	if options.Name == duty.GatewaySubscriber {
 		accepted.flow.Route = duty.GatewaySubscriber
+	} else if len(options.Clusters) == 1 {
+		accepted.flow.Route = "cluster"
 	}
 	opened.writeMutex.Lock() // writeHeaders unlocks it, so that no heartbeat precedes them.
 	cursor.SetResumeFuncs(opened.tryWriteEvents, func() { opened.closeOnError(opened.writeEvents()) })

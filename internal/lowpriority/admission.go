@@ -11,6 +11,9 @@ const (
 	maxPollDelay = 2 * time.Millisecond
 	// maxAdmissionSlice bounds the time slice after a long yield, such as a pause of the process.
 	maxAdmissionSlice = 5 * time.Millisecond
+	// minTaskCost is the least that a task counts toward the slice. Most of a gateway's work for a query comes later,
+	// when the replicas have answered.
+	minTaskCost = 60 * time.Microsecond
 )
 
 // admission paces goroutines that each run briefly and then block. They pass at once while a probe shows that the
@@ -29,9 +32,11 @@ type admission struct {
 // newAdmission returns an admission whose time slice is at least the preceding yield's length divided by ratio.
 func newAdmission(ratio time.Duration, passesPerProbe int64) *admission {
 	queue := newQueue(runtime.GOMAXPROCS(0), func(w *worker, task func()) {
-		if time.Since(w.sliceStart) >= min(max(w.yieldDuration/ratio, maxPollDelay), maxAdmissionSlice) {
+		timeSlice := min(max(w.yieldDuration/ratio, maxPollDelay), maxAdmissionSlice)
+		if max(time.Since(w.sliceStart), time.Duration(w.taskCount)*minTaskCost) >= timeSlice {
 			w.yieldProcessor()
 		}
+		w.taskCount++
 		task()
 	})
 	return &admission{queue: queue, passesPerProbe: passesPerProbe}

@@ -50,6 +50,9 @@ func (b *Budget) SetDeliveryWait(waitForDeliveries func()) {
 // AdmitRequest returns when it is the turn of a small request. The caller holds nothing afterwards, and can block.
 func (b *Budget) AdmitRequest(flow Flow) { b.requests.waitForTurn(flow) }
 
+// HasWaitingRequests reports whether a call of AdmitRequest is waiting.
+func (b *Budget) HasWaitingRequests() bool { return b.requests.queue.hasWaiters() }
+
 // AdmitDelivery is AdmitRequest for encoding or writing a part of a large live event.
 func (b *Budget) AdmitDelivery(flow Flow) { b.deliveries.waitForTurn(flow) }
 
@@ -88,7 +91,7 @@ func (b *Budget) waitForHigherClasses(w *worker, runTime time.Duration) {
 }
 
 func (b *Budget) hasWaitingAdmissions() bool {
-	return b.requests.queue.hasWaiters() || b.deliveries.queue.hasWaiters()
+	return b.HasWaitingRequests() || b.deliveries.queue.hasWaiters()
 }
 
 // workerLoad is a leaky bucket of run time, which drains at 1/shareRatio of the time between tasks.

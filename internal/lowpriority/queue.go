@@ -33,8 +33,9 @@ type queueState struct {
 // worker is the permit to run one task. It passes from task to task.
 type worker struct {
 	pollerPipe
-	// sliceStart is the end of the last yield.
+	// sliceStart is the end of the last yield, and taskCount counts the admissions since then.
 	sliceStart time.Time
+	taskCount  int
 	// yieldDuration is the length of the last yield.
 	yieldDuration time.Duration
 	// isContended is true if the current task has waited for the worker.
@@ -122,5 +123,6 @@ func (w *worker) yieldProcessor() {
 	start := time.Now()
 	_ = w.waitForPoll() // Without free descriptors, the task only loses its lower priority.
 	w.sliceStart = time.Now()
+	w.taskCount = 0
 	w.yieldDuration = w.sliceStart.Sub(start)
 }
