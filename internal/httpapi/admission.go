@@ -59,6 +59,9 @@ func (s *server) admitRequest(request *http.Request) {
 }
 
 func findFlowRoute(path string) string {
+	if path == "/v1/duties" { // A batch carries the queries of all of a gateway's clients.
+		return "batch"
+	}
 	segment, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(path, "/"), "v1/"), "/")
 	if index := slices.Index(flowRoutes, segment); index >= 0 {
 		return flowRoutes[index]
