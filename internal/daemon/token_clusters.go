@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -14,8 +15,12 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-// maxLoggedClusterCount bounds the IDs in one log line.
-const maxLoggedClusterCount = 20
+const (
+	// maxLoggedClusterCount bounds the IDs in one log line.
+	maxLoggedClusterCount = 20
+	// maxFilterClusterCount is the most that a request to a replica can name. More are compared with the whole list.
+	maxFilterClusterCount = 10_000
+)
 
 // tokenClusterCheck finds the clusters that a token names and the validator list lacks, as after a typing error. They
 // are no error, because a cluster can leave the list before its token is revoked, or join it afterwards.
@@ -36,8 +41,11 @@ func (c *tokenClusterCheck) reportUnlistedClusters() []string {
 	if len(unlisted) == 0 {
 		return nil
 	}
-	_ = pacing.Yield(ctx) // After a cancellation, the list fails.
-	validators, err := c.listValidators(ctx, slices.Collect(maps.Keys(unlisted)))
+	var filter []string
+	if len(unlisted) <= maxFilterClusterCount {
+		filter = slices.Collect(maps.Keys(unlisted))
+	}
+	validators, err := c.listValidators(ctx, filter)
 	if err != nil {
 		c.logger.Warn("the clusters of --access-file are not compared with the validator list", "error", err)
 		return nil
@@ -45,8 +53,8 @@ func (c *tokenClusterCheck) reportUnlistedClusters() []string {
 	for validator := range pacing.PaceValues(ctx, validators) {
 		delete(unlisted, validator.Cluster)
 	}
-	_ = pacing.Yield(ctx)
-	ids := slices.Sorted(maps.Keys(unlisted))
+	ids := slices.Collect(pacing.PaceValues(ctx, maps.Keys(unlisted)))
+	pacing.SortFunc(ctx, ids, strings.Compare)
 	if len(ids) > 0 {
 		c.logger.Warn("--access-file names clusters that no listed validator has, so their tokens receive no duty of them",
 			"count", len(ids), "clusters", ids[:min(len(ids), maxLoggedClusterCount)])

@@ -8,6 +8,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"slices"
 )
 
 const (
@@ -67,6 +68,16 @@ func PaceValues[T any](ctx context.Context, values iter.Seq[T]) iter.Seq[T] {
 			index++
 		}
 	}
+}
+
+// SortFunc is slices.SortFunc. Like PaceValues, it also finishes after a cancellation.
+func SortFunc[T any](ctx context.Context, values []T, compare func(a, b T) int) {
+	comparisonCount := 0
+	slices.SortFunc(values, func(a, b T) int {
+		_ = YieldAt(ctx, comparisonCount)
+		comparisonCount++
+		return compare(a, b)
+	})
 }
 
 // byteCounter calls Yield after each intervalBytes.

@@ -76,7 +76,7 @@ func (l *AccessList) addEntries(ctx context.Context, nodes []*yaml.Node, path st
 		if len(nodes) >= minPacedEntryCount {
 			_ = pacing.Yield(ctx) // Each entry reads a file.
 		}
-		entry, err := decodeAccessEntry(resolveAlias(node), filepath.Dir(path))
+		entry, err := decodeAccessEntry(ctx, resolveAlias(node), filepath.Dir(path))
 		if line, isRepeated := lines[entry.Token]; isRepeated && err == nil {
 			err = fmt.Errorf("the token is the same as on line %d; merge the entries", line)
 		}
@@ -93,7 +93,7 @@ func (l *AccessList) addEntries(ctx context.Context, nodes []*yaml.Node, path st
 
 // decodeAccessEntry refuses an unknown key, because a misspelled "clusters" would grant all clusters. It also refuses
 // an entry with neither that key nor braces, which is how a half-written entry of a scoped token reads.
-func decodeAccessEntry(node *yaml.Node, directory string) (entry AccessEntry, err error) {
+func decodeAccessEntry(ctx context.Context, node *yaml.Node, directory string) (entry AccessEntry, err error) {
 	if node.Kind != yaml.MappingNode {
 		return entry, errors.New("expected an entry with the keys token-file, role and clusters")
 	}
@@ -111,7 +111,7 @@ func decodeAccessEntry(node *yaml.Node, directory string) (entry AccessEntry, er
 		case "role":
 			entry.Grant.Role, err = parseRole(value.Value)
 		case "clusters":
-			entry.Grant.Clusters, err = decodeClusters(value)
+			entry.Grant.Clusters, err = decodeClusters(ctx, value)
 		default:
 			return entry, fmt.Errorf("unknown key %.16q, expected token-file, role or clusters", key)
 		}
@@ -159,20 +159,22 @@ func parseRole(text string) (access.Role, error) {
 
 // decodeClusters takes each ID as it is written, so 007 and 0x1f are not numbers. It refuses an empty list, which a
 // failed export leaves and which must not grant all clusters.
-func decodeClusters(list *yaml.Node) (clusterIDs []string, err error) {
+func decodeClusters(ctx context.Context, list *yaml.Node) (clusterIDs []string, err error) {
 	if strings.EqualFold(list.Value, "all") {
 		return nil, nil
 	}
 	if list.Kind != yaml.SequenceNode || len(list.Content) == 0 {
 		return nil, errors.New("expected a list of at least one ID, such as [alpha], or the word all")
 	}
+	clusterIDs = make([]string, 0, len(list.Content))
 	for index, node := range list.Content {
+		_ = pacing.YieldAt(ctx, index) // A cancellation must not make a valid entry invalid.
 		id := strings.TrimSpace(resolveAlias(node).Value)
 		if id == "" || len(id) > dutyset.MaxClusterIDLength {
 			return nil, fmt.Errorf("element %d is not an ID of 1 to %d bytes", index+1, dutyset.MaxClusterIDLength)
 		}
 		clusterIDs = append(clusterIDs, id)
 	}
-	slices.Sort(clusterIDs)
+	pacing.SortFunc(ctx, clusterIDs, strings.Compare)
 	return slices.Compact(clusterIDs), nil
 }

@@ -52,10 +52,7 @@ func ParseResponse(
 	if err != nil {
 		return nil, Digest{}, err
 	}
-	comparisonCount := 0
-	slices.SortFunc(list.validators, func(a, b duty.Validator) int {
-		comparisonCount++
-		_ = pacing.YieldAt(ctx, comparisonCount) // The list is complete, so it stays valid.
+	pacing.SortFunc(ctx, list.validators, func(a, b duty.Validator) int {
 		return cmp.Or(cmp.Compare(a.Index, b.Index), bytes.Compare(a.PublicKey[:], b.PublicKey[:]))
 	})
 	return list.validators, computeListDigest(ctx, list.validators), nil
