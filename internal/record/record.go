@@ -108,19 +108,26 @@ func (r *Rows) Len() int {
 
 // SelectRows copies the rows for which keep returns true. It returns nil if there is none.
 func (r *Rows) SelectRows(keep func(rowIndex int) bool, withDefinitions bool) *Rows {
-	selected := &Rows{}
-	for rowIndex, validator := range r.Validators {
-		if !keep(rowIndex) {
-			continue
-		}
-		selected.Validators = append(selected.Validators, validator)
-		selected.Clusters = append(selected.Clusters, r.Clusters[rowIndex])
-		if withDefinitions {
-			selected.Definitions = append(selected.Definitions, r.Definitions[rowIndex])
+	var rowIndices []int32 // A growing column of definitions would allocate five times its size.
+	for rowIndex := range r.Validators {
+		if keep(rowIndex) {
+			rowIndices = append(rowIndices, int32(rowIndex))
 		}
 	}
-	if len(selected.Validators) == 0 {
+	if len(rowIndices) == 0 {
 		return nil
+	}
+	selected := &Rows{Validators: selectValues(r.Validators, rowIndices), Clusters: selectValues(r.Clusters, rowIndices)}
+	if withDefinitions {
+		selected.Definitions = selectValues(r.Definitions, rowIndices)
+	}
+	return selected
+}
+
+func selectValues[T any](column []T, rowIndices []int32) []T {
+	selected := make([]T, len(rowIndices))
+	for position, rowIndex := range rowIndices {
+		selected[position] = column[rowIndex]
 	}
 	return selected
 }
