@@ -36,7 +36,7 @@ func measureExitAfterReorg(w *worker) {
 	const lastSlot = (startSlot/slotsPerEpoch+2)*slotsPerEpoch - 1
 	slotCount := max(slotsPerEpoch/w.Divisor, minSlotCount)
 	config := w.chain.GetConfig()
-	startDuration := 4*time.Second + time.Duration(w.ValidatorCount)*10*time.Microsecond
+	startDuration := 8*time.Second + time.Duration(w.ValidatorCount)*10*time.Microsecond
 	config.GenesisTime = time.Now().Add(startDuration - time.Duration(lastSlot+1-slotCount)*slotDuration).
 		Truncate(slotDuration)
 	w.chain = fatal.RequireValue(beacontest.NewChain(config))
@@ -70,7 +70,12 @@ func measureBusyExits(w *worker) {
 		time.Sleep(slotDuration / time.Duration(w.Divisor))
 		applyLoad()
 		w.measureExitBesideMemory(metric, d)
-		d.startUntilReady()
+		d.startUntilListening() // A fence of the downtime can delay readiness by an epoch.
+		apiClient := d.newClient()
+		waitUntil("the duties are resolved", func() bool {
+			result := fatal.RequireValue(apiClient.QueryDuty(context.Background(), duty.Attester, w.getCurrentSlot(), 0))
+			return result.Status != duty.Unresolved
+		})
 	}
 	removeValidator := func() {
 		_, list, _ = bytes.Cut(list, []byte("\n"))

@@ -125,7 +125,7 @@ func (w *worker) measureBesidePeak(startServer func() (d *daemon, applyChange fu
 	config := w.chain.GetConfig()
 	config.ValidatorCount++
 	w.chain = fatal.RequireValue(beacontest.NewChain(config))
-	w.restartChain(8*time.Second + time.Duration(w.ValidatorCount)*15*time.Microsecond)
+	w.restartChain(12*time.Second + time.Duration(w.ValidatorCount)*12*time.Microsecond)
 	w.startUpstream(noLatency)
 	d, applyChange := startServer()
 	if slot := w.getCurrentSlot(); slot >= peakFirstSlot-1 {
