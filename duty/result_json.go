@@ -19,6 +19,24 @@ func (r *Result) AppendJSON(buffer []byte) []byte {
 	return append(buffer, '}')
 }
 
+// UnmarshalJSON decodes what MarshalJSON encodes and ignores unknown keys.
+func (r *Result) UnmarshalJSON(data []byte) error {
+	decoder := jx.DecodeBytes(data)
+	if decoder.Next() == jx.Null {
+		return decoder.Null()
+	}
+	*r = Result{}
+	var common SetResult
+	err := decodeWholeObject(decoder, func(decoder *jx.Decoder, key []byte) error {
+		if string(key) == "definition" && decoder.Next() != jx.Null {
+			return decoder.ObjBytes(r.Definition.decodeField)
+		}
+		return common.decodeField(decoder, key)
+	})
+	r.Status, r.Reason, r.DependentRoot = common.Status, common.Reason, common.DependentRoot
+	return err
+}
+
 // MarshalJSON encodes the HTTP API's response.
 func (r SetResult) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 
