@@ -161,9 +161,12 @@ func (c *gatewayQueryCase) readReplicaCPUSeconds() (seconds float64) {
 func (c *gatewayQueryCase) compareRates(phase string, kind queryKind, connectionCount int) {
 	const roundCount = 3
 	c.getConnections(c.gateway, connectionCount)
+	c.getConnections(c.node, connectionCount)
 	for range max(1, roundCount/c.Divisor) {
 		duration := c.getPhaseDuration() / roundCount
+		nodeStart, nodeSeconds := time.Now(), c.node.readCPUSeconds()
 		nodeRate, _ := c.sendClosedLoop(c.node, kind, connectionCount, duration)
+		c.addValues(phase+"/node_cpu_percent", 100*(c.node.readCPUSeconds()-nodeSeconds)/time.Since(nodeStart).Seconds())
 		start, gatewaySeconds, replicaSeconds := time.Now(), c.gateway.readCPUSeconds(), c.readReplicaCPUSeconds()
 		rate, unresolvedPercent := c.sendClosedLoop(c.gateway, kind, connectionCount, duration)
 		elapsed := time.Since(start).Seconds()
