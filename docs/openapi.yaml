@@ -52,6 +52,23 @@ paths:
         "304":
           description: The result has over 64 duties, and the header `If-None-Match` lists its `ETag` or is `*`.
         default: {$ref: "#/components/responses/Error"}
+  /v1/duties:
+    post:
+      operationId: queryBatch
+      summary: Send up to 128 queries in one request. Only a node has this route.
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            schema: {type: string, description: "One line per query, with the path and the parameters of its GET."}
+            example: "/v1/duties/attester/100/7\n/v1/duties/attester/100?cluster=alpha\n"
+      responses:
+        "200":
+          description: One line per query, with the body of its GET. It is empty after an error, or for over 64 duties.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: streamEvents

@@ -189,3 +189,29 @@ func TestBurstOfClusterQueriesOpensNoFurtherConnections(t *testing.T) {
 		t.Errorf("the replicas have had %d connections, expected about one each", count)
 	}
 }
+
+func TestLargeAnswersGetTheirOwnConnection(t *testing.T) {
+	var lastAddresses sync.Map
+	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		clusterID := request.URL.Query().Get("cluster")
+		lastAddresses.Store(fmt.Sprint(index, clusterID), request.RemoteAddr)
+		rows := make([]duty.Definition, map[string]int{"large": 100, "small": 1}[clusterID])
+		writer.Header().Set(duty.ReplicaIDHeader, fmt.Sprint(index))
+		result := duty.SetResult{Status: duty.Assigned, Definitions: duty.WrapDefinitions(rows)}
+		_, _ = writer.Write(result.AppendJSON(nil)) // The gateway can have stopped.
+	})
+	harness.WaitUntil(t, "the clusters use different connections three times in a row", func() bool {
+		for range 3 {
+			for _, clusterID := range []string{"large", "small"} {
+				_, err := g.ReadDuties(t.Context(), duty.Attester, slot, clusterID)
+				require.NoError(t, err)
+			}
+			large, _ := lastAddresses.Load("0large")
+			small, _ := lastAddresses.Load("0small")
+			if large == small || large == nil || small == nil {
+				return false
+			}
+		}
+		return true
+	})
+}

@@ -55,6 +55,8 @@ type Gateway struct {
 	// chainKnown is closed once streamOptions is valid.
 	chainKnown chan struct{}
 
+	largeQueries largeQueries
+
 	hasStarted atomic.Bool
 	// lifetime ends when Run stops.
 	lifetime context.Context

@@ -1,20 +1,13 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
-	"net/http"
 	"net/url"
-	"slices"
-	"time"
 
-	"bifrost.internal/dutyd/client"
-	"bifrost.internal/dutyd/internal/directjson"
 	"bifrost.internal/dutyd/internal/pipeline"
-	"bifrost.internal/dutyd/internal/replicas"
 )
 
 // pipelineKind selects one of a replica's pipelines. A large response delays only the queries of its own kind.
@@ -23,14 +16,14 @@ type pipelineKind int
 const (
 	validatorPipeline pipelineKind = iota
 	clusterPipeline
+	// largePipeline carries the long requests, and those that largeQueries lists. It sends no batches.
+	largePipeline
 	pipelineCount
 )
 
-// maxBodyBytes holds the limit of each kind. That of a cluster is the limit of package client.
-var maxBodyBytes = [pipelineCount]int{validatorPipeline: 64 << 10, clusterPipeline: 256 << 20}
-
 func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipelineCount]*pipeline.Client) {
 	config, defaultPort := pipeline.Config{Index: index, BaseURL: baseURL, Timeout: queryTimeout}, "80"
+	config.MaxBodyBytes = maxSetBytes
 	if baseURL.Scheme == "https" {
 		defaultPort = "443"
 		config.GetTLSConfig = func() *tls.Config {
@@ -42,91 +35,14 @@ func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipeline
 		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	}
 	for kind := range pipelineCount {
-		config.MaxBodyBytes = maxBodyBytes[kind]
+		config.BatchPath = dutiesPath
+		if kind == largePipeline {
+			config.BatchPath = ""
+		}
 		pipelines[kind] = pipeline.NewClient(config)
 	}
 	return pipelines
 }
 
-// dutyQuery is a query for the duties of one validator or of some clusters.
-type dutyQuery[T any] struct {
-	kind       pipelineKind
-	path       string
-	clusterIDs []string
-	// send makes the same request with net/http.
-	send  func(context.Context, *client.Client) (T, error)
-	merge func([]replicas.Answer[T]) (merged T, isAgreed bool)
-}
-
-// readQuorum returns the merged answers once two agree, or once too few are outstanding for that. Every answer is to a
-// request that was sent after this call. It leaves redirects to net/http, and all requests with Config.HTTPClient.
-func (q *dutyQuery[T]) readQuorum(ctx context.Context, g *Gateway) (T, error) {
-	if g.config.HTTPClient != nil || !g.hasStarted.Load() {
-		return mergeAnswers(ctx, g, queryTimeout, q.send, q.merge)
-	}
-	deadline, voters := time.Now().Add(queryTimeout), replicas.ListVoters(g.status.Load())
-	pipelined := pipeline.NewRequest(q.path, url.Values{"cluster": q.clusterIDs}.Encode(), replicas.Count)
-	defer pipelined.Cancel()
-	for _, voter := range voters {
-		g.replicas[voter.Index].pipelines[q.kind].SendRequest(pipelined)
-	}
-	var answers decodedAnswers[T]
-	var redirected chan replicas.Answer[T]
-	var redirectTimeout <-chan time.Time
-	merged, isAgreed := q.merge(nil)
-	for pendingCount := len(voters); !isAgreed && answers.canReachQuorum(pendingCount); pendingCount-- {
-		select {
-		case response := <-pipelined.GetResponses():
-			if !response.IsRedirect {
-				answers.addResponse(&response)
-				break
-			}
-			if redirected == nil {
-				redirected, redirectTimeout = make(chan replicas.Answer[T], replicas.Count), time.After(time.Until(deadline))
-			}
-			newRequest(queryTimeout, q.send).sendSeparately(ctx, g, replicas.Voter{Index: response.Index}, deadline, redirected)
-			pendingCount++
-		case answer := <-redirected:
-			answers.addAnswer(answer, nil)
-		case <-redirectTimeout:
-			return merged, g.checkAvailable(ctx)
-		case <-ctx.Done():
-			return merged, ctx.Err()
-		case <-g.lifetime.Done():
-			return merged, g.checkAvailable(ctx)
-		}
-		merged, isAgreed = q.merge(answers.list)
-	}
-	return merged, g.checkAvailable(ctx)
-}
-
-// decodedAnswers holds the successful answers to one query. It decodes equal bodies once.
-type decodedAnswers[T any] struct {
-	list   []replicas.Answer[T]
-	bodies [replicas.Count][]byte
-}
-
-func (a *decodedAnswers[T]) canReachQuorum(pendingCount int) bool {
-	return pendingCount > 0 && len(a.list)+pendingCount >= replicas.QuorumSize
-}
-
-func (a *decodedAnswers[T]) addAnswer(answer replicas.Answer[T], body []byte) {
-	if answer.ID != "" {
-		a.bodies[len(a.list)] = body
-		a.list = append(slices.Grow(a.list, replicas.Count-len(a.list)), answer)
-	}
-}
-
-func (a *decodedAnswers[T]) addResponse(response *pipeline.Response) {
-	if response.StatusCode != http.StatusOK || len(response.Body) == 0 {
-		return
-	}
-	answer := replicas.Answer[T]{Voter: replicas.Voter{Index: response.Index, ID: response.ReplicaID}}
-	isEqual := func(body []byte) bool { return bytes.Equal(body, response.Body) }
-	if index := slices.IndexFunc(a.bodies[:], isEqual); index >= 0 {
-		answer.Value = a.list[index].Value
-	} else if directjson.Unmarshal(response.Body, &answer.Value) != nil {
-		return
-	}
-	a.addAnswer(answer, response.Body)
-}
+// canUsePipelines is false with Config.HTTPClient, whose transport must see every request.
+func (g *Gateway) canUsePipelines() bool { return g.config.HTTPClient == nil && g.hasStarted.Load() }

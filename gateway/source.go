@@ -48,8 +48,8 @@ func (g *Gateway) ReadFilteredDuty(
 	send := func(ctx context.Context, replica *client.Client) (duty.Result, error) {
 		return replica.ReadFilteredDuty(ctx, dutyType, slot, validator, clusterIDs)
 	}
-	path := fmt.Sprintf("/v1/duties/%s/%d/%s", dutyType, slot, validator)
-	query := dutyQuery[duty.Result]{validatorPipeline, path, clusterIDs, send, replicas.MergeResults}
+	path := formatSlotPath(dutyType, slot) + "/" + validator.String()
+	query := dutyQuery[duty.Result]{validatorPipeline, path, formatClusters(clusterIDs), send, replicas.MergeResults}
 	return query.readQuorum(ctx, g)
 }
 
@@ -73,9 +73,13 @@ func (g *Gateway) ReadFilteredDuties(
 	send := func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
 		return replica.ReadFilteredDuties(ctx, dutyType, slot, clusterIDs)
 	}
-	path := fmt.Sprintf("/v1/duties/%s/%d", dutyType, slot)
-	query := dutyQuery[duty.SetResult]{clusterPipeline, path, clusterIDs, send, replicas.MergeSetResults}
-	return query.readQuorum(ctx, g)
+	key := selection{dutyType, formatClusters(clusterIDs)}
+	query := dutyQuery[duty.SetResult]{
+		g.largeQueries.selectPipeline(key), formatSlotPath(dutyType, slot), key.parameters, send, replicas.MergeSetResults,
+	}
+	result, err := query.readQuorum(ctx, g)
+	g.largeQueries.recordResult(key, &result)
+	return result, err
 }
 
 // ReadStatus is GetStatus for [duty.Source].

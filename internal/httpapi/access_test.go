@@ -21,7 +21,7 @@ import (
 var (
 	scopedPatterns = []string{
 		"/v1/duties/{type}/{slot}/{validator}", "/v1/duties/{type}/{slot}", "/v1/events", "/v1/validators", "/v1/status",
-		"/v1/upcoming",
+		"/v1/upcoming", "/v1/duties",
 		"/v1/explain/{slot}",
 	}
 	unscopedReadPatterns = []string{"/metrics"}

@@ -18,26 +18,34 @@ const (
 )
 
 func (s *server) handleDuty(writer http.ResponseWriter, request *http.Request) error {
+	buffer := s.resultBuffers.Get().(*[resultBytes]byte)
+	defer s.resultBuffers.Put(buffer)
+	body, err := s.appendDuty(buffer[:0], request)
+	if err == nil {
+		writeBody(writer, http.StatusOK, body)
+	}
+	return err
+}
+
+// appendDuty returns body unchanged after an error.
+func (s *server) appendDuty(body []byte, request *http.Request) ([]byte, error) {
 	dutyType, slot, err := parseDutyPath(request)
 	if err != nil {
-		return err
+		return body, err
 	}
 	clusterIDs, err := parseClusterQuery(request)
 	if err != nil {
-		return err
+		return body, err
 	}
 	result, err := s.queryValidator(dutyType, slot, request.PathValue("validator"), clusterIDs)
 	if err != nil {
-		return err
+		return body, err
 	}
 	// With a cluster parameter, which a gateway always passes on, the question itself is inside the token's clusters.
 	if result.Reason == duty.ReasonUnknownValidator && getGrant(request).IsScoped() && request.URL.RawQuery == "" {
-		return newError(http.StatusForbidden, "the validator is not in the token's clusters")
+		return body, newError(http.StatusForbidden, "the validator is not in the token's clusters")
 	}
-	buffer := s.resultBuffers.Get().(*[resultBytes]byte)
-	defer s.resultBuffers.Put(buffer)
-	writeBody(writer, http.StatusOK, result.AppendJSON(buffer[:0]))
-	return nil
+	return result.AppendJSON(body), nil
 }
 
 func (s *server) queryValidator(

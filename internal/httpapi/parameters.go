@@ -176,13 +176,21 @@ func getMaxFormLength(request *http.Request) int {
 	return int(min(request.ContentLength, maxFormBytes))
 }
 
+func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, error) {
+	content, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, int64(maxBytes)))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
+	} else if err != nil {
+		return nil, fmt.Errorf("read the body: %w", err)
+	}
+	return content, nil
+}
+
 // moveFormToQuery appends the parameters in the body of a POST request to its query.
 func moveFormToQuery(writer http.ResponseWriter, request *http.Request) error {
-	form, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxFormBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", maxFormBytes)
-	} else if err != nil {
-		return fmt.Errorf("read the body: %w", err)
+	form, err := readBody(writer, request, maxFormBytes)
+	if err != nil {
+		return err
 	}
 	request.URL.RawQuery = strings.Trim(request.URL.RawQuery+"&"+string(form), "&")
 	return nil

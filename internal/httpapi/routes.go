@@ -59,6 +59,12 @@ func (s *server) listRoutes() []route {
 	if s.Metrics != nil {
 		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics, role: access.Read})
 	}
+	if !s.HasUnsharedSets { // A gateway would wait for its replicas once for each line.
+		routes = append(routes, route{
+			methods: []string{http.MethodPost}, pattern: batchPath, handle: s.handleBatch, role: access.Read,
+			appliesScope: true,
+		})
+	}
 	if s.Explain != nil {
 		routes = append(routes, newClusterRoute(readMethods, "/v1/explain/{slot}", s.handleExplain))
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// responseTimeout replaces a connection before TCP's backoff can delay it past the server's return.
 	responseTimeout = time.Second
-	// maxTargetBytes is half of a node's limit on a path and its query, and leaves the rest to the base URL's path.
-	maxTargetBytes = 1 << 10
+	// MaxTargetBytes is half of a node's limit on a path and its query, and leaves the rest to the base URL's path.
+	MaxTargetBytes = 1 << 10
 	// bufferBytes is the size of a read, and the size after which a write takes no further request.
 	bufferBytes = 64 << 10
 )
@@ -94,8 +94,8 @@ func (c *Client) writeRequests(ctx context.Context, connection net.Conn, canRead
 func (c *Client) takeRequests(text []byte) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
-	for len(c.unsent) > 0 && len(c.unanswered) < c.window.getSize() && len(text) < bufferBytes {
+	now, firstIndex, byteCount := time.Now(), len(c.unanswered), 0
+	for len(c.unsent) > 0 && len(c.unanswered) < c.window.getSize() && byteCount < bufferBytes {
 		next := popCall(&c.unsent)
 		if !next.isPending() {
 			continue
@@ -105,34 +105,40 @@ func (c *Client) takeRequests(text []byte) []byte {
 			c.finishCall(&next, Response{Err: errTimeout})
 			continue
 		}
-		text = c.appendRequest(text, next.request)
+		byteCount += next.request.getLength()
 		next.sentAt = now
 		next.position = len(c.unanswered)
+		next.batchSize = 0
 		c.unanswered = append(c.unanswered, next)
+	}
+	for taken := c.unanswered[firstIndex:]; len(taken) > 0; taken = taken[taken[0].batchSize:] {
+		taken[0].batchSize = c.selectBatchSize(taken, now)
+		text = c.appendRequest(text, taken[:taken[0].batchSize])
 	}
 	c.wakeWriter()
 	return text
 }
 
-func (c *Client) appendRequest(text []byte, request *Request) []byte {
-	prefix, header := c.config.BaseURL.EscapedPath(), *c.header.Load()
-	if len(request.path)+len(request.query) > maxTargetBytes {
-		return fmt.Appendf(text,
-			"POST %s%s HTTP/1.1\r\n%sContent-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n%s",
-			prefix, request.path, header, len(request.query), request.query)
+func (c *Client) appendRequest(text []byte, batch []call) []byte {
+	const postFormat = "POST %s%s HTTP/1.1\r\n%sContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
+	prefix, header, request := c.config.BaseURL.EscapedPath(), *c.header.Load(), batch[0].request
+	switch {
+	case len(batch) > 1:
+		text = fmt.Appendf(text, postFormat, prefix, c.config.BatchPath, header, "text/plain", getBatchLength(batch))
+		return appendBatch(text, batch)
+	case request.getLength() > MaxTargetBytes:
+		const formType = "application/x-www-form-urlencoded"
+		return append(fmt.Appendf(text, postFormat, prefix, request.path, header, formType, len(request.query)),
+			request.query...)
 	}
-	separator := "?"[:min(1, len(request.query))]
-	for _, part := range [...]string{"GET ", prefix, request.path, separator, request.query, " HTTP/1.1\r\n", header} {
-		text = append(text, part...)
-	}
-	return append(text, "\r\n"...)
+	return fmt.Appendf(request.appendTarget(append(append(text, "GET "...), prefix...)), " HTTP/1.1\r\n%s\r\n", header)
 }
 
 func (c *Client) readResponses(
 	ctx context.Context, reader *bufio.Reader, socket *watchedSocket, canRead <-chan struct{},
 ) (hasResponse bool, err error) {
 	for {
-		lateAt, isPending := c.inspectOldestCall()
+		lateAt, needsBody := c.inspectOldestCall()
 		if lateAt.IsZero() {
 			select {
 			case <-canRead:
@@ -143,7 +149,7 @@ func (c *Client) readResponses(
 		}
 		socket.lateAt = lateAt
 		socket.failAt = time.Now().Add(responseTimeout)
-		response, isLast, err := readResponse(reader, c.config.MaxBodyBytes, isPending)
+		response, isLast, err := readResponse(reader, c.config.MaxBodyBytes, needsBody)
 		if err != nil {
 			return hasResponse, err
 		}
@@ -157,7 +163,7 @@ func (c *Client) readResponses(
 
 // inspectOldestCall returns the zero time if no call is unanswered. A request from a backlog gives a timely server up to
 // twice the timeout, because the window overshoots while it grows, and lateness would fail the whole backlog.
-func (c *Client) inspectOldestCall() (lateAt time.Time, isPending bool) {
+func (c *Client) inspectOldestCall() (lateAt time.Time, needsBody bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.unanswered) == 0 {
@@ -167,16 +173,25 @@ func (c *Client) inspectOldestCall() (lateAt time.Time, isPending bool) {
 	if !c.isLate && c.window.roundTrip < timeout {
 		timeout += min(oldest.waitDuration, timeout)
 	}
-	return oldest.sentAt.Add(timeout), oldest.isPending()
+	return oldest.sentAt.Add(timeout), oldest.batchSize > 1 || oldest.isPending()
 }
 
 func (c *Client) deliverResponse(response Response, isLate bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	answered := popCall(&c.unanswered)
-	isFull := len(c.unanswered)+len(c.unsent) >= c.window.getSize()
-	c.window.recordLatency(time.Since(answered.sentAt), answered.position, isLate, isFull)
-	c.finishCall(&answered, response)
+	oldest := c.unanswered[0]
+	answered, latency := c.unanswered[:oldest.batchSize], time.Since(oldest.sentAt)
+	isFull := len(c.unanswered)+len(c.unsent) > c.window.getSize()
+	for range answered {
+		c.window.recordLatency(latency, oldest.position, isLate, isFull)
+	}
+	if len(answered) == 1 {
+		c.finishCall(&answered[0], response)
+	} else {
+		c.finishBatch(answered, response)
+	}
+	clear(answered)
+	c.unanswered = c.unanswered[len(answered):]
 	c.setLate(isLate)
 	c.wakeWriter()
 }

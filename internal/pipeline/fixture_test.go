@@ -35,16 +35,23 @@ type fixture struct {
 	client *pipeline.Client
 	// respond is nil if dials fail.
 	respond responder
+	// dialDelay lets requests queue before the first write.
+	dialDelay time.Duration
 	// serviceTime is the server's work for one request, and roundTrip the delay of its response after that.
 	// nextPause delays the client's next read. All three are durations.
 	serviceTime, roundTrip, nextPause atomic.Int64
 	dialCount, receivedCount          atomic.Int64
 }
 
-func startFixture(t *testing.T, respond responder) *fixture {
+func startFixture(t *testing.T, respond responder) *fixture { return startBatchingFixture(t, "", respond) }
+
+func startBatchingFixture(t *testing.T, batchPath string, respond responder) *fixture {
 	f := &fixture{t: t, respond: respond}
+	if batchPath != "" {
+		f.dialDelay = time.Millisecond
+	}
 	f.client = pipeline.NewClient(pipeline.Config{
-		BaseURL: &url.URL{Host: "node"}, Dial: f.dial, Timeout: timeout, MaxBodyBytes: 64 << 10,
+		BaseURL: &url.URL{Host: "node"}, Dial: f.dial, Timeout: timeout, MaxBodyBytes: 64 << 10, BatchPath: batchPath,
 	})
 	go f.client.Run(t.Context())
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // The server's goroutines end.
@@ -65,6 +72,7 @@ func (f *fixture) dial(context.Context) (net.Conn, error) {
 	if f.respond == nil {
 		return nil, errors.New("refused")
 	}
+	time.Sleep(f.dialDelay)
 	near, far := net.Pipe()
 	go f.serveConnection(far, int(f.dialCount.Add(1)-1))
 	return pausedConnection{near, &f.nextPause}, nil
@@ -124,7 +132,7 @@ func (f *fixture) sendRequests(callerCount int, spacing time.Duration, repeatCou
 				response := f.sendRequest(path, "")
 				mutex.Lock()
 				result.maxLatency = max(result.maxLatency, time.Since(start))
-				if response.Err != nil {
+				if response.StatusCode != http.StatusOK {
 					result.failureCount++
 				} else if result.answerCount++; string(response.Body) != path {
 					f.t.Errorf("request %s has the response %.20q", path, response.Body)

@@ -45,6 +45,8 @@ type Config struct {
 	Timeout time.Duration
 	// MaxBodyBytes bounds a response's body.
 	MaxBodyBytes int
+	// BatchPath is empty, or the route that answers several requests at once. See batch.go.
+	BatchPath string
 }
 
 // Request must be safe to repeat, because it is sent again if the server closes the connection before its response.
@@ -67,6 +69,16 @@ func (r *Request) GetResponses() <-chan Response { return r.responses }
 // Cancel drops the request where it is unsent, and its outstanding responses.
 func (r *Request) Cancel() { r.isCancelled.Store(true) }
 
+func (r *Request) getLength() int { return len(r.path) + min(len("?"), len(r.query)) + len(r.query) }
+
+func (r *Request) appendTarget(text []byte) []byte {
+	text = append(text, r.path...)
+	if r.query == "" {
+		return text
+	}
+	return append(append(text, '?'), r.query...)
+}
+
 // Response has only Index and Err after a failure.
 type Response struct {
 	Index      int
@@ -86,6 +98,10 @@ type call struct {
 	waitDuration time.Duration
 	// position is the number of calls that were unanswered when this one was sent.
 	position int
+	// batchSize is the number of calls, from this one on, that share its HTTP request. It is 0 for the others of those.
+	batchSize int
+	// isUnbatched is true if a batch has not answered it.
+	isUnbatched bool
 }
 
 func (c *call) isPending() bool { return c.request != nil && !c.request.isCancelled.Load() }
@@ -103,6 +119,8 @@ type Client struct {
 	window             window
 	// isLate is also true until a connection's first response. A timer then runs if there is a pending call.
 	isLate, isTimerRunning bool
+	// nextBatchAt is the time before which no batch is sent, because the server has refused one.
+	nextBatchAt time.Time
 }
 
 // NewClient opens no connection.

@@ -64,6 +64,10 @@ func (f *fixture) sendExampleRequest(
 		}
 	}
 	if body := operation.RequestBody; body != nil {
+		if text := body.Value.Content.Get("text/plain"); text != nil {
+			return harness.SendBody(f.t, http.DefaultClient, method, f.url+path, strings.NewReader(fmt.Sprint(text.Example)),
+				headers...)
+		}
 		example, err := json.Marshal(body.Value.Content.Get("application/json").Example)
 		require.NoError(f.t, err)
 		return harness.SendBody(f.t, http.DefaultClient, method, f.url+path, bytes.NewReader(example), headers...)

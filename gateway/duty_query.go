@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/directjson"
+	"bifrost.internal/dutyd/internal/pipeline"
+	"bifrost.internal/dutyd/internal/replicas"
+)
+
+const dutiesPath = "/v1/duties"
+
+func formatSlotPath(dutyType duty.Type, slot duty.Slot) string {
+	return dutiesPath + "/" + dutyType.String() + "/" + strconv.FormatUint(uint64(slot), 10)
+}
+
+func formatClusters(clusterIDs []string) string {
+	if len(clusterIDs) == 0 {
+		return ""
+	}
+	return url.Values{"cluster": clusterIDs}.Encode()
+}
+
+// dutyQuery is a query for the duties of one validator or of some clusters.
+type dutyQuery[T any] struct {
+	kind             pipelineKind
+	path, parameters string
+	// send makes the same request with net/http.
+	send  func(context.Context, *client.Client) (T, error)
+	merge func([]replicas.Answer[T]) (merged T, isAgreed bool)
+}
+
+// readQuorum returns the merged answers once two agree, or once too few are outstanding for that. Every answer is to a
+// request that was sent after this call. It leaves redirects to net/http, and all requests with Config.HTTPClient.
+func (q *dutyQuery[T]) readQuorum(ctx context.Context, g *Gateway) (T, error) {
+	if !g.canUsePipelines() {
+		return mergeAnswers(ctx, g, queryTimeout, q.send, q.merge)
+	}
+	deadline, voters := time.Now().Add(queryTimeout), replicas.ListVoters(g.status.Load())
+	pipelined := pipeline.NewRequest(q.path, q.parameters, replicas.Count)
+	defer pipelined.Cancel()
+	if len(q.path)+len(q.parameters) >= pipeline.MaxTargetBytes {
+		q.kind = largePipeline
+	}
+	for _, voter := range voters {
+		g.replicas[voter.Index].pipelines[q.kind].SendRequest(pipelined)
+	}
+	var answers decodedAnswers[T]
+	var redirected chan replicas.Answer[T]
+	var redirectTimeout <-chan time.Time
+	merged, isAgreed := q.merge(nil)
+	for pendingCount := len(voters); !isAgreed && answers.canReachQuorum(pendingCount); pendingCount-- {
+		select {
+		case response := <-pipelined.GetResponses():
+			if !response.IsRedirect {
+				answers.addResponse(&response)
+				break
+			}
+			if redirected == nil {
+				redirected, redirectTimeout = make(chan replicas.Answer[T], replicas.Count), time.After(time.Until(deadline))
+			}
+			newRequest(queryTimeout, q.send).sendSeparately(ctx, g, replicas.Voter{Index: response.Index}, deadline, redirected)
+			pendingCount++
+		case answer := <-redirected:
+			answers.addAnswer(answer, nil)
+		case <-redirectTimeout:
+			return merged, g.checkAvailable(ctx)
+		case <-ctx.Done():
+			return merged, ctx.Err()
+		case <-g.lifetime.Done():
+			return merged, g.checkAvailable(ctx)
+		}
+		merged, isAgreed = q.merge(answers.list)
+	}
+	return merged, g.checkAvailable(ctx)
+}
+
+// decodedAnswers holds the successful answers to one query. It decodes equal bodies once.
+type decodedAnswers[T any] struct {
+	list   []replicas.Answer[T]
+	bodies [replicas.Count][]byte
+}
+
+func (a *decodedAnswers[T]) canReachQuorum(pendingCount int) bool {
+	return pendingCount > 0 && len(a.list)+pendingCount >= replicas.QuorumSize
+}
+
+func (a *decodedAnswers[T]) addAnswer(answer replicas.Answer[T], body []byte) {
+	if answer.ID != "" {
+		a.bodies[len(a.list)] = body
+		a.list = append(slices.Grow(a.list, replicas.Count-len(a.list)), answer)
+	}
+}
+
+func (a *decodedAnswers[T]) addResponse(response *pipeline.Response) {
+	if response.StatusCode != http.StatusOK || len(response.Body) == 0 {
+		return
+	}
+	answer := replicas.Answer[T]{Voter: replicas.Voter{Index: response.Index, ID: response.ReplicaID}}
+	isEqual := func(body []byte) bool { return bytes.Equal(body, response.Body) }
+	if index := slices.IndexFunc(a.bodies[:], isEqual); index >= 0 {
+		answer.Value = a.list[index].Value
+	} else if directjson.Unmarshal(response.Body, &answer.Value) != nil {
+		return
+	}
+	a.addAnswer(answer, response.Body)
+}

@@ -1,0 +1,76 @@
+package pipeline
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// Requests that are queued together share one POST, whose body has a line with the target of each. The response has a
+// line with the body of each, or an empty line if that request must be sent alone. A node spends 30 µs on an HTTP
+// request, one at a time on each connection, and 2 µs on a line.
+
+const (
+	// maxBatchSize is a node's limit.
+	maxBatchSize = 128
+	// batchRetryDelay follows a refusal, such as that of a proxy or of a node of release 0.4.0.
+	batchRetryDelay = time.Minute
+)
+
+// selectBatchSize returns how many of the first calls share an HTTP request. It requires the mutex.
+func (c *Client) selectBatchSize(calls []call, now time.Time) (size int) {
+	if c.config.BatchPath == "" || now.Before(c.nextBatchAt) {
+		return 1
+	}
+	for _, next := range calls[:min(len(calls), maxBatchSize)] {
+		if next.isUnbatched || next.request.getLength() > MaxTargetBytes {
+			break
+		}
+		size++
+	}
+	return max(size, 1)
+}
+
+func getBatchLength(batch []call) (length int) {
+	for index := range batch {
+		length += batch[index].request.getLength() + len("\n")
+	}
+	return length
+}
+
+func appendBatch(text []byte, batch []call) []byte {
+	for index := range batch {
+		text = append(batch[index].request.appendTarget(text), '\n')
+	}
+	return text
+}
+
+// finishBatch queues the calls again that the response does not answer. It requires the mutex.
+func (c *Client) finishBatch(batch []call, response Response) {
+	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable {
+		for index := range batch {
+			c.finishCall(&batch[index], response)
+		}
+		return
+	}
+	lines := response.Body
+	if response.StatusCode != http.StatusOK || bytes.Count(lines, []byte("\n")) != len(batch) {
+		c.nextBatchAt = time.Now().Add(batchRetryDelay)
+		lines = nil
+	}
+	var repeated []call
+	for _, next := range batch {
+		response.Body, lines, _ = bytes.Cut(lines, []byte("\n"))
+		if len(response.Body) > 0 {
+			c.finishCall(&next, response)
+		} else if next.isPending() {
+			repeated = append(repeated, call{request: next.request, isUnbatched: true})
+		}
+	}
+	olderCount := 0 // Those that an earlier batch has left keep their order.
+	for olderCount < len(c.unsent) && c.unsent[olderCount].isUnbatched {
+		olderCount++
+	}
+	c.unsent = slices.Insert(c.unsent, olderCount, repeated...)
+}
