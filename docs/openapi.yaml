@@ -28,6 +28,11 @@ paths:
               - $ref: "#/components/schemas/Decimal"
               - $ref: "#/components/schemas/PublicKey"
         - $ref: "#/components/parameters/cluster"
+        - name: Dutyd-Name-Cluster
+          in: header
+          description: Adds `cluster` to a node's result, unless the query has a parameter.
+          example: true
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The result. A query never causes a fetch.
@@ -462,6 +467,7 @@ components:
         reason: {$ref: "#/components/schemas/QueryReason"}
         dependent_root: {$ref: "#/components/schemas/Root"}
         definition: {$ref: "#/components/schemas/Definition"}
+        cluster: {type: string}
     SetResult:
       type: object
       required: [status]

@@ -5,6 +5,9 @@ import "strings"
 // ReplicaIDHeader is the response header in which a node sends the random ID of its data directory.
 const ReplicaIDHeader = "Dutyd-Replica-ID"
 
+// NameClusterHeader is the request header whose value "true" adds the key "cluster" to a node's result for a validator.
+const NameClusterHeader = "Dutyd-Name-Cluster"
+
 // ReplicaState says whether a gateway can expect a replica's votes, or why it cannot.
 type ReplicaState string
 

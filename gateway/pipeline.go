@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"net/url"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/pipeline"
 )
 
@@ -24,6 +26,7 @@ const (
 func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipelineCount]*pipeline.Client) {
 	config, defaultPort := pipeline.Config{Index: index, BaseURL: baseURL, Timeout: queryTimeout}, "80"
 	config.MaxBodyBytes = maxSetBytes
+	config.Header = http.Header{duty.NameClusterHeader: {"true"}}
 	if baseURL.Scheme == "https" {
 		defaultPort = "443"
 		config.GetTLSConfig = func() *tls.Config {

@@ -49,6 +49,11 @@ func (g *Gateway) ReadFilteredDuty(
 		return replica.ReadFilteredDuty(ctx, dutyType, slot, validator, clusterIDs)
 	}
 	path := formatSlotPath(dutyType, slot) + "/" + validator.String()
+	if len(clusterIDs) > maxSentClusterCount && g.canUsePipelines() {
+		if result, isFinal, err := g.readDutyInClusters(ctx, path, clusterIDs, send); isFinal {
+			return result, err
+		}
+	}
 	query := dutyQuery[duty.Result]{validatorPipeline, path, formatClusters(clusterIDs), send, replicas.MergeResults}
 	return query.readQuorum(ctx, g)
 }

@@ -34,7 +34,7 @@ func (s *Scheduler) QueryFilteredDuty(
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
 	snapshot, elapsed := s.actor.BeginQuery()
-	if id := snapshot.Registry.FindClusterID(validator); id != "" && containsCluster(clusterIDs, id) {
+	if id := snapshot.Registry.FindClusterID(validator); id != "" && clusterset.ContainsID(clusterIDs, id) {
 		return snapshot.QueryDuty(elapsed, dutyType, slot, validator)
 	}
 	// Until its lookup, a validator of clusterIDs is known under only one of its names.
@@ -49,8 +49,10 @@ func (s *Scheduler) QueryFilteredDuty(
 	return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
 }
 
-// containsCluster finds id in logarithmic time if clusterIDs is sorted, as those of a token are.
-func containsCluster(clusterIDs []string, id string) bool {
-	_, isFound := slices.BinarySearch(clusterIDs, id)
-	return isFound || slices.Contains(clusterIDs, id)
+// FindClusterID returns the validator's cluster, or "" if it has none or is not known under that name.
+func (s *Scheduler) FindClusterID(validator duty.Validator) string {
+	if !s.actor.IsListLoaded() {
+		return ""
+	}
+	return s.actor.GetSnapshot().Registry.FindClusterID(validator)
 }

@@ -147,3 +147,9 @@ func (r *mergedRows) ListClusterKeys() []duty.ClusterKey {
 	}
 	return keys
 }
+
+// ContainsID finds id in logarithmic time if clusterIDs is sorted, as those of a token are.
+func ContainsID(clusterIDs []string, id string) bool {
+	_, isFound := slices.BinarySearch(clusterIDs, id)
+	return isFound || slices.Contains(clusterIDs, id)
+}

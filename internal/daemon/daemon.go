@@ -121,7 +121,7 @@ func (d *daemon) openAPI() (err error) {
 		Guard: &d.reloader.credentials.Guard, ReadNextPolicy: d.reloader.readNextPolicy,
 		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
 		GetHandoverNode: d.scheduler.getHandoverNode, ReplicaID: store.LoadReplicaID(d.options.Scheduler.DataDir),
-		Explain: d.scheduler.explainSlot, Budget: lowpriority.NewBudget(),
+		Explain: d.scheduler.explainSlot, FindClusterID: d.scheduler.findClusterID, Budget: lowpriority.NewBudget(),
 	}
 	return d.openBeaconAPI()
 }

@@ -79,6 +79,13 @@ func (s *startingScheduler) QueryFilteredDuty(
 	return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 }
 
+func (s *startingScheduler) findClusterID(validator duty.Validator) string {
+	if current := s.current.Load(); current != nil {
+		return current.FindClusterID(validator)
+	}
+	return ""
+}
+
 func (s *startingScheduler) QueryFilteredDuties(
 	dutyType duty.Type, slot duty.Slot, clusterIDs []string,
 ) duty.SetResult {

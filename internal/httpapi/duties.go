@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/go-faster/jx"
+
 	"bifrost.internal/dutyd/duty"
 )
 
 const (
 	// resultBytes holds an encoded attester result.
-	resultBytes = 448
+	resultBytes = 512
 	// maxIndexDigits is the length of the largest 64-bit integer.
 	maxIndexDigits = 20
 	// maxInlineRowCount is the size of a set that is encoded for each request, in about 20 µs.
@@ -37,30 +39,47 @@ func (s *server) appendDuty(body []byte, request *http.Request) ([]byte, error) 
 	if err != nil {
 		return body, err
 	}
-	result, err := s.queryValidator(dutyType, slot, request.PathValue("validator"), clusterIDs)
+	validator, isZeroKey, err := parseValidator(request.PathValue("validator"))
 	if err != nil {
 		return body, err
+	}
+	result, clusterID := duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}, ""
+	if !isZeroKey {
+		clusterID = s.findNamedCluster(request, validator)
+		result = s.Scheduler.QueryFilteredDuty(dutyType, slot, validator, clusterIDs)
 	}
 	// With a cluster parameter, which a gateway always passes on, the question itself is inside the token's clusters.
 	if result.Reason == duty.ReasonUnknownValidator && getGrant(request).IsScoped() && request.URL.RawQuery == "" {
 		return body, newError(http.StatusForbidden, "the validator is not in the token's clusters")
 	}
-	return result.AppendJSON(body), nil
+	body = result.AppendJSON(body)
+	if clusterID == "" || clusterID != s.findNamedCluster(request, validator) { // A reload can have moved it meanwhile.
+		return body, nil
+	}
+	encoder := jx.Writer{Buf: append(body[:len(body)-len("}")], `,"cluster":`...)}
+	encoder.Str(clusterID)
+	return append(encoder.Buf, '}'), nil
 }
 
-func (s *server) queryValidator(
-	dutyType duty.Type, slot duty.Slot, name string, clusterIDs []string,
-) (duty.Result, error) {
-	var validator duty.Validator
+// parseValidator reports the zero public key, which would name index 0 in a duty.Validator.
+func parseValidator(name string) (validator duty.Validator, isZeroKey bool, err error) {
 	if len(name) <= maxIndexDigits && !strings.HasPrefix(name, "0x") {
-		if err := validator.Index.UnmarshalText([]byte(name)); err != nil {
-			return duty.Result{}, err
-		}
-	} else if err := validator.PublicKey.UnmarshalText([]byte(name)); err != nil || validator.PublicKey.IsZero() {
-		// In a duty.Validator, the zero key would name index 0.
-		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}, err
+		err = validator.Index.UnmarshalText([]byte(name))
+		return validator, false, err
 	}
-	return s.Scheduler.QueryFilteredDuty(dutyType, slot, validator, clusterIDs), nil
+	err = validator.PublicKey.UnmarshalText([]byte(name))
+	return validator, validator.PublicKey.IsZero(), err
+}
+
+// findNamedCluster returns "" unless the request asks for the validator's cluster, has no filter, and can read it.
+func (s *server) findNamedCluster(request *http.Request, validator duty.Validator) string {
+	if s.FindClusterID == nil || request.URL.RawQuery != "" || request.Header.Get(duty.NameClusterHeader) != "true" {
+		return ""
+	}
+	if clusterID := s.FindClusterID(validator); getGrant(request).HasCluster(clusterID) {
+		return clusterID
+	}
+	return ""
 }
 
 func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request) error {

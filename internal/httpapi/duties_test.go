@@ -2,12 +2,14 @@ package httpapi
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"weak"
 
@@ -89,5 +91,28 @@ func TestClientThatDoesNotReadKeepsNoPageInMemory(t *testing.T) {
 	}
 	if actual := f.readText(response.Body); actual != string(result.AppendJSON(nil))+"\n" {
 		t.Errorf("the body of %d bytes differs from the set's JSON", len(actual))
+	}
+}
+
+// Validator 1 is in cluster alpha, 2 in beta, and a reload moves 3 during its query.
+func TestClusterIsNamedOnlyOnRequestAndInsideTheToken(t *testing.T) {
+	f := newFixture(t)
+	var moveCount atomic.Int64
+	f.FindClusterID = func(validator duty.Validator) string {
+		return []string{"", "alpha", `be"ta`, fmt.Sprint(moveCount.Add(1))}[validator.Index]
+	}
+	f.setTenantPolicy()
+	f.startServer()
+	for _, test := range []struct{ token, header, target, expected string }{
+		{"reader", "true", "2", `be"ta`}, {"tenant", "true", "1", "alpha"}, {"tenant", "true", "2", ""},
+		{"reader", "true", "0", ""}, {"reader", "true", "3", ""}, {"reader", "false", "1", ""},
+		{"reader", "true", "1?cluster=gamma", ""},
+	} {
+		response := f.sendRequest(http.MethodGet, "/v1/duties/attester/5/"+test.target,
+			"Authorization", "Bearer "+test.token, duty.NameClusterHeader, test.header)
+		var result struct{ Status, Cluster string }
+		if err := json.NewDecoder(response.Body).Decode(&result); result.Status == "" || result.Cluster != test.expected {
+			t.Errorf("%+v has the result %+v with error %v", test, result, err)
+		}
 	}
 }

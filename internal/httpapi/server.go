@@ -68,6 +68,8 @@ type Options struct {
 	GetHandoverNode func() (duty.HandoverNode, error)
 	// GetUpcoming serves GET /v1/upcoming, unless it is nil. The queries of Scheduler then do.
 	GetUpcoming func(ctx context.Context, clusterIDs []string) (duty.Upcoming, error)
+	// FindClusterID serves the header duty.NameClusterHeader, unless it is nil.
+	FindClusterID func(duty.Validator) string
 	// Explain serves GET /v1/explain.
 	Explain func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error)
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.

@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -37,6 +38,8 @@ type Config struct {
 	Index int
 	// BaseURL supplies the Host field and the prefix of each path.
 	BaseURL *url.URL
+	// Header holds further fields of each request.
+	Header http.Header
 	// Dial is called when there is a request and no connection.
 	Dial func(context.Context) (net.Conn, error)
 	// GetTLSConfig is nil without TLS.
@@ -133,6 +136,7 @@ func NewClient(config Config) *Client {
 // SetToken sets the bearer token of the requests that are sent later. An empty token is none.
 func (c *Client) SetToken(token string) {
 	header := http.Header{"Host": {c.config.BaseURL.Host}}
+	maps.Copy(header, c.config.Header)
 	if token != "" {
 		header.Set("Authorization", "Bearer "+token)
 	}
