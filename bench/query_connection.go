@@ -109,10 +109,12 @@ type queryConnection struct {
 
 func (c *answerChecker) openConnection(address string) *queryConnection {
 	socket := c.dialServer(address)
-	return &queryConnection{
+	opened := &queryConnection{
 		checker: c, address: address, socket: socket, reader: bufio.NewReader(socket), hotKeys: c.newHotKeys(),
 		lastSentAt: map[duty.Root]time.Time{},
 	}
+	opened.sendQuery(validatorQuery) // A server closes a connection that has no first request within 10 s.
+	return opened
 }
 
 // sendQuery checks the answer to a query for one of the next 32 slots. A refusal counts as unresolved.
