@@ -48,13 +48,16 @@ func (g *Gateway) readDutyInClusters(
 	}
 	query.merge = func(answers []replicas.Answer[clusterResult]) (clusterResult, bool) {
 		var inside []replicas.Answer[duty.Result]
+		hasResolvedOutside := false // A replica that is starting names no cluster either, and must not end the query.
 		for _, answer := range answers {
 			if answer.Value.cluster != "" && clusterset.ContainsID(clusterIDs, answer.Value.cluster) {
 				inside = append(inside, replicas.Answer[duty.Result]{Voter: answer.Voter, Value: answer.Value.result})
+			} else if answer.Value.result.Status != duty.Unresolved {
+				hasResolvedOutside = true
 			}
 		}
 		result, isAgreed = replicas.MergeResults(inside)
-		isOutside = len(answers) >= replicas.QuorumSize && len(inside) < replicas.QuorumSize
+		isOutside = len(answers)-len(inside) >= replicas.QuorumSize || (hasResolvedOutside && len(inside) == 1)
 		return clusterResult{}, isAgreed || isOutside
 	}
 	_, err = query.readQuorum(ctx, g)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
@@ -23,6 +24,7 @@ func TestQueryWithManyClustersIsAnsweredAsIfItWereFiltered(t *testing.T) {
 		expected     duty.Status
 	}{
 		{[3]string{"own-19999", "own-19999", ""}, len(clusterIDs), duty.Assigned},
+		{[3]string{"own-1", "starting", "own-1"}, len(clusterIDs), duty.Assigned},
 		{[3]string{"other", "other", ""}, 20, duty.NotAssigned},
 		{[3]string{"own-1", "other", "other"}, 20, duty.NotAssigned},
 		{[3]string{"own-1", "other", "own-2"}, 20, duty.Assigned},
@@ -31,12 +33,15 @@ func TestQueryWithManyClustersIsAnsweredAsIfItWereFiltered(t *testing.T) {
 		t.Run(fmt.Sprint(test.clusters), func(t *testing.T) {
 			g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
 				cluster, body := test.clusters[index], `{"status":"assigned"}`
+				time.Sleep(time.Duration(index) * 2 * time.Millisecond)
 				writer.Header().Set(duty.ReplicaIDHeader, fmt.Sprint(index))
 				switch err := request.ParseForm(); {
 				case cluster == "":
 					<-t.Context().Done()
 				case err != nil || request.URL.Path == "/base/v1/duties": // ParseForm has a node's limit of 10,000.
 					writer.WriteHeader(http.StatusBadRequest)
+				case cluster == "starting":
+					body = `{"status":"unresolved","reason":"starting"}`
 				case len(request.Form) > 0 && !slices.Contains(request.Form["cluster"], cluster):
 					body = `{"status":"not_assigned","reason":"unknown_validator"}`
 				case len(request.Form) == 0 && cluster != "old" && request.Header.Get(duty.NameClusterHeader) == "true":
