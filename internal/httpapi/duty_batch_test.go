@@ -26,7 +26,8 @@ func TestEachLineOfABatchHasTheBodyOfItsGETOrIsEmpty(t *testing.T) {
 	for _, token := range []string{"reader", "tenant"} {
 		var expected strings.Builder
 		for _, target := range targets {
-			if response := f.sendRequest(http.MethodGet, target, "Authorization", "Bearer "+token); response.Code == http.StatusOK {
+			response := f.sendRequest(http.MethodGet, target, "Authorization", "Bearer "+token)
+			if response.Code == http.StatusOK {
 				expected.WriteString(f.readText(response.Body))
 			} else {
 				expected.WriteString("\n")

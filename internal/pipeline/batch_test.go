@@ -11,7 +11,9 @@ import (
 
 const batchPath = "/batch"
 
-func formatRefusal(status string) string { return "HTTP/1.1 " + status + "\r\nContent-Length: 0\r\n\r\n" }
+func formatRefusal(status string) string {
+	return "HTTP/1.1 " + status + "\r\nContent-Length: 0\r\n\r\n"
+}
 
 // newBatchResponder repeats the target of a request that is no batch.
 func newBatchResponder(batchCount *atomic.Int64, answerBatch func(lines string) string) responder {

@@ -43,7 +43,9 @@ type fixture struct {
 	dialCount, receivedCount          atomic.Int64
 }
 
-func startFixture(t *testing.T, respond responder) *fixture { return startBatchingFixture(t, "", respond) }
+func startFixture(t *testing.T, respond responder) *fixture {
+	return startBatchingFixture(t, "", respond)
+}
 
 func startBatchingFixture(t *testing.T, batchPath string, respond responder) *fixture {
 	f := &fixture{t: t, respond: respond}
