@@ -195,6 +195,7 @@ func TestCursorInTheFutureIsReportedByHeartbeatStatusAndLog(t *testing.T) {
 func TestOpenAPIDescribesEveryField(t *testing.T) {
 	schemas := newFixture(t).loadDocument().Components.Schemas
 	compareFields(t, reflect.TypeFor[duty.NodeStatus](), schemas["NodeStatus"].Value)
+	delete(schemas["Result"].Value.Properties, "cluster") // Only a request header adds it.
 	compareFields(t, reflect.TypeFor[duty.Result](), schemas["Result"].Value)
 	delete(schemas["DutyEvent"].Value.Properties, "id") // Event.ID has no struct tag.
 	schemas["DutyEvent"].Value.Properties["block_root"] = schemas["Notice"].Value.Properties["block_root"]
