@@ -4,20 +4,23 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"time"
 
+	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/fatal"
+	"bifrost.internal/dutyd/test/harness"
 )
 
 // beaconEpoch is the next epoch at the start, so its attesters stay in the snapshot for 80 slots.
@@ -45,37 +48,103 @@ func (w *worker) drawIndices(count int) (indices []duty.ValidatorIndex) {
 	return indices
 }
 
-// postIndices returns the time until the last byte is in response.
-func postIndices(url string, content []byte, response *bytes.Buffer) time.Duration {
+// dutyRequest is a request to a duty route. It is a GET if indices is nil.
+type dutyRequest struct {
+	name, token string
+	dutyType    duty.Type
+	path        string
+	indices     []duty.ValidatorIndex
+}
+
+// sendRequest returns the time until the last byte is in response.
+func (r *dutyRequest) sendRequest(url string, content []byte, response *bytes.Buffer) time.Duration {
+	method := http.MethodPost
+	if r.indices == nil {
+		method, content = http.MethodGet, nil
+	}
 	response.Reset()
 	start := time.Now()
-	body := requireBody(http.MethodPost, url+attesterPath, bytes.NewReader(content))
+	body := requireBody(method, strings.Replace(url, "//", "//client:"+r.token+"@", 1)+r.path, bytes.NewReader(content))
 	defer body.Close()
 	fatal.RequireValue(response.ReadFrom(body))
 	return time.Since(start)
 }
 
-// measureDutyRoutes times attester requests alternately with a handler that reads and writes the same bytes.
+// startDaemonWithTokens returns the URL of a Beacon API without TLS that accepts monitorToken and queryToken.
+func (w *worker) startDaemonWithTokens() (url string) {
+	w.startUpstream(noLatency)
+	d, withTLS := w.initDaemon(publicKeyList), w.instance
+	withTLS.Certificate = &harness.Certificate{}
+	accessFlag := withTLS.writeCredentials()[:2]
+	d.arguments = slices.Concat(d.arguments, accessFlag, []string{"--beacon-api-listen", "127.0.0.1:0"})
+	d.startUntilReady()
+	d.waitForBeaconEpoch(monitorToken)
+	return d.readBeaconAPIURL()
+}
+
+func (d *daemon) waitForBeaconEpoch(token string) {
+	apiClient := fatal.RequireValue(client.New(d.getURL(), client.Options{AuthToken: token}))
+	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer, duty.SyncMessage} {
+		waitUntil("the next epoch is resolved", func() bool {
+			result := fatal.RequireValue(apiClient.QueryDuty(context.Background(), dutyType, beaconEpoch*slotsPerEpoch, 0))
+			return result.Status != duty.Unresolved
+		})
+	}
+}
+
+// measureDutyRoutes times duty requests alternately with a handler that reads and writes the same bytes. The first
+// request of each kind counts too, because a client sends one per epoch.
 func measureDutyRoutes(w *worker) {
-	url := w.startDaemon(noLatency, "--beacon-api-listen", "127.0.0.1:0").readBeaconAPIURL()
-	all := w.drawIndices(w.ValidatorCount)
-	for name, indices := range map[string][]duty.ValidatorIndex{
-		"1": w.drawIndices(1), "1000": w.drawIndices(1000),
-		"all_shuffled": all, "all": slices.Sorted(slices.Values(all)),
+	url := w.startDaemonWithTokens()
+	all, pattern := w.drawIndices(w.ValidatorCount), regexp.MustCompile(w.PhasePattern)
+	getPath := func(route string) string { return fmt.Sprint("/eth/", route, "/", beaconEpoch) }
+	var response bytes.Buffer
+	response.Write(make([]byte, 2*streamRowSize*w.ValidatorCount)) // The client's page faults are not timed.
+	for _, request := range []dutyRequest{
+		{"all_shuffled", monitorToken, duty.Attester, attesterPath, all},
+		{"all", monitorToken, duty.Attester, attesterPath, slices.Sorted(slices.Values(all))},
+		{"all_scoped", queryToken, duty.Attester, attesterPath, all},
+		{"1", monitorToken, duty.Attester, attesterPath, w.drawIndices(1)},
+		{"1000", monitorToken, duty.Attester, attesterPath, w.drawIndices(1000)},
+		{"1000_scoped", queryToken, duty.Attester, attesterPath, w.drawIndices(1000)},
+		{"sync", monitorToken, duty.SyncMessage, getPath("v1/validator/duties/sync"), all},
+		{"proposer", monitorToken, duty.Proposer, getPath("v2/validator/duties/proposer"), nil},
 	} {
-		content := fatal.RequireValue(json.Marshal(indices))
-		var response, first bytes.Buffer
-		postIndices(url, content, &first)
-		w.checkAttesterResponse(beaconEpoch, indices, first.Bytes(), time.Now())
-		floorURL := "http://" + w.startFloorServer(floorConfig{Body: first.Bytes()})
-		postIndices(floorURL, content, &response)
-		for range 100 / w.Divisor {
-			w.addDuration(name+"/floor", postIndices(floorURL, content, &response))
-			w.addDuration(name+"/response", postIndices(url, content, &response))
-			if !bytes.Equal(response.Bytes(), first.Bytes()) {
-				fatal.ExitOnError(fmt.Errorf("the responses for %s indices differ", name))
+		if !pattern.MatchString(request.name) {
+			continue
+		}
+		content := fatal.RequireValue(json.Marshal(request.indices))
+		runtime.GC() // A collection in the client would be timed.
+		firstDuration := request.sendRequest(url, content, &response)
+		w.addDuration(request.name+"/first", firstDuration)
+		w.addDuration(request.name+"/response", firstDuration)
+		first := bytes.Clone(response.Bytes())
+		floorURL := "http://" + w.startFloorServer(floorConfig{Body: first})
+		request.sendRequest(floorURL, content, &response)
+		runtime.GC()
+		for range max(min(100, 12_000_000/w.ValidatorCount)/w.Divisor, 1) {
+			w.addDuration(request.name+"/floor", request.sendRequest(floorURL, content, &response))
+			w.addDuration(request.name+"/response", request.sendRequest(url, content, &response))
+			if !bytes.Equal(response.Bytes(), first) {
+				fatal.ExitOnError(fmt.Errorf("the responses of phase %s differ", request.name))
 			}
 		}
+		w.checkDutyResponse(&request, first)
+	}
+}
+
+// checkDutyResponse compares a sync or proposer response to the upstream's own.
+func (w *worker) checkDutyResponse(request *dutyRequest, body []byte) {
+	if request.dutyType == duty.Attester {
+		w.checkAttesterResponse(beaconEpoch, request.indices, body, time.Now())
+		return
+	}
+	var upstreamBody bytes.Buffer
+	request.sendRequest("http://"+w.upstreamAddress, fatal.RequireValue(json.Marshal(request.indices)), &upstreamBody)
+	var actual, expected struct{ Data []duty.Definition }
+	fatal.ExitOnError(errors.Join(json.Unmarshal(body, &actual), json.Unmarshal(upstreamBody.Bytes(), &expected)))
+	if len(expected.Data) == 0 || !slices.EqualFunc(actual.Data, expected.Data, isSameDefinition) {
+		fatal.ExitOnError(fmt.Errorf("%s has rows %v, expected %v", request.path, actual.Data, expected.Data))
 	}
 }
 
@@ -98,63 +167,4 @@ func (w *worker) checkAttesterResponse(
 		fatal.ExitOnError(fmt.Errorf("%d rows differ from the duties of %d indices", len(response.Data), len(indices)))
 	}
 	return response.DependentRoot
-}
-
-// measureBeaconAPILoad measures firings and queries while clients saturate the Beacon API in closed loops.
-func measureBeaconAPILoad(w *worker) {
-	d := w.startDaemon(noLatency, "--beacon-api-listen", "127.0.0.1:0")
-	url := d.readBeaconAPIURL()
-	all := fatal.RequireValue(json.Marshal(w.drawIndices(w.ValidatorCount)))
-	for _, load := range []struct {
-		name, method, path string
-		body               []byte
-		clientCount        int
-	}{
-		{"idle", "", "", nil, 0},
-		{"all", http.MethodPost, attesterPath, all, 16},
-		{"small", http.MethodPost, attesterPath, []byte(`["1"]`), 256},
-		{"forwarded", http.MethodGet, "/eth/v1/node/version", nil, 256},
-	} {
-		if !regexp.MustCompile(w.PhasePattern).MatchString(load.name) {
-			continue
-		}
-		measured := &worker{instance: w.instance, chain: w.chain}
-		measured.SlotCount = max(2, min(w.SlotCount/4, 16))
-		end := w.chain.GetSpec().SlotStart(*measured.selectMeasuredSlots().ToSlot + 1)
-		config := beaconLoadConfig{load.method, url + load.path, load.body, load.clientCount, end}
-		var group sync.WaitGroup
-		group.Go(func() { fatal.ExitOnError(measured.collectSamples("", beaconLoadRole, config)) })
-		measured.measurePhase(d, nil, 0)
-		group.Wait()
-		w.addSeries(load.name+"/", measured.series)
-	}
-	w.addDuration("exit", d.terminateProcess())
-}
-
-type beaconLoadConfig struct {
-	Method, URL string
-	Body        []byte
-	ClientCount int
-	EndTime     time.Time
-}
-
-func runBeaconLoad(config beaconLoadConfig) {
-	http.DefaultTransport.(*http.Transport).MaxIdleConns = config.ClientCount
-	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = config.ClientCount
-	var clients sync.WaitGroup
-	var responseCount atomic.Int64
-	start := time.Now()
-	for range config.ClientCount {
-		clients.Go(func() {
-			for ; time.Now().Before(config.EndTime); responseCount.Add(1) {
-				body := requireBody(config.Method, config.URL, bytes.NewReader(config.Body))
-				fatal.RequireValue(io.Copy(io.Discard, body))
-				body.Close()
-			}
-		})
-	}
-	clients.Wait()
-	var samples sampleSet
-	samples.addValues("responses_per_s", float64(responseCount.Load())/time.Since(start).Seconds())
-	samples.printSamples()
 }

@@ -68,6 +68,7 @@ func listExclusiveCases() []benchmarkCase {
 		{"sets-400k", 400_000, 1, measureSetThroughput},
 		{"sets-1m", 1_000_000, 1, measureSetThroughput},
 		{"beacon-duties", 120_000, 1, measureDutyRoutes},
+		{"beacon-duties-1m", 1_000_000, 1, measureDutyRoutes},
 		{"beacon-load", 120_000, 1, measureBeaconAPILoad},
 		{"explain-40k", 40_000, 1, measureExplain},
 		{"fleet-direct", fleetSize * meanClusterSize, 1, func(w *worker) { measureFleet(w, directFleet, noLatency) }},

@@ -76,10 +76,9 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 }
 
 // startDaemon starts an upstream and a daemon, and waits until that has finished its first fetches.
-func (w *worker) startDaemon(latency latencyModel, extraArguments ...string) *daemon {
+func (w *worker) startDaemon(latency latencyModel) *daemon {
 	w.startUpstream(latency)
 	d := w.initDaemon(publicKeyList)
-	d.arguments = append(d.arguments, extraArguments...)
 	d.startUntilReady()
 	apiClient := d.newClient()
 	waitUntil("the next epoch is resolved", func() bool {

@@ -66,6 +66,10 @@ func runRole(role string) {
 		runLoad(readConfig[loadConfig]())
 	case beaconLoadRole:
 		runBeaconLoad(readConfig[beaconLoadConfig]())
+	case beaconClientRole:
+		runValidatorClient(readConfig[beaconLoadConfig]())
+	case beaconUpstreamRole:
+		serveInheritedListener(newSigningUpstreamHandler())
 	default:
 		log.Fatalf("%s is %q, which is not a role", roleVariable, role)
 	}
