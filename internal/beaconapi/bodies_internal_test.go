@@ -7,16 +7,17 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestBodiesCountAgainstTheMemoryLimitUntilTheirRequestEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &handler{work: lowpriority.NewQueue(1, lowpriority.TimeSlice), memory: newMemoryBudget(3 << 20)}
+		h, memory := newHandler(Options{}), &memoryBudget{capacity: 3 << 20}
 		readBody := func() (context.CancelFunc, error) {
-			ctx, cancel := h.memory.openAccount(t.Context(), nil)
-			_, err := h.readBody(ctx, strings.NewReader(strings.Repeat(" ", 1<<20+1)), maxRequestBytes)
+			o := newPostCall("beacon/blocks", nil).origin
+			ctx, cancel := memory.openAccount(t.Context(), o, nil)
+			body := strings.NewReader(strings.Repeat(" ", 1<<20+1))
+			_, err := h.readBody(ctx, bodySource{body, -1, o, memory}, maxRequestBytes)
 			return cancel, err
 		}
 		endFirst, err := readBody()

@@ -11,6 +11,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	maxClientCount = 4096
 	// maxUnlistedCount bounds the requested validators that the table keeps for a handover, at about 25 MiB.
 	maxUnlistedCount = 500_000
+	// maxBackgroundRecordings bounds the lists of indices that outlive their requests.
+	maxBackgroundRecordings = 2
 )
 
 // ClientTable describes the validator clients as subscribers, so that "dutyd quorum" counts them as signers. The
@@ -45,8 +48,10 @@ type unlistedRequest struct {
 type clientActivity struct {
 	openRequestCount int
 	lastRequestAt    time.Time
-	// lastEpochs holds, by cluster ID, the last epoch for which the client has requested a validator's attester duty.
-	lastEpochs map[string]duty.Epoch
+	// lastEpochs holds, by cluster, the last epoch for which the client has requested a validator's attester duty.
+	lastEpochs map[duty.ClusterKey]duty.Epoch
+	// clusterIDs has the keys of lastEpochs.
+	clusterIDs map[duty.ClusterKey]string
 	// filter is nil, or lists the clusters of lastEpochs that were current in filterEpoch.
 	filter      *duty.SubscriberFilter
 	filterEpoch duty.Epoch
@@ -68,7 +73,7 @@ func getHost(request *http.Request) string {
 
 // trackRequest ignores the routes that a monitor uses too. The caller must call the result when the request ends.
 func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequest func()) {
-	if resource := target.getResource(); resource != "events" && !strings.HasPrefix(resource, "validator/") {
+	if resource := target.getResource(); resource != eventsResource && !strings.HasPrefix(resource, "validator/") {
 		return func() {}
 	}
 	t.mutex.Lock()
@@ -76,7 +81,7 @@ func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequ
 	host := getHost(request)
 	client := t.byHost[host]
 	if client == nil {
-		client = &clientActivity{lastEpochs: map[string]duty.Epoch{}}
+		client = &clientActivity{lastEpochs: map[duty.ClusterKey]duty.Epoch{}, clusterIDs: map[duty.ClusterKey]string{}}
 		if len(t.byHost) < maxClientCount {
 			t.byHost[host] = client
 		}
@@ -90,71 +95,59 @@ func (t *ClientTable) trackRequest(request *http.Request, target route) (endRequ
 	}
 }
 
-// recordAttesters takes up to 300 ns per index. For a batch or more, it follows the response, at a lower priority.
-func (h *handler) recordAttesters(request *http.Request, query *dutyQuery) {
+// recordAttesters takes up to 150 ns per index. For a batch or more, it runs beside the client's next request, unless
+// maxBackgroundRecordings others do.
+func (h *handler) recordAttesters(request *http.Request, o *origin, query *dutyQuery) {
 	view, host := h.Node.GetView(), getHost(request)
 	if query.dutyType != duty.Attester || query.epoch > view.GetEpoch()+1 {
 		return
 	}
-	registry, seen := view.Registry, map[duty.ClusterKey]struct{}{}
 	if len(query.indices) < dutyset.BatchLength {
-		h.Clients.addClusters(host, registry.AppendClusterIDs(nil, query.indices, seen), query.epoch)
-		h.Clients.addUnlisted(host, registry, query.indices, query.epoch)
+		h.Clients.addAttesters(host, view.Registry, query.indices, query.epoch)
 		return
 	}
-	go func() {
-		var ids []string
+	addBatches := func() {
 		for batch := range slices.Chunk(query.indices, dutyset.BatchLength) {
-			h.work.RunTask(func() {
-				ids = registry.AppendClusterIDs(ids[:0], batch, seen)
-				h.Clients.addClusters(host, ids, query.epoch)
-				h.Clients.addUnlisted(host, registry, batch, query.epoch)
-			})
+			h.recordWork.RunFlowTask(o.flow, func() { h.Clients.addAttesters(host, view.Registry, batch, query.epoch) })
 		}
-	}()
+	}
+	if !h.recordings.TryGo(func() error { addBatches(); return nil }) {
+		addBatches()
+	}
 }
 
-func (t *ClientTable) addClusters(host string, ids []string, epoch duty.Epoch) {
+func (t *ClientTable) addAttesters(
+	host string, registry *dutyset.Registry, batch []duty.ValidatorIndex, epoch duty.Epoch,
+) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	client := t.byHost[host]
 	if client == nil {
 		return
 	}
-	for _, id := range ids {
-		client.addCluster(id, epoch)
-	}
-}
-
-func (c *clientActivity) addCluster(id string, epoch duty.Epoch) {
-	last, isKnown := c.lastEpochs[id]
-	if !isKnown {
-		c.filter = nil
-		id = strings.Clone(id) // A substring would retain the IDs of a replaced list.
-	}
-	if !isKnown || epoch > last {
-		c.lastEpochs[id] = epoch
-	}
-}
-
-func (t *ClientTable) addUnlisted(
-	host string, registry *dutyset.Registry, indices []duty.ValidatorIndex, epoch duty.Epoch,
-) {
-	indices = slices.DeleteFunc(slices.Clone(indices), func(index duty.ValidatorIndex) bool {
-		_, isListed := registry.FindCluster(index)
-		return isListed
-	})
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if epoch > t.unlistedEpoch { // A request is for the next epoch at the latest.
 		t.unlistedEpoch = epoch
 		maps.DeleteFunc(t.unlisted, func(_ unlistedRequest, last duty.Epoch) bool { return last+1 < epoch })
 	}
-	client := t.byHost[host]
-	for _, index := range indices {
-		if request := (unlistedRequest{client, index}); client != nil && len(t.unlisted) < maxUnlistedCount {
+	getID := registry.GetClusterID
+	registry.FindClusters(batch, func(index duty.ValidatorIndex, cluster duty.ClusterKey, isListed bool) {
+		if isListed {
+			client.addCluster(cluster, epoch, getID)
+		} else if request := (unlistedRequest{client, index}); len(t.unlisted) < maxUnlistedCount {
 			t.unlisted[request] = max(t.unlisted[request], epoch)
 		}
+	})
+}
+
+// addCluster calls getID only for a new cluster, because finding an ID costs several cache misses.
+func (c *clientActivity) addCluster(key duty.ClusterKey, epoch duty.Epoch, getID func(duty.ClusterKey) string) {
+	last, isKnown := c.lastEpochs[key]
+	if !isKnown {
+		c.filter = nil
+		c.clusterIDs[key] = strings.Clone(getID(key)) // A substring would retain the IDs of a replaced list.
+	}
+	if !isKnown || epoch > last {
+		c.lastEpochs[key] = epoch
 	}
 }
 
@@ -170,7 +163,7 @@ func (t *ClientTable) AssignClusters(validators []duty.ValidatorStatus) {
 	defer t.mutex.Unlock()
 	for request, epoch := range t.unlisted {
 		if id, isAdded := clusterIDs[request.index]; isAdded {
-			request.client.addCluster(id, epoch)
+			request.client.addCluster(record.NewClusterKey(id), epoch, func(duty.ClusterKey) string { return id })
 		}
 	}
 }
@@ -204,8 +197,13 @@ func (t *ClientTable) ListSubscribers(status *duty.NodeStatus) (subscribers []du
 
 func (c *clientActivity) getFilter(epoch duty.Epoch) *duty.SubscriberFilter {
 	if c.filter == nil || c.filterEpoch != epoch {
-		maps.DeleteFunc(c.lastEpochs, func(_ string, last duty.Epoch) bool { return last < epoch })
-		c.filter = &duty.SubscriberFilter{Clusters: slices.Sorted(maps.Keys(c.lastEpochs))}
+		for key, last := range c.lastEpochs {
+			if last < epoch {
+				delete(c.lastEpochs, key)
+				delete(c.clusterIDs, key)
+			}
+		}
+		c.filter = &duty.SubscriberFilter{Clusters: slices.Sorted(maps.Values(c.clusterIDs))}
 		c.filterEpoch = epoch
 	}
 	return c.filter

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-faster/jx"
 
@@ -15,9 +16,18 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// maxInterimRequests bounds the forwarded requests for listed validators. The others wait for their turn or for the
-// scheduler's set, so that after a reorg hundreds of clients do not delay the one request that serves them all.
-const maxInterimRequests = 4
+// maxInterimRequests bounds the forwarded requests for listed validators, at four for one flow. The others wait for
+// their turn or for the scheduler's set, so that after a reorg hundreds of clients do not delay the one request that
+// serves them all.
+const maxInterimRequests = 6
+
+const (
+	// maxLargeQueries requests of largeQueryBytes or more are answered at once, and two of one flow. If all shared the
+	// processors, an overload would complete none of them.
+	maxLargeQueries, largeQueryBytes = 3, 128 << 10
+	// largeQueryLease is the time after which one no longer counts, because it can be waiting for its client.
+	largeQueryLease = 250 * time.Millisecond
+)
 
 const proposerV1Route = "GET v1/validator/duties/proposer"
 
@@ -52,6 +62,14 @@ type dutyQuery struct {
 // serveDuties answers from the snapshot or from an upstream, whichever has the duties first.
 func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request, c *call, endpoint dutyEndpoint) error {
 	ctx := request.Context()
+	if len(c.body) >= largeQueryBytes {
+		release, err := h.largeQueries.acquirePermit(ctx, c.origin.flow)
+		if err != nil {
+			return err
+		}
+		defer release()
+		defer time.AfterFunc(largeQueryLease, release).Stop()
+	}
 	query, err := h.parseDutyQuery(ctx, c, endpoint)
 	if err != nil {
 		return err
@@ -59,7 +77,7 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 	if err := h.checkIndices(ctx, c, query.indices); err != nil {
 		return err
 	}
-	defer h.recordAttesters(request, query)
+	defer h.recordAttesters(request, c.origin, query)
 	forwardContext, cancelForward := context.WithCancel(ctx)
 	defer cancelForward()
 	var forwarded chan attempt
@@ -69,13 +87,12 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 		view := h.Node.GetView()
 		if view.Registry != registry {
 			registry = view.Registry
-			isListed = h.areListed(registry, query.indices)
+			isListed = h.areListed(c.origin, registry, query.indices)
 			continue // The view is old after a large request.
 		}
 		if answer := query.findAnswer(&view); answer != nil && isListed {
 			cancelForward()
-			h.writeDuties(writer, answer)
-			return nil
+			return h.writeDuties(ctx, writer, c.origin, answer)
 		}
 		if forwarded == nil {
 			forwarded = make(chan attempt, 1)
@@ -86,7 +103,7 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 		select {
 		case <-view.Superseded:
 		case result := <-forwarded:
-			h.proxyRequest(writer, request, func() (*reply, error) { return result.reply, result.err })
+			h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return result.reply, result.err })
 			return nil
 		}
 	}
@@ -112,20 +129,20 @@ func (h *handler) parseDutyQuery(ctx context.Context, c *call, endpoint dutyEndp
 		return nil, err
 	}
 	var err error
-	query.indices, err = h.parseIndices(make([]duty.ValidatorIndex, 0, indexCount), c.body)
+	query.indices, err = h.parseIndices(c.origin, make([]duty.ValidatorIndex, 0, indexCount), c.body)
 	return query, err
 }
 
 // parseIndices appends the elements of a JSON array.
-func (h *handler) parseIndices(indices []duty.ValidatorIndex, body []byte) ([]duty.ValidatorIndex, error) {
-	if compact, isCompact := h.parseCompactIndices(indices, body); isCompact {
+func (h *handler) parseIndices(o *origin, indices []duty.ValidatorIndex, body []byte) ([]duty.ValidatorIndex, error) {
+	if compact, isCompact := h.parseCompactIndices(o, indices, body); isCompact {
 		return compact, nil
 	}
 	decoder := jx.DecodeBytes(body)
 	err := decoder.Arr(func(decoder *jx.Decoder) error {
 		indices = append(indices, 0)
 		if len(indices)%elementsPerYield == 0 {
-			h.work.YieldProcessor()
+			h.yieldProcessor(o)
 		}
 		return decodeInteger(decoder, &indices[len(indices)-1])
 	})
@@ -139,7 +156,9 @@ func (h *handler) parseIndices(indices []duty.ValidatorIndex, body []byte) ([]du
 }
 
 // parseCompactIndices accepts only the form that clients send, such as ["1","23"], in a fifth of a JSON decoder's time.
-func (h *handler) parseCompactIndices(indices []duty.ValidatorIndex, body []byte) ([]duty.ValidatorIndex, bool) {
+func (h *handler) parseCompactIndices(
+	o *origin, indices []duty.ValidatorIndex, body []byte,
+) ([]duty.ValidatorIndex, bool) {
 	const maxDigitCount = 19 // That many cannot overflow.
 	rest, isOpen := bytes.CutPrefix(body, []byte(`["`))
 	for isOpen {
@@ -152,20 +171,20 @@ func (h *handler) parseCompactIndices(indices []duty.ValidatorIndex, body []byte
 		}
 		indices = append(indices, index)
 		if len(indices)%(8*elementsPerYield) == 0 {
-			h.work.YieldProcessor()
+			h.yieldProcessor(o)
 		}
 		rest, isOpen = bytes.CutPrefix(rest[digitCount:], []byte(`","`))
 	}
 	return indices, len(indices) > 0 && string(bytes.TrimRight(rest, "\r\n")) == `"]`
 }
 
-func (h *handler) areListed(registry *dutyset.Registry, indices []duty.ValidatorIndex) bool {
+func (h *handler) areListed(o *origin, registry *dutyset.Registry, indices []duty.ValidatorIndex) bool {
 	for batch := range slices.Chunk(indices, dutyset.BatchLength) {
 		if !registry.ListsIndices(batch) {
 			return false
 		}
 		if len(batch) == dutyset.BatchLength {
-			h.work.YieldProcessor()
+			h.yieldProcessor(o)
 		}
 	}
 	return true

@@ -1,9 +1,12 @@
 package beaconapi_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -283,6 +286,50 @@ func TestInterimRequestsDoNotDelayTheProposers(t *testing.T) {
 		path := fmt.Sprint("/eth/v1/validator/duties/proposer/", startEpoch+1)
 		if duration := f.expectUpstreamAnswer(path, ""); duration > time.Second {
 			t.Errorf("the proposers took %s", duration)
+		}
+	})
+}
+
+func TestResponseOfSeveralPagesIsThatOfTheBeaconNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		members := f.listAssigned(duty.SyncMessage, startSlot+2)
+		nonMember := duty.ValidatorIndex(0)
+		for slices.Contains(members, nonMember) {
+			nonMember++
+		}
+		all := strings.Trim(formatIndices(0, listedCount), "[]")
+		for _, count := range []int{2048 - listedCount, 2049, 4*2048 - listedCount, 5 * 2048, 20_000} {
+			// The first pages of the sync duties have no row.
+			body := "[" + strings.Repeat(fmt.Sprintf(`"%d",`, nonMember), count) + all + "]"
+			for _, path := range []string{getAttesterPath(startEpoch), fmt.Sprint("/eth/v1/validator/duties/sync/", startEpoch)} {
+				if duration := f.expectUpstreamAnswer(path, body); duration > 0 {
+					t.Errorf("the response to %s took %s, expected one from the snapshot", path, duration)
+				}
+			}
+		}
+	})
+}
+
+func TestStalledLargeDutyRequestsDelayOthersOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		body := "[" + strings.Repeat(`"1",`, 50_000) + `"1"]`
+		var connections []net.Conn
+		for range 4 {
+			connections = append(connections, f.sendPartialRequest("POST "+getAttesterPath(startEpoch), len(body), []byte(body)))
+		}
+		f.expectResponseWithin(0, getAttesterPath(startEpoch), `["1"]`, "pubkey")
+		f.expectResponseWithin(time.Second, getAttesterPath(startEpoch), body, "pubkey")
+		f.injectReorg()
+		time.Sleep(time.Second)
+		for _, connection := range connections {
+			received, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			require.NoError(t, err)
+			if _, err := io.ReadAll(received.Body); err == nil {
+				t.Error("the response is complete, expected an aborted one")
+			}
+			received.Body.Close()
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package beaconapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,10 +11,17 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// pageBytes is the size from which the encoded rows are written. A slow client holds about that much.
-const pageBytes = 192 << 10
+const (
+	// pageLength is the number of indices whose rows are written at once. A slow client holds up to two pages.
+	pageLength = 2048
+	// maxRowBytes exceeds the size of an attester's row.
+	maxRowBytes = 320
+	// From minParallelPageCount pages, two goroutines take alternate ones, so that one encodes while the other writes.
+	// With smaller pages, their wakeups cost more than that gains. See journal/beacon-api-load.md.
+	minParallelPageCount = 4
+)
 
-// encodingBuffers holds the buffers of one response.
+// encodingBuffers holds the buffers of one goroutine.
 type encodingBuffers struct {
 	page        []byte
 	definitions []duty.Definition
@@ -27,42 +35,102 @@ type dutyAnswer struct {
 	set           *dutyset.Set
 	dependentRoot duty.Root
 	isOptimistic  bool
-	hasRow        bool
 }
 
-// writeDuties lists the rows in the order of the request, as beacon nodes do.
-func (h *handler) writeDuties(writer http.ResponseWriter, answer *dutyAnswer) {
+// dutyWriter writes the pages of an answer in order.
+type dutyWriter struct {
+	*dutyAnswer
+	handler                 *handler
+	origin                  *origin
+	writer                  http.ResponseWriter
+	pageCount, encoderCount int
+
+	// turn guards the remaining fields.
+	turn              *sync.Cond
+	writtenCount      int
+	hasRow, isAborted bool
+}
+
+// writeDuties lists the rows in the order of the request, as beacon nodes do. It returns an error only if it has written
+// nothing. It aborts the response if the client has left, or if a reorg has overtaken a slow reader.
+func (h *handler) writeDuties(ctx context.Context, writer http.ResponseWriter, o *origin, answer *dutyAnswer) error {
+	if err := h.memory.reserveBytes(ctx, min(len(answer.indices), 2*pageLength)*maxRowBytes); err != nil {
+		return err
+	}
 	h.metrics.countRequest(outcomeSnapshot)
 	setResponseHeaders(writer.Header(), jsonType)
-	b := bufferPool.Get().(*encodingBuffers)
-	defer bufferPool.Put(b)
-	b.page = answer.appendRows(answer.appendPrefix(b.page[:0]), answer.set.ListProposers())
-	for batch := range slices.Chunk(answer.indices, dutyset.BatchLength) {
-		if len(b.page) >= pageBytes {
-			h.writePage(writer, answer, b.page)
-			b.page = b.page[:0]
-		}
-		encodeBatch := func() {
-			b.definitions = answer.set.AppendDuties(b.definitions[:0], batch)
-			b.page = answer.appendRows(b.page, b.definitions)
-		}
-		if len(batch) == dutyset.BatchLength {
-			h.work.RunTask(encodeBatch)
-		} else {
-			encodeBatch()
-		}
+	w := &dutyWriter{
+		dutyAnswer: answer, handler: h, origin: o, writer: writer, turn: sync.NewCond(&sync.Mutex{}),
+		pageCount: max((len(answer.indices)+pageLength-1)/pageLength, 1), encoderCount: 1,
 	}
-	h.writePage(writer, answer, append(b.page, "]}"...))
+	var secondEncoder sync.WaitGroup
+	if w.pageCount >= minParallelPageCount {
+		w.encoderCount = 2
+		secondEncoder.Go(func() { w.encodePages(1) })
+	}
+	w.encodePages(0)
+	secondEncoder.Wait()
+	if w.isAborted {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
 }
 
-// writePage aborts the response if the client has left, or if a reorg has overtaken a slow reader.
-func (h *handler) writePage(writer http.ResponseWriter, answer *dutyAnswer, page []byte) {
-	if view := h.Node.GetView(); answer.isOrphaned(&view) {
-		panic(http.ErrAbortHandler)
+// encodePages encodes and writes the page with the given number, and every encoderCount-th after it.
+func (w *dutyWriter) encodePages(number int) {
+	b := bufferPool.Get().(*encodingBuffers)
+	defer bufferPool.Put(b)
+	for ; number < w.pageCount; number += w.encoderCount {
+		indices := w.indices[number*pageLength : min((number+1)*pageLength, len(w.indices))]
+		b.page = slices.Grow(b.page[:0], len(indices)*maxRowBytes)
+		rowsOffset := 0
+		if number == 0 {
+			b.page = w.appendPrefix(b.page)
+			rowsOffset = len(b.page)
+			b.page = appendRows(b.page, w.set.ListProposers())
+		}
+		for batch := range slices.Chunk(indices, dutyset.BatchLength) {
+			encodeBatch := func() {
+				b.definitions = w.set.AppendDuties(b.definitions[:0], batch)
+				b.page = appendRows(b.page, b.definitions)
+			}
+			if len(batch) == dutyset.BatchLength {
+				w.handler.runTask(w.origin, encodeBatch)
+			} else {
+				encodeBatch()
+			}
+		}
+		if !w.writePage(number, b.page, rowsOffset) {
+			return
+		}
 	}
-	if _, err := writer.Write(page); err != nil {
-		panic(http.ErrAbortHandler)
+}
+
+// writePage waits for the earlier pages, and returns false if the response is aborted. page has rows from rowsOffset.
+func (w *dutyWriter) writePage(number int, page []byte, rowsOffset int) bool {
+	w.turn.L.Lock()
+	defer w.turn.Signal()
+	defer w.turn.L.Unlock()
+	for w.writtenCount < number && !w.isAborted {
+		w.turn.Wait()
 	}
+	if view := w.handler.Node.GetView(); w.isAborted || w.isOrphaned(&view) {
+		w.isAborted = true
+		return false
+	}
+	if !w.hasRow && len(page) > rowsOffset {
+		w.hasRow = true
+		page = slices.Delete(page, rowsOffset, rowsOffset+1)
+	}
+	if number == w.pageCount-1 {
+		page = append(page, "]}"...)
+	}
+	w.turn.L.Unlock() // The other goroutine waits for its turn, and not for the client.
+	_, err := w.writer.Write(page)
+	w.turn.L.Lock()
+	w.isAborted = err != nil
+	w.writtenCount++
+	return err == nil
 }
 
 func (a *dutyAnswer) isOrphaned(view *View) bool {
@@ -78,13 +146,10 @@ func (a *dutyAnswer) appendPrefix(page []byte) []byte {
 	return fmt.Appendf(page, `"execution_optimistic":%t,"data":[`, a.isOptimistic)
 }
 
-func (a *dutyAnswer) appendRows(page []byte, definitions []duty.Definition) []byte {
+// appendRows puts a comma before each row.
+func appendRows(page []byte, definitions []duty.Definition) []byte {
 	for index := range definitions {
-		if a.hasRow {
-			page = append(page, ',')
-		}
-		a.hasRow = true
-		page = definitions[index].AppendJSON(page)
+		page = definitions[index].AppendJSON(append(page, ','))
 	}
 	return page
 }

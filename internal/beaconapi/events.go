@@ -9,12 +9,15 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 const (
+	eventsResource  = "events"
 	eventStreamType = "text/event-stream"
 	// maxFeedCount bounds the distinct sets of topics, each of which has a stream from every upstream.
-	maxFeedCount  = 32
+	maxFeedCount  = 48
 	maxTopicCount = 64
 	// subscriberQueueLength is the number of unread events at which a client's stream is closed.
 	subscriberQueueLength = 4096
@@ -27,13 +30,20 @@ var topicPattern = regexp.MustCompile(`^[a-z0-9_]{1,64}$`)
 
 // feedTable shares one feed between the clients of the same topics.
 type feedTable struct {
-	// mutex also guards each feed's subscribers.
-	mutex sync.Mutex
-	feeds map[string]*feed
+	mutex  sync.Mutex
+	feeds  map[string]*feed
+	shares shareTable
 }
 
-// subscriber receives encoded events. It is closed when the client is too slow, or the upstreams refuse the topics.
-type subscriber chan []byte
+// eventHistory holds a feed's last events for all of its subscribers, so that a stream has no queue of its own.
+type eventHistory struct {
+	// events has event n at index n%subscriberQueueLength, for the last n below eventCount.
+	events     [][]byte
+	eventCount int
+	// changed is closed by the next event, and by the feed's end.
+	changed chan struct{}
+	isEnded bool
+}
 
 func parseTopics(target route) ([]string, error) {
 	topics := strings.Split(strings.Join(target.query["topics"], ","), ",")
@@ -48,19 +58,16 @@ func parseTopics(target route) ([]string, error) {
 
 // serveEvents answers 200 while the upstreams are down, because an error status ends a standard EventSource
 // permanently.
-func (h *handler) serveEvents(
-	writer http.ResponseWriter, request *http.Request, target route, clusterIDs []string,
-) error {
-	topics, err := parseTopics(target)
-	if err := cmp.Or(err, checkTopics(clusterIDs, topics)); err != nil {
+func (h *handler) serveEvents(writer http.ResponseWriter, request *http.Request, c *call) error {
+	topics, err := parseTopics(c.route)
+	if err := cmp.Or(err, checkTopics(c.clusterIDs, topics)); err != nil {
 		return err
 	}
-	events := make(subscriber, subscriberQueueLength)
-	f, err := h.addSubscriber(topics, events)
+	f, position, err := h.addSubscriber(topics, c.origin.flow)
 	if err != nil {
 		return err
 	}
-	defer h.removeSubscriber(f, events)
+	defer h.feeds.removeSubscriber(f)
 	select {
 	case <-f.decided:
 		if f.refusal != nil {
@@ -73,78 +80,117 @@ func (h *handler) serveEvents(
 	h.metrics.countRequest(outcomeStream)
 	setResponseHeaders(writer.Header(), eventStreamType)
 	writer.Header().Set("X-Accel-Buffering", "no")
-	h.writeEvents(writer, request, events, clusterIDs)
+	h.writeEvents(writer, request, c, f, position)
 	return nil
 }
 
-func (h *handler) writeEvents(
-	writer http.ResponseWriter, request *http.Request, events subscriber, clusterIDs []string,
-) {
+// writeEvents starts at the feed's event with the number position.
+func (h *handler) writeEvents(writer http.ResponseWriter, request *http.Request, c *call, f *feed, position int) {
 	controller, keepAlive := http.NewResponseController(writer), time.Tick(keepAliveInterval)
-	for event, isOpen := []byte(nil), true; isOpen; h.eventWork.YieldProcessor() {
-		if current, _, err := h.CheckAccess(request); err != nil || isNarrowed(clusterIDs, current) {
+	for event := []byte(nil); ; h.eventWork.RunFlowTask(c.origin.flow, func() {}) {
+		if current, _, err := h.CheckAccess(request); err != nil || isNarrowed(c.clusterIDs, current) {
 			return
 		}
 		_ = controller.SetWriteDeadline(time.Now().Add(eventWriteTimeout)) // A host's writer need not support it.
 		if _, err := writer.Write(event); err != nil || controller.Flush() != nil {
 			return
 		}
-		select {
-		case event, isOpen = <-events:
-		case <-keepAlive:
-			event = []byte(":\n\n")
-		case <-request.Context().Done():
-			return
+		for event = nil; event == nil; {
+			var changed <-chan struct{}
+			event, changed = h.feeds.getEvent(f, position)
+			if event != nil {
+				position++
+				break
+			} else if changed == nil {
+				return
+			}
+			select {
+			case <-changed:
+			case <-keepAlive:
+				event = []byte(":\n\n")
+			case <-request.Context().Done():
+				return
+			}
 		}
 	}
 }
 
-func (h *handler) addSubscriber(topics []string, events subscriber) (*feed, error) {
+// addSubscriber returns the feed of topics, and the number of its next event.
+func (h *handler) addSubscriber(topics []string, flow lowpriority.Flow) (_ *feed, position int, _ error) {
 	h.feeds.mutex.Lock()
 	defer h.feeds.mutex.Unlock()
 	key := strings.Join(topics, ",")
 	f := h.feeds.feeds[key]
 	if f == nil {
-		if limit := h.scaleConnectionLimit(maxFeedCount); len(h.feeds.feeds) >= limit {
-			return nil, newError(http.StatusServiceUnavailable, "the limit of %d topic sets is reached", limit)
+		if limit := h.scaleConnectionLimit(maxFeedCount); !h.feeds.shares.canGrow(flow, limit) {
+			return nil, 0, newError(http.StatusServiceUnavailable,
+				"this client's share of the limit of %d topic sets is reached", limit)
 		}
 		ctx, cancel := context.WithCancel(context.Background())
-		f = newFeed(h, topics, cancel)
+		f = newFeed(h, topics, flow, cancel)
 		h.feeds.feeds[key] = f
+		h.feeds.shares.addAmount(&f.holding, flow, nil, 1)
 		go f.relayEvents(ctx)
 	}
-	f.subscribers[events] = true
-	return f, nil
+	f.subscriberCount++
+	return f, f.history.eventCount, nil
 }
 
-func (h *handler) removeSubscriber(f *feed, events subscriber) {
-	h.feeds.mutex.Lock()
-	defer h.feeds.mutex.Unlock()
-	h.feeds.removeLocked(f, events)
+// removeSubscriber ends the feed with its last subscriber.
+func (t *feedTable) removeSubscriber(f *feed) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	f.subscriberCount--
+	if f.subscriberCount == 0 {
+		t.endFeedLocked(f)
+	}
 }
 
-// removeLocked closes events, and ends the feed with its last subscriber.
-func (t *feedTable) removeLocked(f *feed, events subscriber) {
-	if !f.subscribers[events] {
+// endFeed closes each stream after the events that it has not read yet.
+func (t *feedTable) endFeed(f *feed) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.endFeedLocked(f)
+}
+
+func (t *feedTable) endFeedLocked(f *feed) {
+	if f.history.isEnded {
 		return
 	}
-	close(events)
-	delete(f.subscribers, events)
-	if len(f.subscribers) == 0 {
-		f.cancel()
-		delete(t.feeds, strings.Join(f.topics, ","))
-	}
+	f.history.isEnded = true
+	close(f.history.changed)
+	f.cancel()
+	delete(t.feeds, strings.Join(f.topics, ","))
+	t.shares.subtractAmount(&f.holding, 1)
 }
 
-// publishEvent never waits for a client. A nil event closes all streams.
+// publishEvent never waits for a client.
 func (t *feedTable) publishEvent(f *feed, event []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for events := range f.subscribers {
-		if event == nil || len(events) == cap(events) {
-			t.removeLocked(f, events)
-		} else {
-			events <- event
-		}
+	history := &f.history
+	if history.isEnded {
+		return
 	}
+	if len(history.events) < subscriberQueueLength {
+		history.events = append(history.events, nil)
+	}
+	history.events[history.eventCount%subscriberQueueLength] = event
+	history.eventCount++
+	close(history.changed)
+	history.changed = make(chan struct{})
+}
+
+// getEvent returns the event with the number position, or else a channel that is closed once that can exist. Both are
+// nil if the subscriber is too far behind, or the feed has ended.
+func (t *feedTable) getEvent(f *feed, position int) (event []byte, changed <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch unreadCount := f.history.eventCount - position; {
+	case unreadCount > subscriberQueueLength, unreadCount == 0 && f.history.isEnded:
+		return nil, nil
+	case unreadCount == 0:
+		return nil, f.history.changed
+	}
+	return f.history.events[position%subscriberQueueLength], nil
 }

@@ -18,15 +18,9 @@ const (
 	// maxMergedBytes permits the attestation duties of 1,000,000 validators.
 	maxMergedBytes = 256 << 20
 	maxErrorBytes  = 256 << 10
-	// forwardsPerSecond bounds forwarding to about half a processor. Much of its work is on net/http's own goroutines,
-	// which no queue can give a low priority. See journal/beacon-api.md.
-	forwardsPerSecond = 2000
 )
 
 var errNoUpstream = newError(http.StatusServiceUnavailable, "no beacon node is known to be on the winning branch")
-
-var errRateLimit = newError(http.StatusServiceUnavailable,
-	"the limit of %d forwarded requests per second would delay this one beyond its deadline", forwardsPerSecond)
 
 // attempt is the outcome of one request to one upstream. It has a reply or an error.
 type attempt struct {
@@ -47,13 +41,11 @@ func (a *attempt) isSuccess() bool {
 
 func (h *handler) sendWithFailover(ctx context.Context, c *call) (*reply, error) {
 	if c.isInterim {
-		if err := h.interimRequests.Acquire(ctx, 1); err != nil {
+		release, err := h.interimRequests.acquirePermit(ctx, c.origin.flow)
+		if err != nil {
 			return nil, err
 		}
-		defer h.interimRequests.Release(1)
-	}
-	if h.forwardLimiter.Wait(ctx) != nil {
-		return nil, cmp.Or[error](ctx.Err(), errRateLimit)
+		defer release()
 	}
 	hasUpstream := func(v *View) bool { return v.Spec != nil && len(v.listUpstreams(c.lastRank)) > 0 }
 	view, ok := h.waitForView(ctx, voteTimeout, hasUpstream)
@@ -110,18 +102,42 @@ func (h *handler) sendAttempt(ctx context.Context, c *call, upstream *Upstream, 
 }
 
 func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (*reply, error) {
+	pool := h.getPoolState(upstream.Client, c.getConnectionPool())
+	release, err := pool.permits.acquirePermit(ctx, c.origin.flow)
+	if err != nil {
+		return nil, err
+	}
+	r, err := h.exchangeRequest(ctx, c, upstream, pool.transport)
+	if err == nil && r.rest != nil {
+		context.AfterFunc(ctx, release)
+	} else {
+		release()
+	}
+	return r, err
+}
+
+// exchangeRequest keeps its connection until ctx ends if the reply has an unread part.
+func (h *handler) exchangeRequest(
+	ctx context.Context, c *call, upstream *Upstream, transport http.RoundTripper,
+) (*reply, error) {
 	if c.checkValidity != nil {
 		if err := c.checkValidity(); err != nil {
 			return nil, err
 		}
 	}
 	forwarded := beaconhttp.Forwarded{Method: c.method, Path: c.path, Query: c.query, Header: c.header, Body: c.body}
-	response, err := upstream.Client.Forward(ctx, h.getTransport(upstream.Client, c.getConnectionPool()), forwarded)
+	response, err := upstream.Client.Forward(ctx, transport, forwarded)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { response.Body.Close() })
 	r := &reply{client: upstream.Client, statusCode: response.StatusCode}
+	defer func() {
+		if r.rest == nil {
+			response.Body.Close()
+		} else {
+			context.AfterFunc(ctx, func() { response.Body.Close() })
+		}
+	}()
 	r.header = selectHeaders(response.Header, "Content-Type", "Content-Encoding", "Retry-After")
 	isError, maxBytes := r.statusCode >= 300, prefetchBytes
 	switch {
@@ -129,8 +145,10 @@ func (h *handler) fetchReply(ctx context.Context, c *call, upstream *Upstream) (
 		maxBytes = maxErrorBytes
 	case c.isMerged:
 		maxBytes = maxMergedBytes
+	case response.ContentLength > prefetchBytes: // Most of it cannot fail over anyway.
+		maxBytes = firstBufferBytes
 	}
-	r.body, err = h.readBody(ctx, response.Body, maxBytes)
+	r.body, err = h.readBody(ctx, bodySource{response.Body, response.ContentLength, c.origin, h.memory}, maxBytes)
 	if err != nil {
 		return nil, err
 	}

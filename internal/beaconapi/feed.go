@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beaconhttp"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/upstream"
 )
 
@@ -23,9 +24,14 @@ type feed struct {
 	handler *handler
 	topics  []string
 	// headTopic is read from each upstream even if topics lacks it. It shows that a stream works, and its branch.
-	headTopic   string
-	cancel      context.CancelFunc
-	subscribers map[subscriber]bool
+	headTopic string
+	cancel    context.CancelFunc
+	// creator is the flow of the first subscriber. The feed counts in its share until the last one has left.
+	creator lowpriority.Flow
+	holding
+	// The mutex of the handler's feedTable guards subscriberCount, holding and history.
+	subscriberCount int
+	history         eventHistory
 	// decided is closed once an upstream has accepted the topics, or they are refused and refusal is set.
 	decided chan struct{}
 	refusal *apiError
@@ -67,10 +73,10 @@ type feedInput struct {
 	err    error
 }
 
-func newFeed(h *handler, topics []string, cancel context.CancelFunc) *feed {
+func newFeed(h *handler, topics []string, creator lowpriority.Flow, cancel context.CancelFunc) *feed {
 	f := &feed{
-		handler: h, topics: topics, headTopic: string(upstream.HeadTopic), cancel: cancel,
-		subscribers: map[subscriber]bool{}, decided: make(chan struct{}),
+		handler: h, topics: topics, headTopic: string(upstream.HeadTopic), creator: creator, cancel: cancel,
+		history: eventHistory{changed: make(chan struct{})}, decided: make(chan struct{}),
 		inputs: make(chan feedInput), streams: map[*beaconhttp.Client]*upstreamStream{},
 	}
 	if slices.Contains(topics, string(upstream.HeadV2Topic)) {
@@ -91,8 +97,17 @@ func (f *feed) relayEvents(ctx context.Context) {
 		case <-view.Superseded:
 		case <-ctx.Done():
 		case input := <-f.inputs:
-			f.handler.work.RunTask(func() { f.processInput(input) })
+			f.runTask(input, func() { f.processInput(input) })
 		}
+	}
+}
+
+// runTask gives a low priority to the topics that can have thousands of events in a slot.
+func (f *feed) runTask(input feedInput, task func()) {
+	if input.event == nil || slices.Contains(headTopics, input.event.Type) {
+		task()
+	} else {
+		f.handler.signingWork.RunFlowTask(f.creator, task)
 	}
 }
 
@@ -162,8 +177,9 @@ func (f *feed) followUpstream(ctx context.Context, stream *upstreamStream, query
 		case <-ctx.Done():
 		}
 	}
+	transport := f.handler.getPoolState(stream.client, streamPool).transport
 	for ctx.Err() == nil {
-		err := stream.client.ForwardEvents(ctx, f.handler.getTransport(stream.client, streamPool), query,
+		err := stream.client.ForwardEvents(ctx, transport, query,
 			func() { send(feedInput{stream: stream}) },
 			func(event sse.Event) { send(feedInput{stream: stream, event: &event}) })
 		send(feedInput{stream: stream, err: err})
@@ -233,7 +249,7 @@ func (f *feed) decideTopics(view *View) {
 		}
 	}
 	if isRefused {
-		f.handler.feeds.publishEvent(f, nil)
+		f.handler.feeds.endFeed(f)
 	}
 }
 

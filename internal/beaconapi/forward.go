@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/beaconhttp"
-	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 const (
@@ -31,6 +30,7 @@ const (
 type call struct {
 	route
 	policy
+	origin *origin
 	method string
 	header http.Header
 	body   []byte
@@ -58,12 +58,12 @@ type reply struct {
 	checkValidity func() error
 }
 
-func (h *handler) readCall(request *http.Request, target route) (*call, error) {
-	body, err := h.readRequestBody(request)
-	return &call{
-		route: target, policy: target.getPolicy(request.Method), method: request.Method, body: body,
-		header: selectHeaders(request.Header, "Accept", "Content-Type", "Content-Encoding"),
-	}, err
+func (h *handler) readCall(request *http.Request, c *call) (err error) {
+	c.method = request.Method
+	c.policy = c.getPolicy(request.Method)
+	c.header = selectHeaders(request.Header, "Accept", "Content-Type", "Content-Encoding")
+	c.body, err = h.readRequestBody(request, c.origin)
+	return err
 }
 
 // selectHeaders returns the headers in names and those of the Beacon API. Others can hold a credential or an address.
@@ -119,7 +119,7 @@ func (r checkedReader) Read(buffer []byte) (int, error) {
 }
 
 // proxyRequest writes the result of getReply.
-func (h *handler) proxyRequest(writer http.ResponseWriter, request *http.Request, getReply replyTransport) {
+func (h *handler) proxyRequest(writer http.ResponseWriter, request *http.Request, o *origin, getReply replyTransport) {
 	proxy := httputil.ReverseProxy{
 		Rewrite:      func(*httputil.ProxyRequest) {}, // Each attempt builds its own request from the call.
 		Transport:    getReply,
@@ -128,7 +128,7 @@ func (h *handler) proxyRequest(writer http.ResponseWriter, request *http.Request
 		ErrorLog:     slog.NewLogLogger(h.Logger.Handler(), slog.LevelDebug),
 		ModifyResponse: func(response *http.Response) error {
 			response.Header.Set("Cache-Control", "no-store")
-			response.Body = io.NopCloser(yieldingReader{response.Body, h.work})
+			response.Body = io.NopCloser(yieldingReader{response.Body, h, o})
 			h.metrics.countRequest(outcomeForwarded)
 			return nil
 		},
@@ -148,13 +148,14 @@ func (p *copyBufferPool) Put(buffer []byte) { p.pool.Put((*[32 << 10]byte)(buffe
 // yieldingReader gives the copy of a large body a low priority.
 type yieldingReader struct {
 	io.Reader
-	work lowpriority.Queue
+	handler *handler
+	origin  *origin
 }
 
 func (r yieldingReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.Reader.Read(buffer)
 	if byteCount == len(buffer) {
-		r.work.YieldProcessor()
+		r.handler.yieldProcessor(r.origin)
 	}
 	return byteCount, err
 }
@@ -164,9 +165,11 @@ func (h *handler) forwardCall(ctx context.Context, c *call) (*reply, error) {
 	if !c.isMerged {
 		return h.sendWithFailover(ctx, c)
 	}
+	var digest [sha256.Size]byte
+	h.runLongTask(c.origin, len(c.body), func() { digest = sha256.Sum256(c.body) })
 	// The head is part of the key, so that a client that has received the event of a block gets no answer from before
 	// it.
-	key := fmt.Sprintf("%s %s?%s %q %x %s", c.method, c.path, c.query.Encode(), c.header, sha256.Sum256(c.body),
+	key := fmt.Sprintf("%s %s?%s %q %x %s", c.method, c.path, c.query.Encode(), c.header, digest,
 		h.Node.GetView().Head.Root)
 	for ctx.Err() == nil {
 		flight := h.flights.DoChan(key, func() (any, error) {

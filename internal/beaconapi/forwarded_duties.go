@@ -40,7 +40,7 @@ func (h *handler) fetchDuties(ctx context.Context, c *call, upstream *Upstream) 
 	if c.duties.precedesVote(&view) {
 		// No vote names that root. But duty routes that already serve a root in use also serve its ancestors.
 		votedQuery = &dutyQuery{dutyEndpoint: dutyEndpoints[proposerV1Route], epoch: view.GetEpoch()}
-		probe := &call{method: http.MethodGet, policy: c.policy}
+		probe := &call{method: http.MethodGet, policy: c.policy, origin: c.origin}
 		probe.path = fmt.Sprint("/eth/v1/validator/duties/proposer/", votedQuery.epoch)
 		var err error
 		if votedReply, err = h.fetchReply(ctx, probe, upstream); err != nil || votedReply.statusCode != http.StatusOK {
@@ -51,9 +51,9 @@ func (h *handler) fetchDuties(ctx context.Context, c *call, upstream *Upstream) 
 	if err != nil || r.statusCode >= http.StatusMultipleChoices {
 		return r, err
 	}
-	root, err := h.parseDutyReply(r.body, view.Spec, c.duties)
+	root, err := h.parseDutyReply(c.origin, r.body, view.Spec, c.duties)
 	if err == nil && votedReply != nil {
-		root, err = h.parseDutyReply(votedReply.body, view.Spec, votedQuery)
+		root, err = h.parseDutyReply(c.origin, votedReply.body, view.Spec, votedQuery)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode the duties: %w", err)
@@ -99,8 +99,11 @@ func (q *dutyQuery) precedesVote(view *View) bool {
 
 // parseDutyReply returns the dependent root, or zero if body names none. It refuses an incomplete document, and a row
 // of another epoch or of a validator that query does not name.
-func (h *handler) parseDutyReply(body []byte, spec *duty.ChainSpec, query *dutyQuery) (root duty.Root, err error) {
-	requested := slices.Sorted(slices.Values(query.indices))
+func (h *handler) parseDutyReply(
+	o *origin, body []byte, spec *duty.ChainSpec, query *dutyQuery,
+) (root duty.Root, err error) {
+	var requested []duty.ValidatorIndex
+	h.runLongTask(o, len(body), func() { requested = slices.Sorted(slices.Values(query.indices)) })
 	checkMember := func(decoder *jx.Decoder, key []byte) error {
 		switch string(key) {
 		case "slot":
@@ -119,7 +122,7 @@ func (h *handler) parseDutyReply(body []byte, spec *duty.ChainSpec, query *dutyQ
 		}
 		return decoder.Skip()
 	}
-	decoder := jx.Decode(yieldingReader{bytes.NewReader(body), h.work}, firstBufferBytes)
+	decoder := jx.Decode(yieldingReader{bytes.NewReader(body), h, o}, firstBufferBytes)
 	err = decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) error {
 		switch string(key) {
 		case "dependent_root":

@@ -76,7 +76,7 @@ func (h *handler) serveGated(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	_ = http.NewResponseController(writer).SetWriteDeadline(deadline) // A host's writer need not support it.
-	h.proxyRequest(writer, request, func() (*reply, error) { return r, nil })
+	h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return r, nil })
 	return nil
 }
 
@@ -128,6 +128,7 @@ func (h *handler) watchSlot(ctx context.Context, c *call, dutyType duty.Type, sl
 
 func (w *slotWatch) readEvent(ctx context.Context) (duty.Event, error) {
 	event, err := w.subscription.Next(ctx)
+	w.handler.yieldProcessor(w.call.origin) // A firing wakes every request that waits for it.
 	switch {
 	case err != nil, event.Kind != duty.DutyEvent:
 	case event.Status == duty.Fired:

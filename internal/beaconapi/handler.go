@@ -3,6 +3,7 @@
 package beaconapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,16 +12,17 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/deliveries"
+	"bifrost.internal/dutyd/internal/descriptors"
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
@@ -53,16 +55,23 @@ type handler struct {
 	Options
 	metrics   metrics
 	fileLimit uint64
-	// work runs whatever takes time in proportion to the number or the size of the requests. A small request passes it
+	// budget admits each request, and runs the work on large bodies that signingWork does not. A small request passes it
 	// only once, because in a burst each pass waits for all others.
-	work lowpriority.Queue
-	// eventWork paces the writes to event streams. In work, each request would wait for all streams of an event.
+	budget *lowpriority.Budget
+	// signingWork gives way to neither the HTTP API's queries nor the other requests, because a duty depends on it.
+	signingWork lowpriority.Queue
+	// eventWork paces the writes to event streams. In a shared queue, each task would wait for all streams of an event.
 	eventWork lowpriority.Queue
-	// memory counts the bytes of the buffered bodies.
-	memory *memoryBudget
+	// longWork serves runLongTask.
+	longWork lowpriority.Queue
+	// recordWork and recordings update Clients after a large request.
+	recordWork lowpriority.Queue
+	recordings errgroup.Group
+	// uploads counts the bytes of the requests' bodies, and memory those of everything else.
+	uploads, memory *memoryBudget
 	// interimRequests admits the forwarded requests for duties that the scheduler is fetching too.
-	interimRequests *semaphore.Weighted
-	forwardLimiter  *rate.Limiter
+	interimRequests *permitPool
+	largeQueries    *permitPool
 	flights         singleflight.Group
 	feeds           feedTable
 	signatures      signatureTable
@@ -81,80 +90,101 @@ func newHandler(options Options) *handler {
 	if options.CheckAccess == nil {
 		options.CheckAccess = func(*http.Request) ([]string, int, error) { return nil, http.StatusOK, nil }
 	}
-	return &handler{
+	h := &handler{
 		Options:    options,
 		metrics:    newMetrics(),
-		fileLimit:  readFileLimit(),
+		fileLimit:  descriptors.ReadSocketLimit(),
 		signatures: signatureTable{seed: maphash.MakeSeed(), digests: map[slotDuty]map[duty.ValidatorIndex]uint64{}},
 		links:      linkTable{links: map[*beaconhttp.Client]*link{}},
-		settings:   settingLog{byteCounts: map[string]int{}},
+		settings:   settingLog{byteCounts: map[settingOwner]int{}},
 		// One processor stays free for the actor, unless there is no other.
-		work:            lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
-		eventWork:       lowpriority.NewQueue(1, lowpriority.TimeSlice),
-		forwardLimiter:  rate.NewLimiter(forwardsPerSecond, 2*forwardsPerSecond),
-		memory:          newMemoryBudget(maxBufferedBytes),
-		interimRequests: semaphore.NewWeighted(maxInterimRequests),
+		signingWork:     lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
+		eventWork:       lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice),
+		longWork:        lowpriority.NewQueue(1, lowpriority.TimeSlice),
+		uploads:         &memoryBudget{capacity: maxUploadBytes},
+		memory:          &memoryBudget{capacity: maxBufferedBytes},
+		interimRequests: newPermitPool(maxInterimRequests),
+		largeQueries:    newPermitPool(maxLargeQueries),
 		feeds:           feedTable{feeds: map[string]*feed{}},
 	}
+	h.setBudget(lowpriority.NewBudget())
+	h.recordings.SetLimit(maxBackgroundRecordings)
+	return h
+}
+
+func (h *handler) setBudget(budget *lowpriority.Budget) {
+	h.budget = budget
+	h.recordWork = budget.NewQueue(1, lowpriority.TimeSlice)
 }
 
 // ServeHTTP implements http.Handler.
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	h.work.YieldProcessor()
+	clusterIDs, statusCode, accessErr := h.CheckAccess(request)
+	target, err := parseRoute(request)
+	if accessErr != nil {
+		err = newError(statusCode, "%v", accessErr)
+		target = route{} // Its flow must not be that of a valid request from the same address.
+	}
+	o := newOrigin(request, target, clusterIDs)
+	err = cmp.Or(err, admitConnection(writer, request, o))
+	h.budget.AdmitRequest(o.flow)
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(h.Lifetime, cancel)()
-	ctx, closeAccount := h.memory.openAccount(ctx, writer)
+	if request.ContentLength < 0 || request.ContentLength > maxUncountedBytes {
+		var closeUploadAccount func()
+		ctx, closeUploadAccount = h.uploads.openAccount(ctx, o, writer)
+		defer closeUploadAccount()
+	}
+	ctx, closeAccount := h.memory.openAccount(ctx, o, writer)
 	defer closeAccount()
 	request = request.WithContext(ctx)
-	if err := h.serveRequest(writer, request); err != nil {
+	if err == nil {
+		err = h.serveRequest(writer, request, &call{route: target, origin: o, clusterIDs: clusterIDs})
+	}
+	if errors.Is(err, errMemoryLimit) {
+		h.refuseUpload(writer, request, o)
+	} else if err != nil {
 		h.writeError(writer, request, err)
 	}
 }
 
-// serveRequest returns an error only if it has written nothing.
-func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request) error {
-	clusterIDs, statusCode, err := h.CheckAccess(request)
-	if err != nil {
-		return newError(statusCode, "%v", err)
-	}
+// serveRequest completes c, and returns an error only if it has written nothing.
+func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request, c *call) error {
 	if h.Lifetime.Err() != nil {
 		return errStopped
 	}
-	target, err := parseRoute(request)
-	if err != nil {
-		return err
-	}
-	defer h.Clients.trackRequest(request, target)()
-	if target.getResource() == "events" {
-		return h.serveEvents(writer, request, target, clusterIDs)
+	defer h.Clients.trackRequest(request, c.route)()
+	if c.getResource() == eventsResource {
+		return h.serveEvents(writer, request, c)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	request = request.WithContext(ctx)
-	c, err := h.readCall(request, target)
-	if err != nil {
+	if err := h.readCall(request, c); err != nil {
 		return err
 	}
-	c.clusterIDs = clusterIDs
 	if err := h.checkScope(ctx, c); err != nil {
 		return err
 	}
 	if endpoint, isDutyRoute := findDutyEndpoint(c); isDutyRoute {
 		return h.serveDuties(writer, request, c, endpoint)
 	}
-	if dutyType, isGated := gatedResources[target.getResource()]; isGated && h.HasGate {
+	if dutyType, isGated := gatedResources[c.getResource()]; isGated && h.HasGate {
 		return h.serveGated(writer, request, c, dutyType)
 	}
 	if h.HasGate {
 		if format := h.findSubmissionFormat(c); format != nil {
-			h.proxyRequest(writer, request, func() (*reply, error) { return h.forwardSubmission(c, format) })
+			h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return h.forwardSubmission(c, format) })
 			return nil
 		}
 	}
-	h.proxyRequest(writer, request, func() (*reply, error) { return h.forwardCall(ctx, c) })
+	h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return h.forwardCall(ctx, c) })
 	return nil
 }
+
+// failureBytes is about the size of an encoded indexedError.
+const failureBytes = 100
 
 // apiError is the Beacon API's error document.
 type apiError struct {
@@ -196,8 +226,12 @@ func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, 
 		writer.Header().Set("WWW-Authenticate", `Bearer realm="dutyd"`)
 	}
 	setResponseHeaders(writer.Header(), jsonType)
+	var body []byte
+	encode := func() { body, _ = json.Marshal(document) } // It always encodes.
+	h.runLongTask(&origin{}, len(document.Failures)*failureBytes, encode)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
 	writer.WriteHeader(document.Code)
-	_ = json.NewEncoder(writer).Encode(document) // An error means that the client has disconnected.
+	_, _ = writer.Write(append(body, '\n')) // An error means that the client has disconnected.
 }
 
 // setResponseHeaders forbids caching, because a reorg can make any answer stale.

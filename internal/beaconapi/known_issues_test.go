@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/knownbug"
@@ -68,5 +69,19 @@ func TestGatePublishesTheCorrectionOfARefusedSignature(t *testing.T) {
 		f.expectResponse(f.sendRequest(poolPath, strings.Replace(body, "0x00", "0x01", 1)), http.StatusBadRequest, "invalid")
 		f.upstreams[0].override.Store(nil)
 		f.expectResponse(f.sendRequest(poolPath, body), http.StatusOK, "beacon0.test")
+	})
+}
+
+func TestDutyRequestInAReorgIsAnsweredWithin50Milliseconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "beacon-api-duties-wait-in-a-reorg", `took \d+(\.\d+)?ms, expected at most 50ms`)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		f.upstreams[0].overridePath("/duties/", func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(300 * time.Millisecond)
+			f.upstreams[0].Node.ServeHTTP(writer, request)
+		})
+		f.injectReorg()
+		time.Sleep(latency)
+		f.expectResponseWithin(50*time.Millisecond, getAttesterPath(startEpoch), `["1"]`, "pubkey")
 	})
 }

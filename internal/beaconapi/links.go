@@ -17,15 +17,18 @@ type connectionPool struct {
 }
 
 var (
-	// readPool bounds the clients' requests that can queue at an upstream ahead of the scheduler's.
+	// The pools bound the clients' requests that can queue at an upstream ahead of the scheduler's. One flow gets two
+	// thirds of each, so a client can ask for the data of all 64 committees at once.
 	readPool        = connectionPool{"reads", 64}
-	publicationPool = connectionPool{"publications", 64}
+	dataPool        = connectionPool{"data to sign", 96}
+	blockPool       = connectionPool{"blocks", 16}
+	publicationPool = connectionPool{"publications", 96}
 	streamPool      = connectionPool{"streams", maxFeedCount}
 )
 
 const (
 	// maxLinkConnections is the sum of one upstream's pools, including the six of settings.
-	maxLinkConnections = 256
+	maxLinkConnections = 464
 	// All links together can use an eighth of the file descriptors. See descriptorsPerConnection.
 	descriptorsPerLinkConnection = 8
 )
@@ -37,10 +40,19 @@ func (h *handler) scaleConnectionLimit(limit int) int {
 	return max(int(uint64(limit)*available/required), 2)
 }
 
+// poolState holds the connections of one pool to one upstream.
+type poolState struct {
+	// permits has one for each connection. A stream needs none, because addSubscriber bounds those.
+	permits   *permitPool
+	transport http.RoundTripper
+	// closeIdleConnections does nothing for Options.Transport.
+	closeIdleConnections func()
+}
+
 // link is the handler's state of one upstream. It is safe for concurrent use.
 type link struct {
-	mutex      sync.Mutex
-	transports map[connectionPool]*http.Transport
+	mutex sync.Mutex
+	pools map[connectionPool]*poolState
 	// unansweredResources holds each resource whose last request was abandoned by its client before the answer.
 	unansweredResources map[string]bool
 	// builtSlots holds the recent slots for which a client has received a block of this upstream.
@@ -63,29 +75,33 @@ func (h *handler) getLink(client *beaconhttp.Client) *link {
 			return view.findUpstream(other) == nil
 		})
 		h.links.links[client] = &link{
-			transports: map[connectionPool]*http.Transport{}, unansweredResources: map[string]bool{},
+			pools: map[connectionPool]*poolState{}, unansweredResources: map[string]bool{},
 		}
 	}
 	return h.links.links[client]
 }
 
-func (h *handler) getTransport(client *beaconhttp.Client, pool connectionPool) http.RoundTripper {
-	if h.Transport != nil {
-		return h.Transport
-	}
+func (h *handler) getPoolState(client *beaconhttp.Client, pool connectionPool) *poolState {
 	l := h.getLink(client)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.transports[pool] == nil {
-		transport := beaconhttp.NewHTTPClient().Transport.(*http.Transport)
-		transport.MaxConnsPerHost = pool.maxConnections
-		if pool != streamPool { // addSubscriber bounds the streams.
-			transport.MaxConnsPerHost = h.scaleConnectionLimit(pool.maxConnections)
-		}
-		transport.MaxIdleConnsPerHost = transport.MaxConnsPerHost
-		l.transports[pool] = transport
+	if l.pools[pool] != nil {
+		return l.pools[pool]
 	}
-	return l.transports[pool]
+	limit := pool.maxConnections
+	if pool != streamPool {
+		limit = h.scaleConnectionLimit(limit)
+	}
+	state := &poolState{permits: newPermitPool(limit), transport: h.Transport, closeIdleConnections: func() {}}
+	if h.Transport == nil {
+		transport := beaconhttp.NewHTTPClient().Transport.(*http.Transport)
+		transport.MaxConnsPerHost = limit
+		transport.MaxIdleConnsPerHost = limit
+		state.transport = transport
+		state.closeIdleConnections = transport.CloseIdleConnections
+	}
+	l.pools[pool] = state
+	return state
 }
 
 func (t *linkTable) closeIdleConnections() {
@@ -93,8 +109,8 @@ func (t *linkTable) closeIdleConnections() {
 	defer t.mutex.Unlock()
 	for _, l := range t.links {
 		l.mutex.Lock()
-		for _, transport := range l.transports {
-			transport.CloseIdleConnections()
+		for _, pool := range l.pools {
+			pool.closeIdleConnections()
 		}
 		l.mutex.Unlock()
 	}

@@ -20,7 +20,10 @@ func (n fixedNode) GetView() View { return n.view }
 
 func newPostCall(resource string, body []byte, clusterIDs ...string) *call {
 	target := route{path: "/eth/v1/" + resource, segments: strings.Split("v1/"+resource, "/")}
-	return &call{route: target, policy: target.getPolicy(http.MethodPost), body: body, clusterIDs: clusterIDs}
+	return &call{
+		route: target, policy: target.getPolicy(http.MethodPost), body: body, clusterIDs: clusterIDs,
+		origin: newOrigin(&http.Request{Method: http.MethodPost}, target, clusterIDs),
+	}
 }
 
 func TestNoBacklogOccupiesTheConnectionsOfAnotherUpstreamOrClass(t *testing.T) {
@@ -33,9 +36,10 @@ func TestNoBacklogOccupiesTheConnectionsOfAnotherUpstreamOrClass(t *testing.T) {
 	h, users := newHandler(Options{Node: node}), map[http.RoundTripper]string{}
 	for _, upstream := range node.view.Upstreams {
 		for _, resource := range []string{
-			"validator/blocks", "beacon/blocks", preparationResource, "validator/register_validator",
+			"beacon/states", "validator/attestation_data", "beacon/blocks", "beacon/pool", preparationResource,
+			"validator/register_validator",
 		} {
-			transport := h.getTransport(upstream.Client, newPostCall(resource, nil).getConnectionPool())
+			transport := h.getPoolState(upstream.Client, newPostCall(resource, nil).getConnectionPool()).transport
 			if other, isShared := users[transport]; isShared {
 				t.Errorf("%s shares its connections with %s", resource, other)
 			}
@@ -45,13 +49,13 @@ func TestNoBacklogOccupiesTheConnectionsOfAnotherUpstreamOrClass(t *testing.T) {
 }
 
 func TestLargeSettingsDisplaceOnlyThoseOfTheirOwner(t *testing.T) {
-	log, body := settingLog{byteCounts: map[string]int{}}, make([]byte, maxRequestBytes)
+	log, body := settingLog{byteCounts: map[settingOwner]int{}}, make([]byte, maxRequestBytes)
 	victim, _ := log.addSetting(newPostCall(preparationResource, []byte("[]"), "alpha"), settingTargets{}, time.Hour, nil)
 	for length := range 2 * maxSettingBytes / maxRequestBytes {
 		log.addSetting(newPostCall(preparationResource, body[:length], "beta"), settingTargets{}, time.Hour, nil)
 	}
 	if log.entries[0] != victim || log.totalBytes > maxSettingBytes {
-		t.Errorf("the log has %d bytes and starts with an entry of %q", log.totalBytes, log.entries[0].owner)
+		t.Errorf("the log has %d bytes and starts with an entry of %v", log.totalBytes, log.entries[0].owner)
 	}
 }
 
@@ -61,16 +65,16 @@ func TestConnectionsFitIntoTheFileLimit(t *testing.T) {
 	for range upstreamCount {
 		node.view.Upstreams = append(node.view.Upstreams, Upstream{Client: &beaconhttp.Client{}})
 	}
-	pools := map[connectionPool]bool{readPool: true}
+	pools := map[connectionPool]bool{readPool: true, dataPool: true}
 	for resource := range submissionPolicies {
 		pools[newPostCall(resource, nil).getConnectionPool()] = true
 	}
-	for fileLimit, expected := range map[uint64]int{1024: 24, 4096: 82, 1 << 20: maxLinkConnections} {
+	for fileLimit, expected := range map[uint64]int{1024: 26, 4096: 79, 1 << 20: maxLinkConnections} {
 		h := newHandler(Options{Node: node})
 		h.fileLimit = fileLimit
 		count := h.scaleConnectionLimit(maxFeedCount)
 		for pool := range pools {
-			count += h.getTransport(node.view.Upstreams[0].Client, pool).(*http.Transport).MaxConnsPerHost
+			count += h.getPoolState(node.view.Upstreams[0].Client, pool).transport.(*http.Transport).MaxConnsPerHost
 		}
 		if count != expected {
 			t.Errorf("with %d files, an upstream can have %d connections, expected %d", fileLimit, count, expected)

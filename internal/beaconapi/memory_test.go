@@ -73,19 +73,29 @@ func TestStalledRequestsDoNotKeepMemoryFromOthers(t *testing.T) {
 	}
 }
 
-// expectOneEviction expects status 503 on at least one of connections, and no response on most.
+// expectOneEviction expects status 503 on the connections whose 32 MiB did not fit, and the end of one or two others.
+// Those have no response if their client was not reading.
 func expectOneEviction(t *testing.T, connections []net.Conn) {
 	statusCodes := make(chan int, len(connections))
 	for _, connection := range connections {
 		go func() {
-			if received, err := http.ReadResponse(bufio.NewReader(connection), nil); err == nil {
-				defer received.Body.Close()
-				statusCodes <- received.StatusCode
+			received, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			if err != nil {
+				statusCodes <- 0
+				return
 			}
+			defer received.Body.Close()
+			statusCodes <- received.StatusCode
 		}()
 	}
 	synctest.Wait()
-	if count := len(statusCodes); count == 0 || count > 2 || <-statusCodes != http.StatusServiceUnavailable {
-		t.Errorf("%d of %d stalled uploads have a response, expected status 503 for one or two", count, len(connections))
+	const admittedCount = 4
+	counts, refusedCount := map[int]int{}, len(connections)-admittedCount
+	for len(statusCodes) > 0 {
+		counts[<-statusCodes]++
+	}
+	evictedCount := counts[0] + counts[http.StatusServiceUnavailable] - refusedCount
+	if counts[http.StatusServiceUnavailable] < refusedCount || evictedCount < 1 || evictedCount > 2 {
+		t.Errorf("the uploads by status are %v, expected %d refusals and one or two evictions", counts, refusedCount)
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// attemptBytes is about the memory of the goroutines and the buffers of a detached attempt.
+const attemptBytes = 32 << 10
+
 // sendPublication forwards a call of classPublication. Neither an answer nor the client's departure cancels an attempt
 // or the failover, because an upstream can accept a message that it has no peers to send to.
 func (h *handler) sendPublication(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
@@ -30,6 +33,7 @@ func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidate
 	var results []*attempt
 	var graceTimeout <-chan time.Time
 	for h.Lifetime.Err() == nil {
+		var hedgeTimeout <-chan time.Time
 		if index := len(results); index < len(candidates) {
 			upstream := candidates[index].Upstream
 			results = append(results, nil)
@@ -37,6 +41,7 @@ func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidate
 			if index+1 < len(candidates) && candidates[index+1].isBuilder() {
 				continue
 			}
+			hedgeTimeout = time.After(hedgeDelay)
 		}
 		select {
 		case result := <-completions:
@@ -45,7 +50,7 @@ func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidate
 				return result.reply, nil
 			}
 			results[result.index] = &result
-		case <-time.After(hedgeDelay):
+		case <-hedgeTimeout:
 		case <-graceTimeout:
 			return chooseFailure(results)
 		case <-h.Lifetime.Done():
@@ -101,7 +106,7 @@ func (h *handler) sendDetachedAttempt(c *call, upstream *Upstream, index int) at
 // the memory budget. The caller must call closeAccount, also after an error.
 func (h *handler) openDetachedAccount(c *call) (_ context.Context, closeAccount func(), err error) {
 	ctx, cancel := context.WithTimeout(h.Lifetime, requestTimeout)
-	ctx, closeInner := h.memory.openAccount(ctx, nil)
-	err = h.memory.reserveBytes(ctx, max(len(c.body), firstBufferBytes))
+	ctx, closeInner := h.memory.openAccount(ctx, c.origin, nil)
+	err = h.memory.reserveBytes(ctx, len(c.body)+attemptBytes)
 	return ctx, func() { closeInner(); cancel() }, err
 }

@@ -25,11 +25,13 @@ func (f ChainFetcher) FetchTarget(ctx context.Context, target string) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	ctx, closeAccount := f.handler.memory.openAccount(ctx, nil)
+	o := &origin{}
+	o.recordProgress()
+	ctx, closeAccount := f.handler.memory.openAccount(ctx, o, nil)
 	defer closeAccount()
 	r, err := f.handler.sendWithFailover(ctx, &call{
 		route: route{path: parsed.Path, query: parsed.Query()}, policy: policy{lastRank: rankOnBranch},
-		method: http.MethodGet, header: http.Header{"Accept": {jsonType}},
+		method: http.MethodGet, header: http.Header{"Accept": {jsonType}}, origin: o,
 	})
 	switch {
 	case err != nil:

@@ -130,13 +130,21 @@ var submissionPolicies = map[string]policy{
 	"validator/sync_committee_subscriptions":   settingPolicy,
 }
 
+// isSigning reports whether a duty waits for the request.
+func (p policy) isSigning() bool {
+	return p.class == classPublication || p.isUrgent || p.isProduction || p.followsProduction
+}
+
 func (c *call) getConnectionPool() connectionPool {
-	switch c.class {
-	case classPublication:
-		return publicationPool
-	case classSetting:
+	switch {
+	case c.class == classSetting:
 		return connectionPool{c.getResource(), maxSettingConnections}
-	default:
-		return readPool
+	case c.isProduction, c.followsProduction:
+		return blockPool
+	case c.class == classPublication:
+		return publicationPool
+	case c.isUrgent:
+		return dataPool
 	}
+	return readPool
 }

@@ -111,7 +111,7 @@ func (h *handler) parseSettingIndices(c *call) (indices []duty.ValidatorIndex, e
 		}
 		indices = append(indices, 0)
 		if len(indices)%elementsPerYield == 0 {
-			h.work.YieldProcessor()
+			h.yieldProcessor(c.origin)
 		}
 		return decodeInteger(decoder, &indices[len(indices)-1])
 	}

@@ -215,3 +215,20 @@ func TestScopedClientCanUseAnIndexBeforeTheSchedulersLookup(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeRequestOfAScopedClientHasNoForeignValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil)
+		for index := range f.config.Validators {
+			f.config.Validators[index].Cluster = []string{"alpha", "beta", ""}[index%3]
+		}
+		f.options.CheckAccess = func(*http.Request) ([]string, int, error) { return []string{"", "alpha"}, http.StatusOK, nil }
+		f.startAndResolveDuties()
+		own := strings.Repeat(`"3","0",`, 1000)
+		f.expectUpstreamAnswer(getAttesterPath(startEpoch), "["+own+`"6"]`)
+		for _, index := range []int{1, 2, listedCount, listedCount + 3, 1 << 40} {
+			f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), fmt.Sprintf(`[%s"%d","0"]`, own, index)),
+				http.StatusForbidden, fmt.Sprintf("validator %d is not", index))
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -28,10 +29,10 @@ func (h *handler) checkIndices(ctx context.Context, c *call, indices []duty.Vali
 	if len(c.clusterIDs) == 0 {
 		return nil
 	}
-	view, foreign := waitForForeignValidators(ctx, h, indices, c.hasValidator)
+	view, foreign := waitForForeignValidators(ctx, h, c, h.omitOwnIndices(c, indices), c.hasValidator)
 	if len(foreign) > 0 && len(foreign) <= maxLookupCount && c.hasUnconfirmedValidator(&view) {
 		// A client can learn the index of a new deposit before the scheduler's next lookup.
-		keys, err := h.fetchPublicKeys(ctx, foreign)
+		keys, err := h.fetchPublicKeys(ctx, c.origin, foreign)
 		if err != nil {
 			return err
 		}
@@ -43,16 +44,44 @@ func (h *handler) checkIndices(ctx context.Context, c *call, indices []duty.Vali
 	return nil
 }
 
+// omitOwnIndices omits the confirmed validators of the call's clusters, unless hashing the cluster IDs would take longer
+// than finding the ID of each validator's cluster.
+func (h *handler) omitOwnIndices(c *call, indices []duty.ValidatorIndex) (others []duty.ValidatorIndex) {
+	const hashesPerLookup = 4
+	if len(c.clusterIDs) > hashesPerLookup*len(indices) {
+		return indices
+	}
+	ownClusters, registry := make(map[duty.ClusterKey]struct{}, len(c.clusterIDs)), h.Node.GetView().Registry
+	for position, id := range c.clusterIDs {
+		ownClusters[record.NewClusterKey(id)] = struct{}{}
+		if (position+1)%elementsPerYield == 0 {
+			h.yieldProcessor(c.origin)
+		}
+	}
+	delete(ownClusters, record.NewClusterKey("")) // That is the key of a validator without a cluster.
+	for batch := range slices.Chunk(indices, dutyset.BatchLength) {
+		registry.FindClusters(batch, func(index duty.ValidatorIndex, cluster duty.ClusterKey, isConfirmed bool) {
+			if _, isOwn := ownClusters[cluster]; !isOwn || !isConfirmed {
+				others = append(others, index)
+			}
+		})
+		if len(batch) == dutyset.BatchLength {
+			h.yieldProcessor(c.origin)
+		}
+	}
+	return others
+}
+
 // waitForForeignValidators returns the names that isOwn refuses. It waits while the first lookup can confirm them.
 func waitForForeignValidators[Name any](
-	ctx context.Context, h *handler, names []Name, isOwn func(*View, Name) bool,
+	ctx context.Context, h *handler, c *call, names []Name, isOwn func(*View, Name) bool,
 ) (view View, foreign []Name) {
 	foreign = slices.Clone(names)
 	view, _ = h.waitForView(ctx, voteTimeout, func(view *View) bool {
 		count := 0
 		foreign = slices.DeleteFunc(foreign, func(name Name) bool {
 			if count++; count%elementsPerYield == 0 {
-				h.work.YieldProcessor()
+				h.yieldProcessor(c.origin)
 			}
 			return isOwn(view, name)
 		})
@@ -74,7 +103,7 @@ func (c *call) hasUnconfirmedValidator(view *View) bool {
 
 // fetchPublicKeys omits the indices that the winning branch does not have.
 func (h *handler) fetchPublicKeys(
-	ctx context.Context, indices []duty.ValidatorIndex,
+	ctx context.Context, o *origin, indices []duty.ValidatorIndex,
 ) (map[duty.ValidatorIndex]duty.PublicKey, error) {
 	ids := make([]string, len(indices))
 	for position, index := range indices {
@@ -84,6 +113,7 @@ func (h *handler) fetchPublicKeys(
 	r, err := h.sendWithFailover(ctx, &call{
 		route: route{path: "/eth/v1/beacon/states/head/validators"}, policy: policy{lastRank: rankOnBranch},
 		method: http.MethodPost, header: http.Header{"Accept": {jsonType}, "Content-Type": {jsonType}}, body: body,
+		origin: o,
 	})
 	var document struct {
 		Data []struct {
@@ -107,7 +137,7 @@ func (h *handler) checkKeys(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	if _, foreign := waitForForeignValidators(ctx, h, keys, c.hasKey); len(foreign) > 0 {
+	if _, foreign := waitForForeignValidators(ctx, h, c, keys, c.hasKey); len(foreign) > 0 {
 		return newError(http.StatusForbidden, "validator %s is not in the token's clusters", foreign[0])
 	}
 	return nil
@@ -125,8 +155,12 @@ func (h *handler) parseSettingKeys(c *call) (keys []duty.PublicKey, err error) {
 		return nil, newError(http.StatusBadRequest, "the body has %d bytes, expected a multiple of %d", len(c.body),
 			registrationBytes)
 	case isSSZ(c.header):
+		keys = make([]duty.PublicKey, 0, len(c.body)/registrationBytes)
 		for encoded := range slices.Chunk(c.body, registrationBytes) {
 			keys = append(keys, duty.PublicKey(encoded[registrationKeyOffset:]))
+			if len(keys)%(8*elementsPerYield) == 0 {
+				h.yieldProcessor(c.origin)
+			}
 		}
 		return keys, nil
 	}
@@ -135,7 +169,7 @@ func (h *handler) parseSettingKeys(c *call) (keys []duty.PublicKey, err error) {
 	err = decoder.Arr(func(decoder *jx.Decoder) error {
 		keys = append(keys, duty.PublicKey{})
 		if len(keys)%elementsPerYield == 0 {
-			h.work.YieldProcessor()
+			h.yieldProcessor(c.origin)
 		}
 		element, err := decoder.Raw()
 		return cmp.Or(err, decodeMember(element, &keys[len(keys)-1], path))

@@ -8,46 +8,51 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 const (
 	maxConnections = 4096
-	// descriptorsPerConnection leaves the store its file descriptors. The HTTP API can use three quarters of them,
-	// and the connections to the upstreams an eighth.
+	// descriptorsPerConnection divides descriptors.ReadSocketLimit. The HTTP API can use three quarters of that, and the
+	// connections to the upstreams an eighth.
 	descriptorsPerConnection = 16
 	readTimeout              = 30 * time.Second
 )
 
-func readFileLimit() uint64 {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource or address.
-	return limit.Cur
-}
-
-// Serve answers requests until ctx is cancelled, and then returns nil. It does not wait for the handlers. tlsConfig is
-// nil for plain HTTP.
+// Serve answers requests until ctx is cancelled, and then returns nil. It does not wait for the handlers. api must be an
+// unused result of NewHandler, whose work then counts in budget. tlsConfig is nil for plain HTTP.
 func Serve(
-	ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger,
+	ctx context.Context, listener net.Listener, tlsConfig *tls.Config, api http.Handler, budget *lowpriority.Budget,
 ) error {
+	h := api.(*handler)
+	h.setBudget(budget)
 	server := &http.Server{
-		Handler:        handler,
+		Handler:        h,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ConnContext:    attachConnection,
+		ConnState:      trackIdleConnection,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   requestTimeout + readTimeout, // An error can still be written after requestTimeout.
 		IdleTimeout:    requestTimeout,
 		MaxHeaderBytes: 2 * maxTargetBytes,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:       slog.NewLogLogger(h.Logger.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	listener = netutil.LimitListener(listener, int(min(maxConnections, readFileLimit()/descriptorsPerConnection)))
+	listener = &connectionTable{
+		Listener: listener, node: h.Node, capacity: int(min(maxConnections, max(h.fileLimit/descriptorsPerConnection, 1))),
+		acceptWork: lowpriority.NewQueue(1, acceptTimeSlice), changes: make(chan struct{}, 1), closed: ctx.Done(),
+	}
 	if tlsConfig != nil {
+		handshakeWork := budget.NewQueue(1, lowpriority.TimeSlice)
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, unwrapConnection(hello.Conn).admitHandshake(handshakeWork) // The server's configuration applies.
+		}
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) && ctx.Err() == nil {
 		return fmt.Errorf("serve the Beacon API on %s: %w", listener.Addr(), err)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 	"time"
 
@@ -31,19 +30,18 @@ type settingLog struct {
 	entries      []*setting
 	lastSequence uint64
 	// byteCounts has the size of each owner's entries, and totalBytes their sum.
-	byteCounts map[string]int
+	byteCounts map[settingOwner]int
 	totalBytes int
 	hasWorker  bool
 }
 
 // setting is one entry of a settingLog. call, resource, targets and sequence are immutable.
 type setting struct {
-	call     *call
-	resource string
-	targets  settingTargets
-	sequence uint64
-	// owner is the resource and the client's clusters.
-	owner     string
+	call      *call
+	resource  string
+	targets   settingTargets
+	sequence  uint64
+	owner     settingOwner
 	expiresAt time.Time
 	// isAccepted is true once an upstream has accepted the setting, or an equal one that it replaces.
 	isAccepted bool
@@ -54,6 +52,11 @@ type setting struct {
 	generations map[*beaconhttp.Client]uint64
 	// attemptCounts counts the attempts in progress.
 	attemptCounts map[*beaconhttp.Client]int
+}
+
+type settingOwner struct {
+	tenant   any
+	resource string
 }
 
 type settingFilter func(*setting, *beaconhttp.Client) bool
@@ -80,7 +83,7 @@ func (l *settingLog) addSetting(
 	l.lastSequence++
 	entry := &setting{
 		call: c, resource: c.getResource(), targets: targets, sequence: l.lastSequence,
-		owner: c.getResource() + " " + strings.Join(c.clusterIDs, ","), expiresAt: time.Now().Add(retention),
+		owner: settingOwner{c.origin.flow.Tenant, c.getResource()}, expiresAt: time.Now().Add(retention),
 		generations: map[*beaconhttp.Client]uint64{}, attemptCounts: map[*beaconhttp.Client]int{},
 	}
 	for _, candidate := range candidates {
@@ -107,7 +110,7 @@ func (l *settingLog) addSetting(
 
 // evictEntry removes the oldest entry of the largest owner, so that no tenant can displace another's fee recipients.
 func (l *settingLog) evictEntry() {
-	largest := slices.MaxFunc(slices.Collect(maps.Keys(l.byteCounts)), func(a, b string) int {
+	largest := slices.MaxFunc(slices.Collect(maps.Keys(l.byteCounts)), func(a, b settingOwner) int {
 		return l.byteCounts[a] - l.byteCounts[b]
 	})
 	oldest := l.entries[slices.IndexFunc(l.entries, func(s *setting) bool { return s.owner == largest })]

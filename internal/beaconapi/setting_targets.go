@@ -32,7 +32,7 @@ func (h *handler) parseSettingTargets(c *call) (targets settingTargets) {
 		}
 	default: // Subscriptions accumulate, and only the first proposer preference of a validator and slot is valid.
 	}
-	slices.Sort(targets.ids)
+	h.runLongTask(c.origin, len(c.body), func() { slices.Sort(targets.ids) })
 	return targets
 }
 

@@ -10,13 +10,19 @@ import (
 
 // maxSettingConnections bounds the requests of each resource at an upstream. Each resource has its own connections, so
 // that registrations at a slow relay do not delay fee recipients.
-const maxSettingConnections = 16
+const maxSettingConnections = 24
 
 // sendSetting forwards a call of classSetting to every upstream, and returns the first success. The other attempts go
 // on, also if the client leaves. An upstream that misses or loses the setting gets it again from replaySettings.
 func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
 	retention := settingRetentionEpochs * view.getEpochDuration()
-	entry, needsWorker := h.settings.addSetting(c, h.parseSettingTargets(c), retention, candidates)
+	var entry *setting
+	var needsWorker bool
+	targets := h.parseSettingTargets(c)
+	// A request for a block takes the log's mutex too, and must not wait behind every setting.
+	h.longWork.RunFlowTask(c.origin.flow, func() {
+		entry, needsWorker = h.settings.addSetting(c, targets, retention, candidates)
+	})
 	if needsWorker {
 		go h.replaySettings()
 	}

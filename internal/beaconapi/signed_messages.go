@@ -90,7 +90,7 @@ func (h *handler) parseSubmission(c *call, format *submissionFormat) (messages [
 		m, err := parseMessage(encoded)
 		messages = append(messages, m)
 		if len(messages)%elementsPerYield == 0 {
-			h.work.YieldProcessor()
+			h.yieldProcessor(c.origin)
 		}
 		return err
 	})

@@ -141,7 +141,7 @@ func (h *handler) partitionMessages(
 			}
 		}
 		if (index+1)%elementsPerYield == 0 {
-			h.work.YieldProcessor()
+			h.yieldProcessor(c.origin)
 		}
 	}
 	return acceptedIndices, failures, nil

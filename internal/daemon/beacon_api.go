@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/beaconapi"
+	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -32,8 +33,9 @@ func (d *daemon) serveBeaconAPI(ctx context.Context) error {
 	}
 	d.logger.Info("beacon API started", "url", d.reloader.credentials.formatURL(d.beaconListener),
 		"gate", d.options.HasBeaconAPIGate)
+	httpapi.DisableListenerPacing(d.beaconListener)
 	tlsConfig := d.reloader.credentials.NewTLSConfig()
-	return markTransient(beaconapi.Serve(ctx, d.beaconListener, tlsConfig, handler, d.logger))
+	return markTransient(beaconapi.Serve(ctx, d.beaconListener, tlsConfig, handler, d.api.Budget))
 }
 
 // checkBeaconAPIAccess also takes the token as a password, because many validator clients accept only a URL.

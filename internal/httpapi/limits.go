@@ -1,11 +1,9 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 )
 
 const (
@@ -24,14 +22,6 @@ type limits struct {
 	maxSubscribers int64
 	// refusalConnections is how many connections above maxConnections can be open, each for one request.
 	refusalConnections int64
-}
-
-func readLimits() (limits, error) {
-	var fileLimit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
-		return limits{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
-	}
-	return computeLimits(fileLimit.Cur), nil
 }
 
 // computeLimits leaves a quarter of the file descriptors to the store and the upstreams, and a fifth of the

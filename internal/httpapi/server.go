@@ -21,6 +21,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/access"
+	"bifrost.internal/dutyd/internal/descriptors"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/scheduler"
@@ -127,14 +128,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		options.Guard.GetPolicy() == nil {
 		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
 	}
-	processLimits, err := readLimits()
-	if err != nil {
-		return err
-	}
 	var growth sync.WaitGroup
 	growth.Go(func() { growDescriptorTable(reservedDescriptorCount) })
 	defer growth.Wait()
-	s := newServer(options, processLimits)
+	s := newServer(options, computeLimits(descriptors.ReadSocketLimit()))
 	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
 		disableLoopbackPacing(tcpListener, listener.Addr())
 		listener = &drainingListener{TCPListener: tcpListener, getFreeCount: s.getFreeConnectionCount}

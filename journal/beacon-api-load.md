@@ -1,0 +1,66 @@
+# Load on the Beacon API
+
+**Problem.** A request for 120,000 duties took up to 126 ms. And nobody had measured what a load does to a second validator client.
+
+All figures are from two pinned processors of a virtual machine with 32, at a load average of 10 to 60 from other jobs, unless a row says otherwise.
+
+## The duties of 120,000 validators
+
+The floor is a handler that reads and writes the same bytes (30 MB): 10 ms on the idle host, and 13 to 19 ms on the busy one.
+
+The first profile had a surprise: 47% of the process's time was the table of clients, which ran after each response in the same queue as the next request.
+A later change had added a binary search for each index to it. The response itself was 39%.
+
+| Change, each added to the last | Shuffled, p50 in ms | Scoped token | Note |
+|-|-|-|-|
+| Before | 68, 71, 75 | 157 | Host nearly idle |
+| The table is keyed by cluster key, searches in batches, and is updated before the response ends | 43 | 116 | Rejected: the first request, which is the only one of a real client, rose from 35 to 57 |
+| It is updated afterwards in its own queue, two requests at a time; a token's clusters are compared by key | 41 to 45 | 52 to 58 | |
+| Reno instead of BBR on a loopback address | 36 to 42 | | Faster in 4 of 5 pairs, by 0.5 to 6 ms |
+| Two goroutines take alternate pages of 2,048 rows (chosen) | 31 to 39 | | |
+| The same with pages of 768 or 1,024 rows, without Reno | 46 to 47 | 60 to 71 | Rejected: each turn wakes a thread |
+| The same with pages of 4,096 rows | 35 | | No gain for twice the memory |
+
+Timers in the handler, before the last two changes, gave a median of 0.4 ms for reading, 1.9 for parsing, 2.3 for the check that all are listed, 9.5 for
+finding the rows, 11.1 for encoding and 13.4 for writing. Finding rows is cache misses. A copy of each set with one cache line per validator, or of the encoded
+rows, would remove them, but the one request that a client sends for an epoch would have to build it. Neither was built.
+
+## What a load cost
+
+`beacon-load` runs a validator client beside eleven loads, with the gate. The client follows heads on an old and a new stream, publishes blocks and attestations, and
+asks for data to sign and for duties, also on new connections. What fails or takes 500 ms counts as lost. That is a quarter of the benchmark's slot, and stricter than 12 s slots need.
+The open file limit of 20,000 permits 1,250 connections. The first version of the case sent a wrong `Host` header, so every load was refused; it now fails on any unexpected status.
+
+## Decisions
+
+**One rule for every resource.** A *tenant* is an address with a token's clusters, and a *flow* is a tenant's route and size of body. The largest flow of the largest
+tenant gives way. Fixed classes alone would not separate two clients that both publish, and shares by address alone would not separate clients behind one proxy.
+
+| Resource | Mechanism | Rejected |
+|-|-|-|
+| Processors | The process's budget. Data to sign and signed messages have a queue that does not wait for the HTTP API's queries. | The limit of 2,000 forwarded requests a second: its FIFO delayed data to sign by up to 500 ms |
+| Upstream connections | A flow stops at two thirds of a pool, because a publication cannot be cancelled to make room | A limit per tenant, which an ordinary large client would reach |
+| Memory | Eviction from the largest flow; in one's own flow only of requests without progress | Evicting by age: under 256 large requests each was older than 1 s. Waiting for memory: stalled uploads would hold the queue. |
+| Client connections | Close after the response, and refuse or evict only once the flow has stalled | Refusing at once, which loses a burst that the kernel's queue would have served |
+
+The rejected options of that table were compared by reasoning, except the rate limit. These were measured:
+
+- **Eviction alone is not enough.** Each evicted request had already been forwarded, and its detached attempt stayed. The load `signing` cost 87 requests, and 18 once a stalled
+  flow was refused at the start of its request.
+- **A firing wakes every gated request.** 750 of them delayed the firing's delivery by 31 ms. With a yield after the wakeup that was 5 to 16 ms.
+- **A quick refusal can starve the admitted requests.** 256 large duty requests got 6,200 refusals a second on new connections, and none was answered. Reading the refused body at a
+  low priority lowered that to 555, and still none was, because 116 admitted requests shared the processors. Answering two at a time gave 1.3 a second, and a flow of their own for the
+  refused bodies 6.
+- **The listener must keep up with the handlers.** With a time slice of 0.25 ms for accepting beside 2 ms for requests, a new connection took 413 ms at the median; with 1 ms, 192.
+- **Event streams share a history.** Each had a queue of 96 KiB, which a storm of streams allocated for every connection.
+
+## What remains
+
+**A new connection waits behind a load that exceeds the limit of connections.** 1,750 of the 3,000 are always in the kernel's queue, and two processors accept and answer
+about 7,000 to 10,000 a second. That is 200 to 350 ms at the median, and over 500 ms at a load's start. Only more descriptors, or closing by address at once, would shorten it. The latter
+would lock out a client at the load's address. Beyond the 4,096 entries of that queue, the kernel drops connection attempts for a second; that was not measured.
+
+**Requests of one flow are not told apart.** A load with a client's address, token, route and size competes with it, as it would at a beacon node.
+
+**Duties in a reorg.** The Beacon API has no "unresolved". An immediate 503 would keep the 50 ms, but a client then has no duties until its next retry, where its own beacon node would have
+made it wait. The wait is the upstream's latency, so it stays, as a known issue.
