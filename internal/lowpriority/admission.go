@@ -31,7 +31,12 @@ type admission struct {
 
 // newAdmission returns an admission whose time slice is at least the preceding yield's length divided by ratio.
 func newAdmission(ratio time.Duration, passesPerProbe int64) *admission {
-	queue := newQueue(runtime.GOMAXPROCS(0), func(w *worker, task func()) {
+	a := &admission{passesPerProbe: passesPerProbe}
+	a.queue = newQueue(runtime.GOMAXPROCS(0), func(w *worker, task func()) {
+		// A probe is also late after a long step of other work, which then counts as the worker's yield.
+		if probeStart := a.probeStart.Load(); probeStart != nil && w.sliceStart.Before(*probeStart) {
+			w.startSlice(*probeStart)
+		}
 		timeSlice := min(max(w.yieldDuration/ratio, maxPollDelay), maxAdmissionSlice)
 		if max(time.Since(w.sliceStart), time.Duration(w.taskCount)*minTaskCost) >= timeSlice {
 			w.yieldProcessor()
@@ -39,7 +44,7 @@ func newAdmission(ratio time.Duration, passesPerProbe int64) *admission {
 		w.taskCount++
 		task()
 	})
-	return &admission{queue: queue, passesPerProbe: passesPerProbe}
+	return a
 }
 
 func (a *admission) waitForTurn(flow Flow) {

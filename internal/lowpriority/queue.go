@@ -122,7 +122,11 @@ func (q *queueState) hasWaiters() bool {
 func (w *worker) yieldProcessor() {
 	start := time.Now()
 	_ = w.waitForPoll() // Without free descriptors, the task only loses its lower priority.
+	w.startSlice(start)
+}
+
+func (w *worker) startSlice(yieldStart time.Time) {
 	w.sliceStart = time.Now()
 	w.taskCount = 0
-	w.yieldDuration = w.sliceStart.Sub(start)
+	w.yieldDuration = w.sliceStart.Sub(yieldStart)
 }
