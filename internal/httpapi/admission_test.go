@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bufio"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -234,4 +236,59 @@ func TestWaitingRequestsShareOneNewerStatus(t *testing.T) {
 			harness.AssertContains(t, response.Body.String(), `{"clusters":["0","000",`)
 		}
 	})
+}
+
+func TestOneTokenCannotExhaustTheExplanations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBlockedServer(t)
+		b.Explain = func(context.Context, duty.Slot, duty.ExplainOptions) (duty.Explanation, error) {
+			<-b.release
+			return duty.Explanation{}, nil
+		}
+		for range 2 * (maxExplanationCount + maxWaitingLongCount) {
+			b.startRequest("/v1/explain/1", "first")
+		}
+		response := b.startRequest("/v1/explain/1", "second")
+		b.finishRequests()
+		if response.Code != http.StatusOK {
+			t.Errorf("another token's explanation has status %d, expected 200", response.Code)
+		}
+	})
+}
+
+// The dispatcher would encode such a stream's event before it serves the next stream.
+func TestStreamOfManyClustersIsNotEncodedByTheDispatcher(t *testing.T) {
+	f := newFixture(t).startServer()
+	var clusterIDs []string
+	for index := range maxInlineClusterCount + 1 {
+		clusterIDs = append(clusterIDs, eventlogtest.GetClusterID(index))
+	}
+	subscription := f.openSubscription(duty.SubscribeOptions{Clusters: clusterIDs})
+	f.expectEvent(subscription, 100, duty.OnTime)
+	if f.streams.listStreams()[0].tryWriteEvents() {
+		t.Error("tryWriteEvents() = true, expected it to leave the events to the stream's goroutine")
+	}
+	for range 3 {
+		f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 20*len(clusterIDs), 2*len(clusterIDs)))
+		if event := f.expectEvent(subscription, 100, duty.Fired); len(event.Definitions) != 10*len(clusterIDs) {
+			t.Fatalf("the event has %d definitions, expected %d", len(event.Definitions), 10*len(clusterIDs))
+		}
+	}
+}
+
+func TestConnectionWithTwoTokensEndsTheTurnsBeforeReads(t *testing.T) {
+	f := newFixture(t)
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"first": {}, "second": {}}))
+	connection := f.startServer().openConnection("")
+	reader := bufio.NewReader(connection)
+	for _, token := range []string{"first", "first", "second"} {
+		_, err := io.WriteString(connection, formatRequest("/livez", token))
+		require.NoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		if isShared := f.hasSharedConnections.Load(); isShared != (token == "second") {
+			t.Errorf("hasSharedConnections is %t after token %s", isShared, token)
+		}
+	}
 }
