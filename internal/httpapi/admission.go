@@ -53,6 +53,7 @@ func (s *server) admitRequest(request *http.Request) {
 	getConnection(request).admissionState = admissionState{
 		flow: flow, token: token, isBetweenRequests: request.ContentLength == 0,
 	}
+	s.evictable.updateConnection(getConnection(request), flow.Route)
 	if flow != previous.flow || previous.admittedAt.IsZero() || time.Since(previous.admittedAt) > turnLifetime {
 		s.Budget.AdmitRequest(flow)
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -290,5 +291,29 @@ func TestConnectionWithTwoTokensEndsTheTurnsBeforeReads(t *testing.T) {
 		if isShared := f.hasSharedConnections.Load(); isShared != (token == "second") {
 			t.Errorf("hasSharedConnections is %t after token %s", isShared, token)
 		}
+	}
+}
+
+func TestSubscriberReplacesTheNewestConnectionForQueries(t *testing.T) {
+	f := newFixture(t)
+	f.limits.maxConnections, f.limits.maxSubscribers = 3, 2
+	f.startServer()
+	var readers []*bufio.Reader
+	for range f.limits.maxConnections {
+		reader := bufio.NewReader(f.openConnection(formatRequest("/v1/duties/attester/1/7", "")))
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		readers = append(readers, reader)
+	}
+	for _, evicted := range []*bufio.Reader{readers[2], readers[1]} {
+		f.expectEvent(f.openSubscription(duty.SubscribeOptions{}), 100, duty.OnTime)
+		if _, err := evicted.ReadByte(); !errors.Is(err, io.EOF) {
+			t.Fatalf("reading the newest connection for queries returned %v, expected io.EOF", err)
+		}
+	}
+	f.expectError(f.sendRequest(http.MethodGet, eventsPath), http.StatusServiceUnavailable, "limit of 3 connections")
+	if count := f.connectionCount.Load(); count != f.limits.maxConnections {
+		t.Errorf("%d connections are counted, expected two streams and one for queries", count)
 	}
 }

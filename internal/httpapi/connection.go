@@ -12,8 +12,8 @@ import (
 	"bifrost.internal/dutyd/internal/access"
 )
 
-// connection is an accepted connection. Whether it is refused is decided once, so the limit affects no earlier one.
-// A refused connection carries one request, which cannot be a subscription.
+// connection is an accepted connection. Whether it is refused is decided once. A refused connection carries one
+// request, and a subscription only in the place of a connection for queries.
 type connection struct {
 	// Conn is socket, or the *tls.Conn on it.
 	net.Conn
@@ -26,6 +26,7 @@ type connection struct {
 	// grant is that of the request in progress.
 	grant *access.Grant
 	admissionState
+	eviction evictionState
 }
 
 // limitingListener counts connections, and bounds the refused ones by closing the oldest.
@@ -78,9 +79,8 @@ func (s *server) registerConnection(accepted net.Conn) *connection {
 
 func (c *connection) Close() error {
 	defer c.closeOnce.Do(func() {
-		if c.isRefused {
-			c.server.refused.removeConnection(c)
-		} else {
+		c.server.evictable.removeClosed(c)
+		if !c.isRefused || !c.server.refused.removeConnection(c) {
 			c.server.connectionCount.Add(-1)
 		}
 	})

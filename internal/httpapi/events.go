@@ -23,6 +23,9 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
+	if err := s.promoteConnection(getConnection(request)); err != nil {
+		return err
+	}
 	subscription, err := s.openSubscription(request, options.SubscribeOptions)
 	if errors.Is(err, scheduler.ErrStopped) {
 		return newError(http.StatusServiceUnavailable, "%v", err)

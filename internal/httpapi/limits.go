@@ -53,18 +53,17 @@ func (r *refusedConnections) addConnection(added *connection, maxCount int64) (o
 	return nil
 }
 
-func (r *refusedConnections) removeConnection(closed *connection) {
+func (r *refusedConnections) removeConnection(removed *connection) (isFound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.connections = slices.DeleteFunc(r.connections, func(open *connection) bool { return open == closed })
+	count := len(r.connections)
+	r.connections = slices.DeleteFunc(r.connections, func(open *connection) bool { return open == removed })
+	return len(r.connections) < count
 }
 
 func (s *server) checkLimits(writer http.ResponseWriter, request *http.Request) error {
 	if getConnection(request).isRefused {
 		writer.Header().Set("Connection", "close")
-		if request.URL.Path == eventsPath {
-			return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
-		}
 	}
 	if length := len(request.RequestURI); length > maxTargetBytes {
 		return newError(http.StatusRequestURITooLong, "path and query have %d bytes, the limit is %d", length, maxTargetBytes)

@@ -86,6 +86,7 @@ type server struct {
 	// connectionCount counts the open connections that are not in refused.
 	connectionCount atomic.Int64
 	refused         refusedConnections
+	evictable       evictableConnections
 	// Budget.RunBulkTask writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
 	statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowpriority.Queue

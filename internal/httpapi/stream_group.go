@@ -72,6 +72,12 @@ func (g *streamGroup) addStream(maxCount int64, opened *stream) error {
 	return nil
 }
 
+func (g *streamGroup) countStreams() int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return int64(len(g.streams))
+}
+
 func (g *streamGroup) listStreams() []*stream {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
