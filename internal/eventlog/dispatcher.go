@@ -69,7 +69,7 @@ func (n *notifier) runHelper() {
 // serveQueues returns once no cursor is queued.
 func (n *notifier) serveQueues() {
 	var buffer [wakeBatchSize]*Cursor
-	for sliceEnd := time.Now().Add(deliveryTimeSlice); ; {
+	for sliceStart, timeSlice := time.Now(), deliveryTimeSlice; ; {
 		cursors, hasMore := n.takeBatch(buffer[:0])
 		hasRunnableSubscriber := false
 		for _, cursor := range cursors {
@@ -84,20 +84,21 @@ func (n *notifier) serveQueues() {
 		switch {
 		case !hasMore:
 			return
-		case time.Now().After(sliceEnd):
-			sliceEnd = n.yieldProcessor()
+		case time.Since(sliceStart) >= timeSlice:
+			timeSlice = n.yieldProcessor(timeSlice)
+			sliceStart = time.Now()
 		case hasRunnableSubscriber:
 			runtime.Gosched()
 		}
 	}
 }
 
-// yieldProcessor returns the end of the next time slice.
-func (n *notifier) yieldProcessor() time.Time {
+// yieldProcessor returns the next time slice. That is at most twice lastSlice, so that the queries that have waited for
+// one long step of other work do not wait for a long slice too.
+func (n *notifier) yieldProcessor(lastSlice time.Duration) time.Duration {
 	start := time.Now()
 	n.yields.YieldProcessor()
-	end := time.Now()
-	return end.Add(min(max(deliveryShareRatio*end.Sub(start), deliveryTimeSlice), maxDeliveryTimeSlice))
+	return min(max(deliveryShareRatio*time.Since(start), deliveryTimeSlice), 2*lastSlice, maxDeliveryTimeSlice)
 }
 
 // takeBatch unparks the next cursors and appends them to the empty cursors, up to its capacity.
