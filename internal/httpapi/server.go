@@ -152,7 +152,7 @@ func newServer(options Options, limits limits) *server {
 		statusWork:  options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		metricsWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		replayWork:  lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
-		subscribeWork: options.Budget.NewQueue(1, catchUpTimeSlice),
+		subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		// A task of setWork takes up to 25 ms, so one processor stays free, unless there is no other.
 		setWork:       options.Budget.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
 		selectionWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
