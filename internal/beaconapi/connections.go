@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -99,8 +100,7 @@ func isWithoutRequest(flow lowpriority.Flow) bool {
 	return flow.Route == newRoute || flow.Route == idleRoute
 }
 
-// getStallDelay returns the time until the oldest connection of share has stalled. For a request that takes the hedge
-// delay, and for an event stream no time.
+// getStallDelay returns the time until the oldest connection of share has stalled.
 func (t *connectionTable) getStallDelay(share *flowShare) time.Duration {
 	stallAge := stalledRequestAge
 	switch view := t.node.GetView(); {
@@ -108,10 +108,24 @@ func (t *connectionTable) getStallDelay(share *flowShare) time.Duration {
 		stallAge = stalledIdleAge
 	case share.flow.Route == eventsResource:
 		stallAge = 0
-	case view.Spec != nil:
+	case view.Spec == nil:
+	case strings.HasSuffix(share.flow.Route, signingSuffix) && t.hasOneHost():
+		stallAge = view.Spec.SlotDuration // The gate can hold all of an ordinary client's connections for that long.
+	default:
 		stallAge = view.getHedgeDelay()
 	}
 	return stallAge - time.Since(share.holders.Front().Value.(*connection).startTime)
+}
+
+func (t *connectionTable) hasOneHost() bool {
+	hosts := map[string]bool{}
+	for owner := range t.shares.tenants {
+		hosts[owner.(tenant).host] = true
+		if len(hosts) > 1 {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *connection) addHolding(flow lowpriority.Flow) {

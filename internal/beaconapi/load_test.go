@@ -235,3 +235,26 @@ func TestOneClientCannotTakeEverySetOfTopics(t *testing.T) {
 		f.expectCanonicalHeads(heads, startSlot+2, startSlot+2)
 	})
 }
+
+func TestSoleClientCanHoldEveryConnectionAtTheGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		const requestCount = 3 * smallConnectionLimit
+		client := f.serveWithLimit(smallFileLimit)(clientAddress)
+		successCount := client.startRequests(requestCount, getDataPath(startSlot+2), "")
+		time.Sleep(slotDuration)
+		if successCount.Load() != requestCount {
+			t.Errorf("%d of %d requests have succeeded", successCount.Load(), requestCount)
+		}
+	})
+}
+
+func TestSoleClientsHungDataKeepsNoConnectionFromALaterClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		newClient := f.serveWithLimit(smallFileLimit)
+		newClient(loadAddress).startRequests(3*smallConnectionLimit, rootPath+"?hang", "")
+		time.Sleep(slotDuration)
+		newClient(clientAddress).expectDutiesWithin(hedgeDelay / 2)
+	})
+}

@@ -14,6 +14,7 @@ const (
 	mediumBodyBytes, largeBodyBytes = 16 << 10, 4 << 20
 	// longTaskBytes is the size of input from which a task that cannot yield exceeds a time slice.
 	longTaskBytes = 256 << 10
+	signingSuffix = " signing"
 )
 
 // tenant identifies a client. The Beacon API has no identity but the address, and a token's clusters.
@@ -50,7 +51,7 @@ func newOrigin(request *http.Request, target route, clusterIDs []string) *origin
 		o.flow.Route += " medium"
 	}
 	if o.isSigning {
-		o.flow.Route += " signing"
+		o.flow.Route += signingSuffix
 	}
 	o.recordProgress()
 	return o
