@@ -56,7 +56,7 @@ Single runs of 20 to 32 instants, p50 added for a reader of lines and for the Go
 
 - The log holds batches, and a cursor expands them. A record per validator would have made each read linear in the slot's events.
 - A fired event's rows are the same bytes as those of its `upcoming` notice, which arrives a second earlier. `duty.EventDecoder` compares
-  them in 0.1 ms instead of decoding them in 3.
+  them in 0.1 ms instead of decoding them in 3. [A reference to the notice](gateway-votes.md) has since replaced that.
 - The events of a batch share their header, so the server copies it and the client compares it.
 
 The parts of the second step were not measured separately. A trace of the last version, in milliseconds after the due time: the second
