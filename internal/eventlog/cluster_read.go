@@ -9,8 +9,8 @@ import (
 )
 
 // A gateway can read a slot for a few clusters in a fraction of the time of a whole slot. Only the first selection that
-// needs a slot does, and any other one reads the whole slot for all. So 10,000 streams that resume together cause two
-// reads per slot. See journal/gateway-replays.md.
+// needs a slot does, and any other one reads the whole slot for all. So 10,000 streams that resume together cause at most
+// two reads per slot. See journal/gateway-replays.md.
 
 // ClusterReader returns at least one record, with the rows of clusterIDs, or false if the whole slot must be read.
 type ClusterReader func(spec *duty.ChainSpec, slot duty.Slot, clusterIDs []string) ([]record.Record, bool)
@@ -26,9 +26,11 @@ func (c *Cursor) EnableRowDigests() {
 }
 
 // getNeededClusters returns nil if the cursor needs the whole slot. Only that proves the order of the slot in which it
-// resumes, and most subscribers resume in the recent ones.
+// resumes, most subscribers resume in the recent ones, and the cursors that wait for the same range need it next.
 func (b *batch) getNeededClusters(slot duty.Slot) *clusterset.Set {
 	if b.log.readClusters == nil || b.resumesInSlot(slot) || slot+ResumeSlotCount >= b.current.headSlot {
+		return nil
+	} else if b.replay.lockedQueue.hasActiveWaiters() {
 		return nil
 	}
 	return b.filter.clusters

@@ -145,6 +145,13 @@ func (q *replayQueue) releaseLock(owner *Cursor) {
 	}
 }
 
+// hasActiveWaiters reports whether another cursor of the group that is being served waits.
+func (q *replayQueue) hasActiveWaiters() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.activeGroup != nil && q.activeGroup.Len() > 0
+}
+
 // selectGroup returns the group whose first cursor is next, or nil if no cursor waits.
 func (q *replayQueue) selectGroup() *list.List {
 	for q.activeGroup == nil || q.activeGroup.Len() == 0 {
