@@ -135,6 +135,7 @@ func (r Received) apply(m *Machine) {
 		sender.slot = event.Slot
 		sender.hasSentSlot = true
 		sender.processGeneration = event.ID.Incarnation
+		sender.recordUnresolvedTypes(event.Epoch)
 		m.effects.hasNewHistory = true
 		m.removeUnusedSlots()
 	case duty.HeadNotice:
@@ -241,7 +242,11 @@ func (m *Machine) endSlot(slot duty.Slot) {
 			known.unknown.add(index)
 			// A stream that began in the slot lacks the upcoming notices, which name the duties that are not due yet.
 			hasNotice := sender.requestedSlot < slot && !tallies[dutyType].hasOutdatedNotice(index)
-			hasNamedDuties := hasNotice || m.hasPassedDueTime(index, slot, dutyType)
+			hasPassedDueTime := m.hasPassedDueTime(index, slot, dutyType)
+			hasNamedDuties := hasNotice || hasPassedDueTime
+			if sender.wasUnresolved[dutyType] && !hasPassedDueTime && !tallies[dutyType].hasUpcomingNotice(index) {
+				known.unannounced.add(index)
+			}
 			epoch := m.spec.EpochOf(slot)
 			if hasNamedDuties && sender.hasReached(slot) && sender.hasKnownDuties(epochKey{epoch, dutyType}) {
 				known.complete.add(index)

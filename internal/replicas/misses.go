@@ -24,6 +24,10 @@ func (s replicaSet) hasQuorum() bool { return s.count() >= QuorumSize }
 type coverage struct {
 	// complete holds the replicas that have reported every duty that they know to be assigned.
 	complete replicaSet
+	// unannounced holds the replicas that could send no upcoming notice of the slot. They can have a duty that another
+	// replica names, and so outvote none. Otherwise they count as complete, or an outage would report unknown duties in
+	// each slot without any.
+	unannounced replicaSet
 	// unknown holds the replicas that can have cast a vote that the reports lack.
 	unknown replicaSet
 	// forked holds a replica that has attested in the slot only under other roots than a quorum of others. That refutes
@@ -91,7 +95,7 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 		}
 	}
 	complete := known.complete
-	known.complete &^= unnamed.named
+	known.complete &^= unnamed.named | known.unannounced
 	if unnamed.named != 0 {
 		known.forked = 0
 	}

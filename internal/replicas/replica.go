@@ -41,6 +41,9 @@ type stream struct {
 	laggingPollCount int
 	// epochs holds the last notice of each type and epoch.
 	epochs map[epochKey]outcome
+	// wasUnresolved is true for the types whose set was unresolved at the last slot event. Only a resolved set has
+	// upcoming notices, and none follows its slot's event.
+	wasUnresolved [duty.TypeCount]bool
 	// proposals holds the last proposer_preferences notice of each future slot.
 	proposals map[duty.Slot]*report
 }
@@ -88,6 +91,12 @@ func (r *replica) isReachable() bool { return r.isOpen && r.status != nil }
 
 func (r *replica) hasReached(slot duty.Slot) bool {
 	return r.isReachable() && r.hasSentSlot && r.slot >= slot
+}
+
+func (s *stream) recordUnresolvedTypes(epoch duty.Epoch) {
+	for dutyType := range duty.TypeCount {
+		s.wasUnresolved[dutyType] = s.epochs[epochKey{epoch, dutyType}].status == duty.Unresolved
+	}
 }
 
 // hasKnownDuties is true for unverified duties too, because those fire through an outage of the upstreams.

@@ -110,6 +110,12 @@ func (t *tally) removeUpcoming(index int, isOutdated func(*report) bool) {
 	})
 }
 
+func (t *tally) hasUpcomingNotice(index int) bool {
+	return slices.ContainsFunc(t.reports, func(known *report) bool {
+		return known.Index == index && known.Kind == duty.UpcomingNotice
+	})
+}
+
 func (t *tally) hasOutdatedNotice(index int) bool {
 	return slices.ContainsFunc(t.reports, func(known *report) bool { return known.Index == index && known.isOutdated })
 }

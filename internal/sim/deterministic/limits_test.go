@@ -33,7 +33,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"fast_standby_beside_an_upstream_without_dates": {
 		bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice",
 	},
-	"gateway_omits_a_miss_beside_a_fork": {bugName: "gateway-omits-a-miss", ruleNames: "P1/miss_not_reported"},
 	"slow_standby_starts_in_empty_slots": {
 		bugName: "empty-slots-outlast-the-date-lead", ruleNames: "P2/fired_twice",
 	},

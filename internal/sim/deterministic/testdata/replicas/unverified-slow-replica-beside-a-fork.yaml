@@ -1,4 +1,4 @@
-name: gateway_omits_a_miss_beside_a_fork
+description: A slow replica is unverified when its upcoming notice is due. With a forked one, it must not outvote the duty that the third has fired.
 seed: 92100021
 first_slot: 187
 slot_count: 17

@@ -1,0 +1,37 @@
+package replicas_test
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Replica 1 has voted, and replica 2 has ended the slot without a duty. Replica 0 has a slow clock, and has sent no
+// upcoming notice. That shows that it has no duty only if its set was resolved when the notice was due.
+func TestReplicaThatCouldNotAnnounceItsDutiesOutvotesNone(t *testing.T) {
+	resolved, unverified := newEpochNotice(duty.Resolved, "", 1), newEpochNotice(duty.Unresolved, duty.ReasonUnverified, 0)
+	for name, c := range map[string]struct {
+		beforeSlot, duringSlot duty.Event
+		expected               []string
+	}{
+		"resolved":          {resolved, resolved, nil},
+		"unverified later":  {resolved, unverified, nil},
+		"unverified":        {unverified, unverified, []string{"attester missed no_quorum [1]"}},
+		"verified too late": {unverified, resolved, []string{"attester missed no_quorum [1]"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.receive(0, c.beforeSlot)
+			for index := range 3 {
+				f.receive(index, newEvent(duty.SlotEvent, slot+1))
+			}
+			f.advanceTo(slot+1, slotEventOffset)
+			f.expectEvents("102 on_time")
+			f.receive(0, c.duringSlot)
+			f.receive(1, withSlot(newVote(1), slot+1), newEvent(duty.SlotEvent, slot+2))
+			f.receive(2, newEvent(duty.SlotEvent, slot+2))
+			f.advanceTo(slot+2, slotEventOffset)
+			f.expectEvents(append(c.expected, "103 on_time")...)
+		})
+	}
+}
