@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/replicas"
 )
 
 // The bounds of one bulkQueue. Three queues use at most 27 of the maxQueryConnectionCount connections to a replica.
@@ -121,7 +120,7 @@ func (q *callQueue[T]) joinCall(key any, fetch func(context.Context) (T, error))
 	ctx, cancel := context.WithCancel(q.gateway.lifetime)
 	call := &sharedCall[T]{callerCount: 1, cancel: cancel, done: make(chan struct{})}
 	q.waiting[key] = call
-	q.gateway.startRequests(make([]replicas.Voter, 1), func(replicas.Voter) {
+	go func() { // Run joins its requests, but does not delay an exit for the merge of their answers.
 		if q.running.Acquire(ctx, 1) != nil {
 			return // No caller remains, or the gateway has stopped.
 		}
@@ -131,7 +130,7 @@ func (q *callQueue[T]) joinCall(key any, fetch func(context.Context) (T, error))
 		q.mutex.Unlock()
 		call.value, call.err = fetch(ctx)
 		close(call.done)
-	})
+	}()
 	return call, nil
 }
 

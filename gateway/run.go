@@ -15,7 +15,7 @@ import (
 const joinTimeout = 70 * time.Millisecond
 
 // Run reads the replicas until ctx is cancelled, and then returns nil within 100 ms. It can be called once. It joins
-// its goroutines, except one that is blocked in the host's log handler.
+// its goroutines, except one that is blocked in the host's log handler, or is merging a large list or explanation.
 func (g *Gateway) Run(ctx context.Context) error {
 	if g.hasStarted.Swap(true) {
 		return errors.New("gateway has already been run; create another with New")

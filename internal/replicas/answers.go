@@ -139,9 +139,11 @@ func findLookups(answers []Answer[[]duty.ValidatorStatus]) map[validatorName]*du
 }
 
 func haveSameListings(a, b []duty.ValidatorStatus) bool {
-	return slices.EqualFunc(a, b, func(first, second duty.ValidatorStatus) bool {
-		return getValidatorName(&first) == getValidatorName(&second) && first.Fenced == second.Fenced
-	})
+	areSame := len(a) == len(b)
+	for index := 0; index < len(a) && areSame; index++ {
+		areSame = isSameListing(&a[index], &b[index])
+	}
+	return areSame
 }
 
 // MergeValidators returns the validators that two replicas list in the same cluster, in the order of their first
@@ -157,6 +159,7 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 	type listing struct {
 		Voter
 		status   *duty.ValidatorStatus
+		rowIndex int
 		isAgreed bool
 		// unfenced is the first replica that fires it, and isFired is true if a second one does.
 		unfenced          *Voter
@@ -164,13 +167,17 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 	}
 	var listings []listing
 	indices, lookups := map[validatorName]int{}, findLookups(answers)
+	isCommon := findCommonListings(answers, lookups)
 	for answerIndex, answer := range answers {
 		for rowIndex := range answer.Value {
+			if isCommon[answerIndex][rowIndex] {
+				continue
+			}
 			status := cmp.Or(lookups[getValidatorName(&answer.Value[rowIndex])], &answer.Value[rowIndex])
 			name := getValidatorName(status)
 			if index, found := indices[name]; !found {
 				indices[name] = len(listings)
-				listings = append(listings, listing{Voter: answer.Voter, status: status})
+				listings = append(listings, listing{Voter: answer.Voter, status: status, rowIndex: rowIndex})
 			} else if first := &listings[index]; first.isDistinctFrom(answer.Voter) {
 				first.isAgreed = true
 			}
@@ -184,16 +191,31 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 			}
 		}
 	}
-	validators = make([]duty.ValidatorStatus, 0, len(listings))
-	hasOpenFence := false
+	validators = make([]duty.ValidatorStatus, 0, len(answers[0].Value)+len(listings))
+	nextRow := 0
+	appendCommonRows := func(endRow int) {
+		for ; nextRow < endRow; nextRow++ {
+			if isCommon[0][nextRow] {
+				validators = append(validators, answers[0].Value[nextRow])
+			}
+		}
+	}
+	isComplete = true
 	for _, listed := range listings {
+		if listed.Voter == answers[0].Voter {
+			appendCommonRows(listed.rowIndex)
+		} else {
+			appendCommonRows(len(answers[0].Value))
+		}
+		hasOpenFence := listed.hasFence && listed.unfenced != nil && len(answers) < Count
+		isComplete = isComplete && listed.isAgreed && !hasOpenFence
 		if listed.isAgreed {
 			validators = append(validators, *listed.status)
 			validators[len(validators)-1].Fenced = listed.hasFence && !listed.isFired
-			hasOpenFence = hasOpenFence || (listed.hasFence && listed.unfenced != nil && len(answers) < Count)
 		}
 	}
-	return validators, len(validators) == len(listings) && !hasOpenFence
+	appendCommonRows(len(answers[0].Value))
+	return validators, isComplete
 }
 
 // IsSameValidatorStatus compares the values of the pointers too.

@@ -30,3 +30,21 @@ func TestValidatorIsListedBeforeTheSecondReplicasLookup(t *testing.T) {
 		}
 	}
 }
+
+// Replica 0 lacks validator 2, replica 1 lacks 4 and has 6 in another cluster, and replica 2 alone lists 5.
+func TestListsThatDifferInFewValidatorsKeepTheirOrder(t *testing.T) {
+	newList := func(indices ...duty.ValidatorIndex) (list []duty.ValidatorStatus) {
+		for _, index := range indices {
+			list = append(list, duty.ValidatorStatus{Index: &index, PublicKey: duty.PublicKey{byte(index)}, Cluster: "a"})
+		}
+		return list
+	}
+	lists := [][]duty.ValidatorStatus{newList(1, 3, 4, 6, 7), newList(1, 2, 3, 6, 7), newList(1, 2, 3, 4, 5, 6, 7)}
+	lists[1][3].Cluster = "b"
+	for answerCount, expected := range map[int][]duty.ValidatorStatus{2: newList(1, 3, 7), 3: newList(1, 3, 4, 6, 7, 2)} {
+		actual, isComplete := replicas.MergeValidators(newAnswers(lists[:answerCount]...))
+		if !reflect.DeepEqual(actual, expected) || isComplete {
+			t.Errorf("%d answers give %+v with isComplete %t, expected %+v and false", answerCount, actual, isComplete, expected)
+		}
+	}
+}
