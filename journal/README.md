@@ -33,6 +33,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Capacity reports](capacity-reports.md) | The tools count a node only for the duties that its status shows it will fire. | Eight scripts found a counted node that did not fire. |
 | [Failed reloads](failed-reloads.md) | A failed reload grants nothing, and applies the revocations that the files show. | Keeping the previous tokens ignored ten of ten revocations. |
 | [Past slots at a gateway](past-slots.md) | A rebuild waits until the histories decide the slot, and counts each machine once. | A timer and copied stores gave wrong outcomes in the model's 5,832 cases; these rules give none. |
+| [A gateway's replays and lists](gateway-replays.md) | The first selection of clusters reads a past slot for itself, with a digest of the rest. Any other reads it whole. | A slot of 1,000,000 validators takes 9 ms instead of 38. If every selection reads for itself, 300 streams take 32 s instead of 2. |
 | [A gateway's events](gateway-events.md) | A gateway sends one event per validator, not per batch. | Batches are 3 to 8 ms faster, but lost 72 of 112,649 duties. |
 | [A gateway's votes](gateway-votes.md) | A vote refers to its upcoming notice, and the count merges sorted lists. | After a reorg of 1,000,000 validators, a slot's event waited 1 s for the count, and now 8 ms. |
 | [A gateway's queries](gateway-queries.md) | Small queries go to the replicas, and only large sets have a local copy. | Without the copy, 24 of 24 queries for a slot of 1,000,000 validators were `unresolved`; with it, the first. |

@@ -57,6 +57,7 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 - With 1,000,000 validators, the slowest status request during a reload rose from 130 to 267 ms. `countFenced` passes over
   all validators once per slot of a fence.
 - With one replica down, each resuming stream rebuilds its slot again, which took ten times the replicas' CPU in a storm.
+  [That is fixed.](bugs/resuming-streams-rebuild-their-slot.md)
 - A gateway that starts on a fast clock before two replicas' clocks are confirmed probably takes the wrong slot.
 - A valid first half of a configuration file still removes the tokens of a loopback listener.
 - `released_validators` has no alert. A damaged `.released` file fails `dutyd backup` until the next handover.
@@ -75,6 +76,7 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 **From a review of the changed checks**
 
 - `gateway-omits-a-miss` and `added-validator-reads-as-unlisted` were not compared with 0.4.0, so they may be regressions.
+  [The first is none, and is fixed.](bugs/gateway-omits-a-miss.md)
 - The plan `standby_attests_under_the_root_of_a_forked_backend` permitted no repeat on one seed. Its test now permits an
   unannounced standby's repeat in 2 of 20 seeds, which may include that seed.
 - Three mutants remove a second, redundant rule too, and so are easier to catch: "one vote is enough", "events are counted
