@@ -57,6 +57,7 @@ func (w *worker) measureExitBesideMemory(metric string, d *daemon) {
 	w.addValues(metric+"_rss_mib", float64(residentBytes>>20))
 	floor := w.restrictProcessors(newRoleCommand(exitFloorRole, residentBytes))
 	requireBody(http.MethodGet, "http://"+startServer(floor), nil).Close()
+	time.Sleep(slotDuration / 4) // Linux can free the memory of a process that has just started only after its exit.
 	start := time.Now()
 	fatal.ExitOnError(errors.Join(floor.Process.Signal(syscall.SIGTERM), floor.Wait()))
 	w.addDuration("floor_"+metric, time.Since(start))
