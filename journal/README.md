@@ -140,7 +140,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Expensive requests](expensive-requests.md) | Whole slots, replays and new connections run at a lower priority |
 | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
 | [Stalled streams](stalled-streams.md) | A limit on the retransmission timeout of event streams |
-| [Exit time](exit-time.md) | Why closing 10,000 streams takes more than 100 ms |
+| [Exit time](exit-time.md) | Why closing 10,000 streams, or freeing 330 MiB, takes more than 100 ms |
 | [Call survey](call-survey.md) | The slowest calls at 1,000,000 validators |
 | [Peak load](peak-load.md) | Where one node's time goes under 10,000 streams, queries and a reorg, and what each change gained |
 | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |

@@ -61,3 +61,32 @@ would shorten the measured time and not the work. Where that collector does not 
 
 A mistake on the way: with the streams closed directly, the 30 ms timeout looked unnecessary. But `net/http` closes one connection at a time, and each
 waits for its queued page. With 64 whole-slot clients at 1,000,000 validators, on a busy machine, the exit took 183 and 248 without it, and 105 to 123 with it.
+
+## Later: after a reorg, and during a reload
+
+Two cores of a virtual machine whose load average was 35 to 60. The floor is the exit of a process that only holds as much locked memory. One run per cell unless it has several.
+
+| Exit | Before | After | Floor |
+|-|-|-|-|
+| After the last deadline of an epoch with a reorg, 400,000 validators | 234 | 49, 47, 48 | |
+| The same, 1,000,000 (236 MiB) | 454 | 111, 117 | 72 |
+| Idle, 1,000,000 (211 to 259 MiB) | | 76, 79 | 64, 106 |
+| Under 64 closed-loop connections: one validator; whole slots | | 55, 60; 59, 74. In another run 62, 67; 80, 111 | 44, 69; 58, 58 |
+| During a reload (up to 364 MiB): median; maximum of six | | 87; 138. In another run 102; 156 | 94; 105 |
+| 10,000 streams: median of five | | 152 | 126 for the sockets |
+| The same at a gateway | | 172 | 124 for the sockets |
+
+- **The reorg's step** built the rows of every earlier slot, sorted them, and searched them for each recorded validator. It now marks the records in a bitmap and reads the set
+  once in the order of its indices, which takes 19 ms at 1,000,000 validators. 700 seeds have identical totals.
+- **A reload** kept the exit for the 70 ms in which `Run` joins its goroutines. [Paced work](reload-priority.md) now ends at the cancellation, and the write of a large list or set
+  15 ms later. The next start reads or fetches those again. In eight exits, the last log line followed SIGTERM by 0 to 24 ms.
+
+**What stands in the way** is the kernel, which frees the process's memory on one core at about 0.3 ms per MiB here. So no process over 330 MiB exits in 100 ms on this host.
+A quarter of that time unlocks pages. A process without a lock took 0.15 ms per MiB, and one with huge pages 0.03, but its page faults took five times as long.
+Neither is worth a slower firing.
+
+With 10,000 streams, the ratio stays at 1.2 to 1.4. Per exit, the daemon spends 185 ms of CPU on closing against the floor's 155: 21 in the kernel, mostly for the second poller,
+and 6 on cursors. It then frees its memory in 18 ms against 4, on one core. That last difference alone is the 10% that the target allows. Nothing was changed there.
+
+A mistake on the way: the floor often exited in 1 ms. A process that has just started can have its memory freed after its exit, probably because the kernel still holds a
+reference from the start of its threads. The floor now runs for 0.5 s first.
