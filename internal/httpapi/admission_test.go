@@ -317,3 +317,22 @@ func TestSubscriberReplacesTheNewestConnectionForQueries(t *testing.T) {
 		t.Errorf("%d connections are counted, expected two streams and one for queries", count)
 	}
 }
+
+func TestFewClustersWithManyRowsLeaveTheSmallRequests(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		const target = "/v1/duties/attester/1?cluster=000&cluster=001"
+		b := newBlockedServer(t)
+		first := b.startRequest(target, "first")
+		b.release <- struct{}{}
+		b.requests.Wait()
+		var last *httptest.ResponseRecorder
+		for range 10 {
+			last = b.startRequest(target, "first")
+		}
+		b.finishRequests()
+		if count := b.callCount.Load(); count != 3 || last.Body.String() != first.Body.String() {
+			t.Errorf("11 requests took %d queries, expected 3 and equal bodies", count)
+		}
+	})
+}

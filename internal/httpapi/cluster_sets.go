@@ -3,18 +3,76 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"strings"
+	"sync"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
 // The set of several clusters is collected for each query, so the page cache cannot serve it.
+
+// maxLargeSelectionCount bounds largeSelections, whose keys hold 32 MiB of parameters at most.
+const maxLargeSelectionCount = 1024
+
+// selection is a query for several clusters, without its slot.
+type selection struct {
+	grant      *access.Grant
+	dutyType   duty.Type
+	parameters string
+}
+
+// largeSelections holds the selections that have had over a page of rows. Even two clusters can have most of a slot's,
+// and collecting those takes milliseconds. An outdated entry only lowers a query's priority.
+type largeSelections struct {
+	mutex      sync.RWMutex
+	selections map[selection]bool
+}
+
+func (l *largeSelections) hasSelection(key selection) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.selections[key]
+}
+
+func (l *largeSelections) addSelection(key selection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.selections) == 0 || len(l.selections) == maxLargeSelectionCount {
+		l.selections = map[selection]bool{}
+	}
+	key.parameters = strings.Clone(key.parameters) // It can be a part of a batch.
+	l.selections[key] = true
+}
+
+// queryInlineSet answers as part of a small request, unless that is expected to take milliseconds.
+func (s *server) queryInlineSet(
+	request *http.Request, dutyType duty.Type, slot duty.Slot, clusterIDs []string,
+) (result duty.SetResult, isInline bool) {
+	if len(clusterIDs) <= 1 {
+		return s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs), true
+	}
+	key := selection{getGrant(request), dutyType, request.URL.RawQuery}
+	if len(clusterIDs) > maxInlineClusterCount || s.largeSelections.hasSelection(key) ||
+		s.setWork.CountWaiters(getFlow(request)) >= maxWaitingLongCount {
+		return result, false
+	}
+	result = s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
+	if result.Definitions.Len() > pageRowCount && len(key.parameters) <= maxSmallBodyBytes {
+		s.largeSelections.addSelection(key)
+	}
+	return result, true
+}
 
 // writeTenantSet calls query, which takes milliseconds, once for all equal requests that wait together. setName
 // identifies the duty type and the slot.
 func (s *server) writeTenantSet(
 	writer http.ResponseWriter, request *http.Request, setName string, query func() duty.SetResult,
 ) error {
+	if err := checkBacklog(request, s.setWork, maxWaitingLongCount); err != nil {
+		return err
+	}
 	type response struct {
 		entityTag string
 		isKnown   bool

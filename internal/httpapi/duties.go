@@ -91,17 +91,12 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	if len(clusterIDs) > 1 { // Even two clusters can have most of a slot's rows.
-		if err := checkBacklog(request, s.setWork, maxWaitingLongCount); err != nil {
-			return err
-		}
-	}
-	if len(clusterIDs) > maxInlineClusterCount {
+	result, isInline := s.queryInlineSet(request, dutyType, slot, clusterIDs)
+	if !isInline {
 		return s.writeTenantSet(writer, request, fmt.Sprint(dutyType, slot), func() duty.SetResult {
 			return s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
 		})
 	}
-	result := s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
 	entityTag, isKnown := s.findEntityTag(request, result, len(clusterIDs) == 0 && !s.HasUnsharedSets)
 	if writeEntityTag(writer, entityTag, isKnown) {
 		return nil

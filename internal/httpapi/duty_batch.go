@@ -83,11 +83,11 @@ func (s *server) appendBatchAnswer(body []byte, query *http.Request, target stri
 	}
 	dutyType, slot, pathErr := parseDutyPath(query)
 	clusterIDs, clusterErr := parseClusterQuery(query)
-	if pathErr != nil || clusterErr != nil || len(clusterIDs) > maxInlineClusterCount {
+	if pathErr != nil || clusterErr != nil {
 		return body
 	}
-	result := s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
-	if result.Definitions.Len() > maxInlineRowCount {
+	result, isInline := s.queryInlineSet(query, dutyType, slot, clusterIDs)
+	if !isInline || result.Definitions.Len() > maxInlineRowCount {
 		return body
 	}
 	return result.AppendJSON(body)

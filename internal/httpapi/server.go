@@ -93,6 +93,7 @@ type server struct {
 	// setWork selects and encodes the sets of many clusters, and selectionWork parses and subscribes to such lists.
 	setWork, selectionWork   lowpriority.Queue
 	explainWork, refusalWork lowpriority.Queue
+	largeSelections          largeSelections
 	// statusCalls and setCalls hold the tasks that requests share.
 	statusCalls, setCalls singleflight.Group
 	bodies                bodyMemory
