@@ -138,6 +138,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |
 | [Latency under load](latency-under-load.md) | Why the slowest queries and subscribers are slow, and pooled buffers |
 | [Expensive requests](expensive-requests.md) | Whole slots, replays and new connections run at a lower priority |
+| [Classes of work](overload-classes.md) | Why no client load costs a duty, and what the queues cost |
 | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
 | [Stalled streams](stalled-streams.md) | A limit on the retransmission timeout of event streams |
 | [Exit time](exit-time.md) | Why closing 10,000 streams, or freeing 330 MiB, takes more than 100 ms |

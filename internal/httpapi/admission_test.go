@@ -22,6 +22,7 @@ import (
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -335,4 +336,18 @@ func TestFewClustersWithManyRowsLeaveTheSmallRequests(t *testing.T) {
 			t.Errorf("11 requests took %d queries, expected 3 and equal bodies", count)
 		}
 	})
+}
+
+func TestOneTokenCannotTakeEverySubscription(t *testing.T) {
+	knownbug.ExpectFailure(t, "one-token-takes-all-streams", "limit of 8 subscribers")
+	f := newFixture(t)
+	f.limits.maxSubscribers = 8
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"first": {}, "second": {}}))
+	f.startServer()
+	for range f.limits.maxSubscribers {
+		_, err := bufio.NewReader(f.openConnection(formatRequest(eventsPath, "first"))).ReadString('\n')
+		require.NoError(t, err)
+	}
+	f.token = "second"
+	f.expectEvent(f.openSubscription(duty.SubscribeOptions{}), 100, duty.OnTime)
 }
