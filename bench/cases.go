@@ -26,6 +26,9 @@ func listSteadyCases() []benchmarkCase {
 		{"library-query", 40_000, 1, measureLibraryQueries},
 		{"reorg-fast", 40_000, 1, func(w *worker) { measureReorgs(w, noLatency) }},
 		{"reorg-slow", 40_000, 6, func(w *worker) { measureReorgs(w, tailLatency) }},
+		{"link-race-400", 400, 8, func(w *worker) { measureRacedReorgs(w, 100e6) }},
+		{"link-race-2k", 2_000, 8, func(w *worker) { measureRacedReorgs(w, 100e6) }},
+		{"link-race-2k-10mbit", 2_000, 8, func(w *worker) { measureRacedReorgs(w, 10e6) }},
 	}
 }
 

@@ -16,7 +16,7 @@ func listFetchCases() []benchmarkCase {
 		}}
 	}
 	newStartCase := func(name string, validatorCount int, latency latencyModel) benchmarkCase {
-		return benchmarkCase{name, validatorCount, 1, func(w *worker) { measureColdStarts(w, latency) }}
+		return benchmarkCase{name, validatorCount, 1, func(w *worker) { measureColdStarts(w, 1, latency) }}
 	}
 	return []benchmarkCase{
 		newReorgCase("link-plain", slowLink, noLatency),
@@ -31,9 +31,15 @@ func listFetchCases() []benchmarkCase {
 		newStartCase("cold-400k", 400_000, noLatency),
 		newStartCase("cold-400k-slow", 400_000, tailLatency),
 		newStartCase("cold-1m-slow", 1_000_000, tailLatency),
+		{"cold-three-400k-slow", 400_000, 1, func(w *worker) { measureColdStarts(w, linkNodeCount, tailLatency) }},
 		{"cpu-idle", 40_000, 1, measureIdleCPU},
 		{"cpu-40k", 40_000, 1, measureEpochCPU},
 		{"upload", 40_000, 1, measureUpload},
 		{"memory-1m", 1_000_000, 1, measurePeakMemory},
 	}
+}
+
+// measureRacedReorgs is for a list that is short enough to be requested from all beacon nodes at once.
+func measureRacedReorgs(w *worker, bitsPerSecond float64) {
+	measureLinkReorgs(w, networkConfig{BitsPerSecond: bitsPerSecond}, tailLatency)
 }

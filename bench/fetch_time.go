@@ -86,14 +86,15 @@ func (w *worker) waitForAttesters(d *daemon) (time.Time, []threadSample) {
 // measureColdStarts starts daemons on new stores, with a list of public keys, and measures the time until they are
 // ready. The floor parses the list, and then downloads the lookups, all at once, and the attesters, from a node without
 // latency. It decodes nothing.
-func measureColdStarts(w *worker, latency latencyModel) {
+func measureColdStarts(w *worker, nodeCount int, latency latencyModel) {
 	floorNetwork := w.startNetwork(networkConfig{}, 1, noLatency)
 	lookupBodies := w.encodeLookupBodies()
 	for range max(w.SlotCount/slotsPerColdStart/w.Divisor, 1) {
 		w.Directory = fatal.RequireValue(os.MkdirTemp(w.Directory, "start"))
-		n := w.startNetwork(networkConfig{}, 1, latency)
+		n := w.startNetwork(networkConfig{}, nodeCount, latency)
 		w.measureAttesterRequest() // The node computes its shuffling.
 		d := w.initDaemon(publicKeyList)
+		d.replaceBeaconNodes(n)
 		n.takeRequests()
 		start := time.Now()
 		d.startUntilListening()
