@@ -195,6 +195,9 @@ func (m *Machine) addFetchTask(fetch *schedule.Fetch) {
 			if v.replacedAt != 0 { // After a lease, responses with the orphaned root would elect it again.
 				task.MayLagUntil = v.replacedAt.Add(m.views.GetLeaseDuration())
 			}
+			// Every validator attests in this epoch, but few propose, and their duplicates would share the queues.
+			isDueNow := request.Endpoint == dutyset.AttesterEndpoint && request.Epoch == m.getEpoch()
+			task.IsRaced = isDueNow && m.now.Elapsed < task.MayLagUntil
 		} else {
 			task.Scope.Since = m.getAltairHeadTime()
 		}

@@ -41,6 +41,8 @@ type controller struct {
 	latencies     [latencySampleCount]time.Duration
 	successCount  int
 	medianLatency time.Duration
+	// lowLatency and highLatency are the quartiles.
+	lowLatency, highLatency time.Duration
 
 	tokens           float64
 	hedgeCount       int
@@ -74,6 +76,8 @@ func (c *controller) addSuccess(latency time.Duration) {
 	count := min(c.successCount, latencySampleCount)
 	slices.Sort(sorted[:count])
 	c.medianLatency = sorted[count/2]
+	c.lowLatency = sorted[count/4]
+	c.highLatency = sorted[count*3/4]
 	c.tokens, c.concurrencyLimit = min(c.tokens+tokensPerSuccess, maxTokens), min(c.concurrencyLimit+1, maxConcurrency)
 	c.pollInterval = max(c.pollInterval*15/16, MinBackoff)
 }

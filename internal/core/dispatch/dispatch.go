@@ -2,8 +2,8 @@
 // retries and cancels, by the latencies and rejections that it observes.
 //
 // Invariant: an upstream's hedges are a bounded fraction of its successes, and a task has a bounded number of attempts
-// in flight. Other attempts repeat a lost one, or follow an advance of the task's due time.
-// The task with the earliest due time goes first.
+// in flight. Other attempts repeat a lost one, follow an advance of the task's due time, or are a raced task's first at
+// their upstream. The task with the earliest due time goes first.
 package dispatch
 
 import (
@@ -48,6 +48,8 @@ type Task struct {
 	IsPolled bool
 	// IsOrdered is true if a source is asked only once each earlier one has failed or timed out.
 	IsOrdered bool
+	// IsRaced is true if duties wait for the answer, so that several sources can be asked at once.
+	IsRaced bool
 }
 
 // Scope distinguishes tasks with the same arguments. A task with another scope starts without attempts or backoff.
@@ -134,6 +136,8 @@ type Dispatcher struct {
 	attempts []*Attempt
 	lastID   uint64
 	deadline clock.Instant
+	// transferTime is how long the last set of attesters took from its first row to its end.
+	transferTime time.Duration
 }
 
 // Changes lists the requests to send and the IDs of those to cancel.
@@ -164,10 +168,15 @@ func (d *Dispatcher) Dispatch(now clock.Instant, tasks []Task, changes *Changes)
 	d.taskStates = slices.DeleteFunc(d.taskStates, func(j *taskState) bool { return j.listedAt != now })
 	d.cancelAttempts(changes, func(a *Attempt) bool { return a.taskState.listedAt != now || a.isSuperseded })
 	d.deadline = clock.Never
-	for _, isRepeat := range [...]bool{false, true} { // First attempts get the concurrency limit before hedges do.
-		for index := range tasks {
-			if j := d.ensureTaskState(&tasks[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
-				d.sendAttempt(now, &tasks[index], j, changes)
+	for index := range tasks { // First attempts get the concurrency limit before hedges do.
+		if j := d.ensureTaskState(&tasks[index]); d.countAttempts(j, anyUpstream) == 0 {
+			d.sendAttempt(now, &tasks[index], j, changes)
+		}
+	}
+	for index := range tasks {
+		for range tasks[index].Sources { // A raced task can be due at each of them.
+			if !d.sendAttempt(now, &tasks[index], d.ensureTaskState(&tasks[index]), changes) {
+				break
 			}
 		}
 	}
@@ -237,8 +246,9 @@ func getSizeLatency(request *exchange.Request) time.Duration {
 	}
 }
 
-// sendAttempt sends the task's next attempt, if one is due. It prefers the sources with the fewest attempts in flight.
-func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, changes *Changes) {
+// sendAttempt sends the task's next attempt, and reports whether one was due. It prefers the sources with the fewest
+// attempts in flight.
+func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, changes *Changes) bool {
 	best, bestLoad, isBestHedge := anyUpstream, 0, false
 	for _, upstream := range task.Sources {
 		load := d.countAttempts(j, upstream)
@@ -251,7 +261,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, ch
 		}
 	}
 	if best == anyUpstream {
-		return
+		return false
 	}
 	c, last := &d.controllers[best], d.findLastAttempt(j)
 	if isBestHedge {
@@ -274,6 +284,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, ch
 	j.hasSent = true
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)
+	return true
 }
 
 // selectEvictedAttempt returns the newest lost attempt at j, or else the second oldest. The oldest stays, because it

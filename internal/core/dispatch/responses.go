@@ -109,6 +109,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	switch {
 	case response.Err == nil:
 		c.addSuccess(max(now.Sub(attempt.SentAt)-getSizeLatency(&attempt.Request), 0))
+		d.recordTransferTime(now, attempt)
 		// The task for a header remains after its answer. When many processes start, its duplicates would lengthen the
 		// upstream's queue.
 		for _, other := range d.attempts {

@@ -14,7 +14,7 @@ func (d *Dispatcher) getAttemptTime(
 	now clock.Instant, task *Task, j *taskState, upstream int,
 ) (dueAt clock.Instant, isHedge bool) {
 	allowedAt, last := d.getAllowedTime(now, task, j, upstream), d.findLastAttempt(j)
-	if last == nil {
+	if last == nil || d.shouldRace(task, j, upstream) {
 		return allowedAt, false
 	}
 	lostAt := last.yieldsAt

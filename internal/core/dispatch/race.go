@@ -1,0 +1,55 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+const (
+	// minRaceGain is the least expected gain that is worth a request.
+	minRaceGain = 25 * time.Millisecond
+	// maxRaceLatency is the upper quartile beyond which requests count as queued, so that duplicates would delay them.
+	maxRaceLatency = time.Second
+	// raceCostPerValidator is the transfer of two further attester rows, of 270 bytes each, at 100 Mbit/s.
+	raceCostPerValidator = 43 * time.Microsecond
+)
+
+// shouldRace reports whether the task's first attempt at upstream is sent at once beside its others, of which there
+// must be one. That pays if a fast response of upstream precedes a slow one to the oldest attempt by more than the
+// duplicates take on a shared link. So a constant or a short latency, and a long list, have no race. The medians would
+// hide that gain, because hedges cancel most slow attempts before they are measured. See
+// journal/start-and-reorg-time.md.
+func (d *Dispatcher) shouldRace(task *Task, j *taskState, upstream int) bool {
+	if !task.IsRaced || d.hasResponseStarted(j) {
+		return false
+	}
+	c := &d.controllers[upstream]
+	isFirstAttempt := j.backoffs[upstream].failureCount == 0 && d.countAttempts(j, upstream) == 0
+	if !isFirstAttempt || !c.hasSpareCapacity() || d.countAttempts(j, anyUpstream) == maxAttemptsPerTask {
+		return false
+	}
+	oldest := d.attempts[slices.IndexFunc(d.attempts, func(a *Attempt) bool { return a.taskState == j })]
+	cost := max(minRaceGain, getSizeLatency(&task.Request)/costPerValidator*raceCostPerValidator, 2*d.transferTime)
+	first := &d.controllers[oldest.Upstream]
+	// After the hedge delay, a duplicate is sent anyway.
+	return min(first.highLatency-c.lowLatency, first.getHedgeDelay(0)) >= cost
+}
+
+// recordTransferTime follows a success. It shows a link that is slower than raceCostPerValidator assumes.
+func (d *Dispatcher) recordTransferTime(now clock.Instant, a *Attempt) {
+	isWholeSet := a.Kind == exchange.FetchDuties && a.Endpoint == dutyset.AttesterEndpoint && a.Base == nil
+	if isWholeSet && a.partCount > 0 {
+		d.transferTime = now.Sub(a.firstPartAt)
+	}
+}
+
+// hasSpareCapacity reports whether the upstream answers without a long queue, and successes have made up for its last
+// rejection.
+func (c *controller) hasSpareCapacity() bool {
+	isAnswering := c.successCount > 0 && !c.isUnresponsive
+	return isAnswering && c.highLatency <= maxRaceLatency && c.pollInterval == MinBackoff
+}
