@@ -228,7 +228,7 @@ func (m *Machine) reconcileState() {
 	m.updateHeadEpochs()
 	m.expireRefutedClaims()
 	m.countVotes()
-	if m.flushBufferedInputs() {
+	for m.flushBufferedInputs() { // An input can decide the vote that another one waits for.
 		m.updateChain()
 		m.countVotes()
 	}
