@@ -20,6 +20,9 @@ needs 11 to 13 ms. So whole slots cannot be much under twice a node's time, and 
 | Each selection reads for itself (patch) | As the next row | 32 for only 300 streams, against 2.1 |
 | **Only the first selection of a slot does** | 8.6 to 12 | 7.2, 10.4, 10.4 |
 
+Those rows are from long-running replicas and a plain client. The benchmark `gateway-replay-1m`, which checks each duty, gave 13.8 ms against a node's 7.6
+in its one run, over 24 slots.
+
 | Profile of one cluster's replay | Before | Whole slots | Now |
 |-|-|-|-|
 | The gateway's processor time per slot, in ms, with its live work | 52 to 78 | 15 to 24 | 2.3 to 7 |
