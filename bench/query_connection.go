@@ -38,12 +38,12 @@ const (
 
 func (k queryKind) listConnectionCounts(hasTokens bool) []int {
 	switch {
-	case k == validatorQuery || k == clusterQuery:
+	case k != wideTokenQuery:
 		return []int{queryConnectionCount, manyConnectionCount}
-	case k == wideTokenQuery && !hasTokens:
-		return nil
+	case hasTokens:
+		return []int{queryConnectionCount}
 	}
-	return []int{queryConnectionCount}
+	return nil
 }
 
 // answerChecker compares answers with the chain. It decodes each distinct answer to a query once, so that the check

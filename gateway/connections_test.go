@@ -215,3 +215,22 @@ func TestLargeAnswersGetTheirOwnConnection(t *testing.T) {
 		return true
 	})
 }
+
+// Without a copy, each query would decode the set again, at the priority of the votes.
+func TestVeryLargeClusterIsConfirmedByItsTag(t *testing.T) {
+	var hasConditionalRequest atomic.Bool
+	result := duty.SetResult{Status: duty.Assigned, Definitions: duty.WrapDefinitions(make([]duty.Definition, 500))}
+	body := result.AppendJSON(nil)
+	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("If-None-Match") != "" {
+			hasConditionalRequest.Store(true)
+		}
+		writer.Header().Set(duty.ReplicaIDHeader, fmt.Sprint(index))
+		_, _ = writer.Write(body) // The gateway can have stopped.
+	})
+	harness.WaitUntil(t, "a conditional request", func() bool {
+		_, err := g.ReadDuties(t.Context(), duty.Attester, slot, "large")
+		require.NoError(t, err)
+		return hasConditionalRequest.Load()
+	})
+}

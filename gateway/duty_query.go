@@ -12,11 +12,16 @@ import (
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/directjson"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/internal/pipeline"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-const dutiesPath = "/v1/duties"
+const (
+	dutiesPath = "/v1/duties"
+	// maxInlineBodyBytes are decoded in 0.5 ms. Only the first queries of a selection have a larger answer.
+	maxInlineBodyBytes = 256 << 10
+)
 
 func formatSlotPath(dutyType duty.Type, slot duty.Slot) string {
 	return dutiesPath + "/" + dutyType.String() + "/" + strconv.FormatUint(uint64(slot), 10)
@@ -61,7 +66,7 @@ func (q *dutyQuery[T]) readQuorum(ctx context.Context, g *Gateway) (T, error) {
 		select {
 		case response := <-pipelined.GetResponses():
 			if !response.IsRedirect {
-				answers.addResponse(&response)
+				answers.addResponse(&response, g.sets.decodeWork)
 				break
 			}
 			if redirected == nil {
@@ -100,16 +105,23 @@ func (a *decodedAnswers[T]) addAnswer(answer replicas.Answer[T], body []byte) {
 	}
 }
 
-func (a *decodedAnswers[T]) addResponse(response *pipeline.Response) {
+func (a *decodedAnswers[T]) addResponse(response *pipeline.Response, decodeWork lowpriority.Queue) {
 	if response.StatusCode != http.StatusOK || len(response.Body) == 0 {
 		return
 	}
 	answer := replicas.Answer[T]{Voter: replicas.Voter{Index: response.Index, ID: response.ReplicaID}}
 	isEqual := func(body []byte) bool { return bytes.Equal(body, response.Body) }
-	if index := slices.IndexFunc(a.bodies[:], isEqual); index >= 0 {
+	var err error
+	decode := func() { err = directjson.Unmarshal(response.Body, &answer.Value) }
+	switch index := slices.IndexFunc(a.bodies[:], isEqual); {
+	case index >= 0:
 		answer.Value = a.list[index].Value
-	} else if directjson.Unmarshal(response.Body, &answer.Value) != nil {
-		return
+	case len(response.Body) > maxInlineBodyBytes:
+		decodeWork.RunTask(decode)
+	default:
+		decode()
 	}
-	a.addAnswer(answer, response.Body)
+	if err == nil {
+		a.addAnswer(answer, response.Body)
+	}
 }

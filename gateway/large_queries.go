@@ -9,6 +9,8 @@ import (
 const (
 	// minLargeRowCount is below the 64 rows that a node answers in a batch, because the count varies from slot to slot.
 	minLargeRowCount = 48
+	// minCopiedRowCount rows take 130 KB, and 0.3 ms to decode. A larger set is worth a copy, and a low priority.
+	minCopiedRowCount = 500
 	// maxLargeQueryCount exceeds the 650 clusters of that size that 1,000,000 validators can form.
 	maxLargeQueryCount = 4096
 )
@@ -22,27 +24,25 @@ type selection struct {
 // largeQueries lists the selections whose answers have been large. A batch would not answer those, and the repetition
 // would cost a round trip. An outdated entry only selects another connection.
 type largeQueries struct {
-	mutex      sync.RWMutex
-	selections map[selection]bool
+	mutex     sync.RWMutex
+	rowCounts map[selection]int
 }
 
-func (l *largeQueries) selectPipeline(key selection) pipelineKind {
+// getRowCount returns the size of the selection's last large answer, or 0.
+func (l *largeQueries) getRowCount(key selection) int {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if l.selections[key] {
-		return largePipeline
-	}
-	return clusterPipeline
+	return l.rowCounts[key]
 }
 
-func (l *largeQueries) recordResult(key selection, result *duty.SetResult) {
-	if result.Definitions.Len() < minLargeRowCount {
+func (l *largeQueries) recordRowCount(key selection, rowCount int) {
+	if rowCount < minLargeRowCount {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.selections) == 0 || len(l.selections) == maxLargeQueryCount {
-		l.selections = map[selection]bool{}
+	if len(l.rowCounts) == 0 || len(l.rowCounts) == maxLargeQueryCount {
+		l.rowCounts = map[selection]int{}
 	}
-	l.selections[key] = true
+	l.rowCounts[key] = rowCount
 }

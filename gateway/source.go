@@ -68,7 +68,7 @@ func (g *Gateway) ReadDuties(
 // ReadFilteredDuties is ReadDuties for several clusters, or for all validators if clusterIDs is empty.
 func (g *Gateway) ReadFilteredDuties(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterIDs []string,
-) (duty.SetResult, error) {
+) (result duty.SetResult, err error) {
 	if err := dutyType.Check(); err != nil {
 		return duty.SetResult{}, err
 	}
@@ -80,10 +80,18 @@ func (g *Gateway) ReadFilteredDuties(
 	}
 	key := selection{dutyType, formatClusters(clusterIDs)}
 	query := dutyQuery[duty.SetResult]{
-		g.largeQueries.selectPipeline(key), formatSlotPath(dutyType, slot), key.parameters, send, replicas.MergeSetResults,
+		clusterPipeline, formatSlotPath(dutyType, slot), key.parameters, send, replicas.MergeSetResults,
 	}
-	result, err := query.readQuorum(ctx, g)
-	g.largeQueries.recordResult(key, &result)
+	switch rowCount := g.largeQueries.getRowCount(key); {
+	case rowCount >= minCopiedRowCount:
+		result, err = g.readLargeSet(ctx, setQuery{dutyType, slot, clusterIDs})
+	case rowCount >= minLargeRowCount:
+		query.kind = largePipeline
+		fallthrough
+	default:
+		result, err = query.readQuorum(ctx, g)
+	}
+	g.largeQueries.recordRowCount(key, result.Definitions.Len())
 	return result, err
 }
 
