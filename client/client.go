@@ -32,7 +32,7 @@ type Options struct {
 	// its slot's end has passed its deadline, unless its Deadline and the daemon's clock both show otherwise.
 	MaxDrift time.Duration
 	// HTTPClient sends the requests. Subscriptions ignore its Timeout. By default, they use http.DefaultClient, and
-	// queries share up to 64 connections of a copy of http.DefaultTransport.
+	// queries share up to 64 connections of a copy of http.DefaultTransport. Further concurrent ones share requests.
 	HTTPClient *http.Client
 	// RootCAs verifies the certificate of an https daemon, instead of the system's CAs. It excludes HTTPClient.
 	RootCAs *x509.CertPool
@@ -46,6 +46,8 @@ type Client struct {
 	options Options
 	// requestClient is Options.HTTPClient if that was set. It sends everything but the requests of subscriptions.
 	requestClient *http.Client
+	// batcher is nil with Options.HTTPClient.
+	batcher       *queryBatcher
 	clockRequests clockRequests
 	clock         atomic.Pointer[clockReading]
 }
@@ -72,10 +74,15 @@ func New(baseURL string, options Options) (*Client, error) {
 			IdleConnTimeout: time.Minute,
 		}}
 	}
+	var batcher *queryBatcher
+	if options.HTTPClient == nil {
+		batcher = newQueryBatcher()
+	}
 	requestClient := preserveRedirectedRequests(cmp.Or(options.HTTPClient, newRequestClient(defaultClient)))
 	options.HTTPClient = preserveRedirectedRequests(cmp.Or(options.HTTPClient, defaultClient))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options, requestClient: requestClient}, nil
+	baseURL = strings.TrimRight(baseURL, "/")
+	return &Client{baseURL: baseURL, options: options, requestClient: requestClient, batcher: batcher}, nil
 }
 
 // QueryDuty returns one validator's duty.
@@ -126,7 +133,7 @@ func (c *Client) Reload(ctx context.Context) (duty.ValidatorChanges, error) {
 
 func fetchJSON[T any](ctx context.Context, client *Client, method, target string) (T, error) {
 	var value, zero T
-	body, err := client.fetchBody(ctx, method, target)
+	body, err := client.fetchBatchedBody(ctx, method, target)
 	if err != nil {
 		return zero, err
 	}

@@ -58,13 +58,23 @@ func newRequestClient(base *http.Client) *http.Client {
 }
 
 func (c *Client) newRequest(ctx context.Context, method, target string) (*http.Request, error) {
-	var body io.Reader
 	if path, query, hasQuery := strings.Cut(target, "?"); hasQuery && len(target) > maxTargetBytes {
-		method, target, body = http.MethodPost, path, strings.NewReader(query)
+		return c.newRequestWithBody(ctx, http.MethodPost, path, "application/x-www-form-urlencoded", query)
+	}
+	return c.newRequestWithBody(ctx, method, target, "", "")
+}
+
+// newRequestWithBody requires a request with content to be safe to repeat.
+func (c *Client) newRequestWithBody(
+	ctx context.Context, method, target, contentType, content string,
+) (*http.Request, error) {
+	var body io.Reader
+	if content != "" {
+		body = strings.NewReader(content)
 	}
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, body)
 	if err == nil && body != nil {
-		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		request.Header.Set("Content-Type", contentType)
 		request.Header["Idempotency-Key"] = nil // It is not sent, and lets net/http repeat the request like a GET.
 	}
 	if err == nil && c.options.AuthToken != "" {

@@ -17,14 +17,11 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-const (
-	dutiesPath = "/v1/duties"
-	// maxInlineBodyBytes are decoded in 0.5 ms. Only the first queries of a selection have a larger answer.
-	maxInlineBodyBytes = 256 << 10
-)
+// maxInlineBodyBytes are decoded in 0.5 ms. Only the first queries of a selection have a larger answer.
+const maxInlineBodyBytes = 256 << 10
 
 func formatSlotPath(dutyType duty.Type, slot duty.Slot) string {
-	return dutiesPath + "/" + dutyType.String() + "/" + strconv.FormatUint(uint64(slot), 10)
+	return pipeline.DutiesPath + "/" + dutyType.String() + "/" + strconv.FormatUint(uint64(slot), 10)
 }
 
 func formatClusters(clusterIDs []string) string {

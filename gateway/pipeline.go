@@ -38,7 +38,7 @@ func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipeline
 		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	}
 	for kind := range pipelineCount {
-		config.BatchPath = dutiesPath
+		config.BatchPath = pipeline.DutiesPath
 		if kind == largePipeline {
 			config.BatchPath = ""
 		}

@@ -12,10 +12,12 @@ import (
 // request, one at a time on each connection, and 2 µs on a line.
 
 const (
-	// maxBatchSize is a node's limit.
-	maxBatchSize = 128
-	// batchRetryDelay follows a refusal, such as that of a proxy or of a node of release 0.4.0.
-	batchRetryDelay = time.Minute
+	// DutiesPath is a node's route for batches, and the start of the path of each query.
+	DutiesPath = "/v1/duties"
+	// MaxBatchSize is a node's limit.
+	MaxBatchSize = 128
+	// BatchRetryDelay follows a refusal, such as that of a proxy or of a node of release 0.4.0.
+	BatchRetryDelay = time.Minute
 )
 
 // selectBatchSize returns how many of the first calls share an HTTP request. It requires the mutex.
@@ -23,7 +25,7 @@ func (c *Client) selectBatchSize(calls []call, now time.Time) (size int) {
 	if c.config.BatchPath == "" || now.Before(c.nextBatchAt) {
 		return 1
 	}
-	for _, next := range calls[:min(len(calls), maxBatchSize)] {
+	for _, next := range calls[:min(len(calls), MaxBatchSize)] {
 		if next.isUnbatched || next.request.getLength() > MaxTargetBytes {
 			break
 		}
@@ -56,7 +58,7 @@ func (c *Client) finishBatch(batch []call, response Response) {
 	}
 	lines := response.Body
 	if response.StatusCode != http.StatusOK || bytes.Count(lines, []byte("\n")) != len(batch) {
-		c.nextBatchAt = time.Now().Add(batchRetryDelay)
+		c.nextBatchAt = time.Now().Add(BatchRetryDelay)
 		lines = nil
 	}
 	var repeated []call
