@@ -1,9 +1,11 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -219,7 +221,7 @@ func TestLargeAnswersGetTheirOwnConnection(t *testing.T) {
 // Without a copy, each query would decode the set again, at the priority of the votes.
 func TestVeryLargeClusterIsConfirmedByItsTag(t *testing.T) {
 	var hasConditionalRequest atomic.Bool
-	result := duty.SetResult{Status: duty.Assigned, Definitions: duty.WrapDefinitions(make([]duty.Definition, 500))}
+	result := duty.SetResult{Status: duty.Assigned, Definitions: duty.WrapDefinitions(make([]duty.Definition, 1000))}
 	body := result.AppendJSON(nil)
 	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("If-None-Match") != "" {
@@ -232,5 +234,33 @@ func TestVeryLargeClusterIsConfirmedByItsTag(t *testing.T) {
 		_, err := g.ReadDuties(t.Context(), duty.Attester, slot, "large")
 		require.NoError(t, err)
 		return hasConditionalRequest.Load()
+	})
+}
+
+func TestQueryThatABatchDefersIsSentAlone(t *testing.T) {
+	var deferredCount atomic.Int64
+	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			echoRequest(index, writer, request)
+			return
+		}
+		targets, _ := io.ReadAll(request.Body) // The gateway can have stopped.
+		deferredCount.Add(1)
+		_, _ = writer.Write(bytes.Repeat([]byte("\n"), bytes.Count(targets, []byte("\n"))))
+	})
+	harness.WaitUntil(t, "ten queries with batches are all resolved", func() bool {
+		deferredCount.Store(0)
+		var queries sync.WaitGroup
+		var resolvedCount atomic.Int64
+		for index := range duty.ValidatorIndex(10) {
+			queries.Go(func() {
+				result, _ := g.ReadDuty(t.Context(), duty.Attester, 5, duty.Validator{Index: index}) // An error is no reason.
+				if string(result.Reason) == fmt.Sprintf("/base/v1/duties/attester/5/%d Bearer first", index) {
+					resolvedCount.Add(1)
+				}
+			})
+		}
+		queries.Wait()
+		return resolvedCount.Load() == 10 && deferredCount.Load() >= 3
 	})
 }

@@ -38,6 +38,8 @@ type dutyQuery[T any] struct {
 	// send makes the same request with net/http.
 	send  func(context.Context, *client.Client) (T, error)
 	merge func([]replicas.Answer[T]) (merged T, isAgreed bool)
+	// recordLength is pipeline.Request.RecordLength.
+	recordLength func(int)
 }
 
 // readQuorum returns the merged answers once two agree, or once too few are outstanding for that. Every answer is to a
@@ -48,6 +50,7 @@ func (q *dutyQuery[T]) readQuorum(ctx context.Context, g *Gateway) (T, error) {
 	}
 	deadline, voters := time.Now().Add(queryTimeout), replicas.ListVoters(g.status.Load())
 	pipelined := pipeline.NewRequest(q.path, q.parameters, replicas.Count)
+	pipelined.RecordLength = q.recordLength
 	defer pipelined.Cancel()
 	if len(q.path)+len(q.parameters) >= pipeline.MaxTargetBytes {
 		q.kind = largePipeline
@@ -59,18 +62,25 @@ func (q *dutyQuery[T]) readQuorum(ctx context.Context, g *Gateway) (T, error) {
 	var redirected chan replicas.Answer[T]
 	var redirectTimeout <-chan time.Time
 	merged, isAgreed := q.merge(nil)
-	for pendingCount := len(voters); !isAgreed && answers.canReachQuorum(pendingCount); pendingCount-- {
+	for pendingCount := len(voters); !isAgreed && answers.canReachQuorum(pendingCount); {
 		select {
 		case response := <-pipelined.GetResponses():
-			if !response.IsRedirect {
-				answers.addResponse(&response, g.sets.decodeWork)
-				break
+			switch {
+			case response.IsDeferred:
+				if q.recordLength != nil { // After a backlog, the repetition can time out before it is sent.
+					q.recordLength(minLargeBytes)
+				}
+				g.replicas[response.Index].pipelines[largePipeline].SendRequest(pipelined)
+				continue
+			case response.IsRedirect:
+				if redirected == nil {
+					redirected, redirectTimeout = make(chan replicas.Answer[T], replicas.Count), time.After(time.Until(deadline))
+				}
+				voter := replicas.Voter{Index: response.Index}
+				newRequest(queryTimeout, q.send).sendSeparately(ctx, g, voter, deadline, redirected)
+				continue
 			}
-			if redirected == nil {
-				redirected, redirectTimeout = make(chan replicas.Answer[T], replicas.Count), time.After(time.Until(deadline))
-			}
-			newRequest(queryTimeout, q.send).sendSeparately(ctx, g, replicas.Voter{Index: response.Index}, deadline, redirected)
-			pendingCount++
+			answers.addResponse(&response, g.sets.decodeWork)
 		case answer := <-redirected:
 			answers.addAnswer(answer, nil)
 		case <-redirectTimeout:
@@ -80,6 +90,7 @@ func (q *dutyQuery[T]) readQuorum(ctx context.Context, g *Gateway) (T, error) {
 		case <-g.lifetime.Done():
 			return merged, g.checkAvailable(ctx)
 		}
+		pendingCount--
 		merged, isAgreed = q.merge(answers.list)
 	}
 	return merged, g.checkAvailable(ctx)

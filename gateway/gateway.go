@@ -86,10 +86,12 @@ func New(config Config) (*Gateway, error) {
 	g.rootCAs.Store(config.RootCAs)
 	g.replicaRegained.Store(new(make(chan struct{})))
 	g.liveSlot.Store(&liveSlot{replaced: make(chan struct{})})
+	g.sets.queries = semaphore.NewWeighted(maxSetQueryCount)
 	g.sets.decodeWork = lowpriority.NewQueue(1, 0)
 	machineConfig := replicas.Config{MaxDrift: config.MaxDrift}
 	for index, baseURL := range config.Replicas {
 		g.replicas[index] = &replica{index: index, baseURL: baseURL, transfers: semaphore.NewWeighted(maxTransferCount)}
+		g.replicas[index].setRequests = semaphore.NewWeighted(maxSetQueryCount)
 	}
 	if err := g.SetReplicaTokens(config.ReplicaTokens); err != nil {
 		return nil, err

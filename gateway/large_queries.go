@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// minLargeRowCount is below the 64 rows that a node answers in a batch, because the count varies from slot to slot.
-	minLargeRowCount = 48
-	// minCopiedRowCount rows take 130 KB, and 0.3 ms to decode. A larger set is worth a copy, and a low priority.
-	minCopiedRowCount = 500
+	// minLargeBytes are fewer than the 64 rows that a node answers in a batch, because the count varies with the slot.
+	minLargeBytes = 12 << 10
+	// minCopiedBytes are 500 rows, which take 0.3 ms to decode. A larger set is worth a copy, and a low priority.
+	minCopiedBytes = 128 << 10
 	// maxLargeQueryCount exceeds the 650 clusters of that size that 1,000,000 validators can form.
 	maxLargeQueryCount = 4096
 )
@@ -24,25 +24,25 @@ type selection struct {
 // largeQueries lists the selections whose answers have been large. A batch would not answer those, and the repetition
 // would cost a round trip. An outdated entry only selects another connection.
 type largeQueries struct {
-	mutex     sync.RWMutex
-	rowCounts map[selection]int
+	mutex   sync.RWMutex
+	lengths map[selection]int
 }
 
-// getRowCount returns the size of the selection's last large answer, or 0.
-func (l *largeQueries) getRowCount(key selection) int {
+// getLength returns the bytes of the selection's largest answer, or 0 if all were small.
+func (l *largeQueries) getLength(key selection) int {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.rowCounts[key]
+	return l.lengths[key]
 }
 
-func (l *largeQueries) recordRowCount(key selection, rowCount int) {
-	if rowCount < minLargeRowCount {
+func (l *largeQueries) recordLength(key selection, byteCount int) {
+	if byteCount < minLargeBytes {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.rowCounts) == 0 || len(l.rowCounts) == maxLargeQueryCount {
-		l.rowCounts = map[selection]int{}
+	if len(l.lengths) == 0 || len(l.lengths) == maxLargeQueryCount {
+		l.lengths = map[selection]int{}
 	}
-	l.rowCounts[key] = rowCount
+	l.lengths[key] = max(l.lengths[key], byteCount)
 }

@@ -18,7 +18,8 @@ type pipelineKind int
 const (
 	validatorPipeline pipelineKind = iota
 	clusterPipeline
-	// largePipeline carries the long requests, and those that largeQueries lists. It sends no batches.
+	// largePipeline carries the long requests, those that a batch has deferred, and those that largeQueries lists.
+	// It sends no batches.
 	largePipeline
 	pipelineCount
 )
@@ -39,8 +40,10 @@ func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipeline
 	}
 	for kind := range pipelineCount {
 		config.BatchPath = pipeline.DutiesPath
+		config.InitialWindowSize = 256
 		if kind == largePipeline {
 			config.BatchPath = ""
+			config.InitialWindowSize = 8 // A request can take a replica 15 ms.
 		}
 		pipelines[kind] = pipeline.NewClient(config)
 	}

@@ -29,6 +29,8 @@ type replica struct {
 	pipelines               [pipelineCount]*pipeline.Client
 	// transfers bounds the requests that can receive a large set.
 	transfers *semaphore.Weighted
+	// setRequests has maxSetQueryCount permits.
+	setRequests *semaphore.Weighted
 	// stream is nil until the first event stream has opened.
 	stream atomic.Pointer[openStream]
 }

@@ -12,9 +12,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/lowpriority"
+	"bifrost.internal/dutyd/internal/pipeline"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
@@ -27,6 +30,11 @@ const (
 	maxSmallClusterCount = 64
 	// maxCopyBytes of JSON are eight slots of 1,000,000 validators, which take 30 MB. maxCopyCount bounds a header.
 	maxCopyBytes, maxCopyCount = 64 << 20, 64
+	// maxSetQueryCount bounds the queries whose timeout runs, and separately each replica's unanswered requests. Hundreds
+	// would time out behind one another at the replicas, and the small queries with them.
+	maxSetQueryCount = 64
+	// selectionWeight counts a query for clusters, whose rows a replica selects and hashes for each request.
+	selectionWeight = 16
 	// maxTransferCount bounds the large responses that one replica is sending.
 	maxTransferCount = 2
 	// transferTimeout exceeds queryTimeout, so that a set that is too large for one query serves the next.
@@ -46,6 +54,13 @@ type setQuery struct {
 	clusterIDs []string
 }
 
+func (q *setQuery) getWeight() int64 {
+	if len(q.clusterIDs) > 0 {
+		return selectionWeight
+	}
+	return 1
+}
+
 // setCopy is the answer that has entityTag.
 type setCopy struct {
 	entityTag     string
@@ -58,6 +73,8 @@ type setCopy struct {
 type setCopies struct {
 	// decodeWork gives the decoding one processor at most.
 	decodeWork lowpriority.Queue
+	// queries has maxSetQueryCount permits.
+	queries *semaphore.Weighted
 
 	mutex sync.Mutex
 	// copies starts with the one that was used last.
@@ -123,6 +140,12 @@ func (c *setCopies) addCopy(entityTag string, body []byte) (found *setCopy, err 
 // readLargeSet is ReadFilteredDuties with conditional requests.
 func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetResult, error) {
 	merged, _ := replicas.MergeSetResults(nil)
+	waitContext, cancel := context.WithTimeout(ctx, pipeline.MaxBacklogDuration)
+	defer cancel()
+	if g.sets.queries.Acquire(waitContext, query.getWeight()) != nil {
+		return merged, g.checkAvailable(ctx)
+	}
+	defer g.sets.queries.Release(query.getWeight())
 	err := queryReplicas(ctx, g, request[duty.SetResult]{
 		timeout: queryTimeout,
 		send: func(ctx context.Context, _ *client.Client, answer *replicas.Answer[duty.SetResult]) error {
@@ -157,6 +180,10 @@ func (g *Gateway) readNextSlot(voter replicas.Voter, query setQuery) {
 // fetchSet returns the answer that target gives after this call. While target.transfers is exhausted, it asks only for
 // the tag of a large set, which one of those transfers probably stores.
 func (g *Gateway) fetchSet(ctx context.Context, target *replica, query setQuery) (found *setCopy, err error) {
+	if err := target.setRequests.Acquire(ctx, query.getWeight()); err != nil {
+		return nil, err
+	}
+	defer target.setRequests.Release(query.getWeight())
 	var entityTag string
 	if !target.transfers.TryAcquire(1) {
 		found, entityTag, err = g.requestSet(ctx, target, query, anyTag)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -232,5 +233,29 @@ func TestTransfersWithoutTagsAreBounded(t *testing.T) {
 			synctest.Wait()
 		}
 		queries.Wait()
+	})
+}
+
+// The replicas take 100 ms, so each query times out while its requests are still being served.
+func TestUnansweredRequestsForLargeSelectionsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := setServer{roundTrip: 100 * time.Millisecond}
+		servers := &setServers{transferCounts: map[duty.Slot]int{}}
+		servers.setServers(slow, slow, slow)
+		var requestCount atomic.Int64
+		g, _ := startGateway(t, &fakeReplicas{serveSet: func(request *http.Request, response *http.Response) {
+			requestCount.Add(1)
+			servers.serveSet(request, response)
+		}})
+		var queries sync.WaitGroup
+		for range 200 { // The result is unresolved.
+			queries.Go(func() { _, _ = g.ReadFilteredDuties(t.Context(), duty.Attester, slot, make([]string, 100)) })
+		}
+		time.Sleep(99 * time.Millisecond)
+		if count := requestCount.Load(); count > 3*4 {
+			t.Errorf("the replicas have %d unanswered requests, expected at most 4 each", count)
+		}
+		queries.Wait()
+		time.Sleep(2 * time.Second) // The fake's delays ignore cancellation.
 	})
 }

@@ -54,7 +54,9 @@ func (g *Gateway) ReadFilteredDuty(
 			return result, err
 		}
 	}
-	query := dutyQuery[duty.Result]{validatorPipeline, path, formatClusters(clusterIDs), send, replicas.MergeResults}
+	query := dutyQuery[duty.Result]{
+		kind: validatorPipeline, path: path, parameters: formatClusters(clusterIDs), send: send, merge: replicas.MergeResults,
+	}
 	return query.readQuorum(ctx, g)
 }
 
@@ -68,7 +70,7 @@ func (g *Gateway) ReadDuties(
 // ReadFilteredDuties is ReadDuties for several clusters, or for all validators if clusterIDs is empty.
 func (g *Gateway) ReadFilteredDuties(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterIDs []string,
-) (result duty.SetResult, err error) {
+) (duty.SetResult, error) {
 	if err := dutyType.Check(); err != nil {
 		return duty.SetResult{}, err
 	}
@@ -80,19 +82,16 @@ func (g *Gateway) ReadFilteredDuties(
 	}
 	key := selection{dutyType, formatClusters(clusterIDs)}
 	query := dutyQuery[duty.SetResult]{
-		clusterPipeline, formatSlotPath(dutyType, slot), key.parameters, send, replicas.MergeSetResults,
+		kind: clusterPipeline, path: formatSlotPath(dutyType, slot), parameters: key.parameters, send: send,
+		merge: replicas.MergeSetResults, recordLength: func(byteCount int) { g.largeQueries.recordLength(key, byteCount) },
 	}
-	switch rowCount := g.largeQueries.getRowCount(key); {
-	case rowCount >= minCopiedRowCount:
-		result, err = g.readLargeSet(ctx, setQuery{dutyType, slot, clusterIDs})
-	case rowCount >= minLargeRowCount:
+	switch byteCount := g.largeQueries.getLength(key); {
+	case byteCount >= minCopiedBytes:
+		return g.readLargeSet(ctx, setQuery{dutyType, slot, clusterIDs})
+	case byteCount >= minLargeBytes:
 		query.kind = largePipeline
-		fallthrough
-	default:
-		result, err = query.readQuorum(ctx, g)
 	}
-	g.largeQueries.recordRowCount(key, result.Definitions.Len())
-	return result, err
+	return query.readQuorum(ctx, g)
 }
 
 // ReadStatus is GetStatus for [duty.Source].

@@ -26,7 +26,7 @@ func (c *Client) selectBatchSize(calls []call, now time.Time) (size int) {
 		return 1
 	}
 	for _, next := range calls[:min(len(calls), MaxBatchSize)] {
-		if next.isUnbatched || next.request.getLength() > MaxTargetBytes {
+		if next.request.getLength() > MaxTargetBytes {
 			break
 		}
 		size++
@@ -48,7 +48,7 @@ func appendBatch(text []byte, batch []call) []byte {
 	return text
 }
 
-// finishBatch queues the calls again that the response does not answer. It requires the mutex.
+// finishBatch queues the calls again if the server has refused the route. It requires the mutex.
 func (c *Client) finishBatch(batch []call, response Response) {
 	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable {
 		for index := range batch {
@@ -59,20 +59,16 @@ func (c *Client) finishBatch(batch []call, response Response) {
 	lines := response.Body
 	if response.StatusCode != http.StatusOK || bytes.Count(lines, []byte("\n")) != len(batch) {
 		c.nextBatchAt = time.Now().Add(BatchRetryDelay)
-		lines = nil
-	}
-	var repeated []call
-	for _, next := range batch {
-		response.Body, lines, _ = bytes.Cut(lines, []byte("\n"))
-		if len(response.Body) > 0 {
-			c.finishCall(&next, response)
-		} else if next.isPending() {
-			repeated = append(repeated, call{request: next.request, isUnbatched: true})
+		sentCount := 0 // Those of an earlier refused batch keep their order.
+		for sentCount < len(c.unsent) && !c.unsent[sentCount].sentAt.IsZero() {
+			sentCount++
 		}
+		c.unsent = slices.Insert(c.unsent, sentCount, batch...)
+		return
 	}
-	olderCount := 0 // Those that an earlier batch has left keep their order.
-	for olderCount < len(c.unsent) && c.unsent[olderCount].isUnbatched {
-		olderCount++
+	for index := range batch {
+		response.Body, lines, _ = bytes.Cut(lines, []byte("\n"))
+		response.IsDeferred = len(response.Body) == 0
+		c.finishCall(&batch[index], response)
 	}
-	c.unsent = slices.Insert(c.unsent, olderCount, repeated...)
 }

@@ -41,23 +41,24 @@ func TestEachRequestOfABatchGetsItsOwnResponse(t *testing.T) {
 	for name, test := range map[string]struct {
 		answerBatch   func(string) string
 		repeatedCount int64
+		deferredCount int
 	}{
-		"all lines": {echoLines, 0},
+		"all lines": {echoLines, 0, 0},
 		"empty lines": {func(lines string) string {
 			return formatResponse("", regexp.MustCompile(`/.*7/.*`).ReplaceAllString(lines, ""))
-		}, requestCount / 10},
+		}, 0, requestCount / 10},
 		"missing first line": {func(lines string) string {
 			return formatResponse("", lines[strings.Index(lines, "\n")+1:])
-		}, requestCount},
-		"unknown route": {func(string) string { return formatRefusal("404 Not Found") }, requestCount},
+		}, requestCount, 0},
+		"unknown route": {func(string) string { return formatRefusal("404 Not Found") }, requestCount, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := startBatchingFixture(t, batchPath, newBatchResponder(new(atomic.Int64), test.answerBatch))
 				result, count := f.sendRequests(requestCount, 0, 1), f.receivedCount.Load()
-				if result.failureCount > 0 || count != batchCount+test.repeatedCount {
-					t.Errorf("the outcome is %+v with %d HTTP requests, expected no failure with %d",
-						result, count, batchCount+test.repeatedCount)
+				if result.answerCount != requestCount-test.deferredCount || count != batchCount+test.repeatedCount {
+					t.Errorf("the outcome is %+v with %d HTTP requests, expected %d deferred and no failed ones with %d",
+						result, count, test.deferredCount, batchCount+test.repeatedCount)
 				}
 			})
 		})

@@ -35,7 +35,7 @@ func (c *Client) runConnection(ctx context.Context) {
 	defer c.mutex.Unlock()
 	c.unsent = slices.Concat(c.unanswered, c.unsent)
 	c.unanswered = nil
-	c.window = window{size: initialWindowSize}
+	c.window = window{size: float64(c.config.InitialWindowSize)}
 	for index := 0; index < len(c.unsent) && !hasResponse; index++ {
 		c.finishCall(&c.unsent[index], Response{Err: err})
 	}
@@ -101,7 +101,7 @@ func (c *Client) takeRequests(text []byte) []byte {
 			continue
 		}
 		next.waitDuration = now.Sub(next.request.createdAt)
-		if next.waitDuration > maxBacklogDuration {
+		if next.waitDuration > MaxBacklogDuration {
 			c.finishCall(&next, Response{Err: errTimeout})
 			continue
 		}
@@ -186,6 +186,9 @@ func (c *Client) deliverResponse(response Response, isLate bool) {
 		c.window.recordLatency(latency, oldest.position, isLate, isFull)
 	}
 	if len(answered) == 1 {
+		if oldest.recordLength != nil {
+			oldest.recordLength(response.length)
+		}
 		c.finishCall(&answered[0], response)
 	} else {
 		c.finishBatch(answered, response)

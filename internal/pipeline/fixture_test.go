@@ -54,6 +54,7 @@ func startBatchingFixture(t *testing.T, batchPath string, respond responder) *fi
 	}
 	f.client = pipeline.NewClient(pipeline.Config{
 		BaseURL: &url.URL{Host: "node"}, Dial: f.dial, Timeout: timeout, MaxBodyBytes: 64 << 10, BatchPath: batchPath,
+		InitialWindowSize: 256,
 	})
 	go f.client.Run(t.Context())
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // The server's goroutines end.
@@ -118,8 +119,8 @@ func (f *fixture) serveConnection(connection net.Conn, connectionIndex int) {
 
 // outcome summarizes the requests of one load.
 type outcome struct {
-	answerCount, failureCount int
-	maxLatency                time.Duration
+	answerCount, failureCount, deferredCount int
+	maxLatency                               time.Duration
 }
 
 // sendRequests starts one caller every spacing, which sends repeatCount requests in turn. It requires each response
@@ -134,7 +135,9 @@ func (f *fixture) sendRequests(callerCount int, spacing time.Duration, repeatCou
 				response := f.sendRequest(path, "")
 				mutex.Lock()
 				result.maxLatency = max(result.maxLatency, time.Since(start))
-				if response.StatusCode != http.StatusOK {
+				if response.IsDeferred {
+					result.deferredCount++
+				} else if response.StatusCode != http.StatusOK {
 					result.failureCount++
 				} else if result.answerCount++; string(response.Body) != path {
 					f.t.Errorf("request %s has the response %.20q", path, response.Body)

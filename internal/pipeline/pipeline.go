@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// maxBacklogDuration is the age at which a request is dropped unsent, so a backlog ends that soon after an overload.
-	maxBacklogDuration = 500 * time.Millisecond
+	// MaxBacklogDuration is the age at which a request is dropped unsent, so a backlog ends that soon after an overload.
+	MaxBacklogDuration = 500 * time.Millisecond
 	// timerResolution is the least delay of a timer.
 	timerResolution = time.Millisecond
 )
@@ -48,13 +48,18 @@ type Config struct {
 	Timeout time.Duration
 	// MaxBodyBytes bounds a response's body.
 	MaxBodyBytes int
+	// InitialWindowSize is the number of unanswered requests that a new connection can have.
+	InitialWindowSize int
 	// BatchPath is empty, or the route that answers several requests at once. See batch.go.
 	BatchPath string
 }
 
 // Request must be safe to repeat, because it is sent again if the server closes the connection before its response.
-// It can be sent to several clients, once to each.
+// It can be sent to several clients, once to each, and to a further one after each response.
 type Request struct {
+	// RecordLength can be nil. It receives the length of each response outside a batch, also after a timeout or Cancel.
+	RecordLength func(byteCount int)
+
 	path, query string
 	createdAt   time.Time
 	responses   chan Response
@@ -89,7 +94,10 @@ type Response struct {
 	StatusCode int
 	ReplicaID  string
 	IsRedirect bool
+	// IsDeferred is true for an empty line of a batch. The request must then be sent without one.
+	IsDeferred bool
 	Body       []byte
+	length     int
 }
 
 // call is a request in one client.
@@ -103,8 +111,8 @@ type call struct {
 	position int
 	// batchSize is the number of calls, from this one on, that share its HTTP request. It is 0 for the others of those.
 	batchSize int
-	// isUnbatched is true if a batch has not answered it.
-	isUnbatched bool
+	// recordLength is that of request.
+	recordLength func(int)
 }
 
 func (c *call) isPending() bool { return c.request != nil && !c.request.isCancelled.Load() }
@@ -128,7 +136,8 @@ type Client struct {
 
 // NewClient opens no connection.
 func NewClient(config Config) *Client {
-	c := &Client{config: config, canSend: make(chan struct{}, 1), window: window{size: initialWindowSize}, isLate: true}
+	c := &Client{config: config, canSend: make(chan struct{}, 1), isLate: true}
+	c.window = window{size: float64(config.InitialWindowSize)}
 	c.SetToken("")
 	return c
 }
@@ -150,7 +159,7 @@ func (c *Client) SendRequest(request *Request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dropFinishedCalls()
-	c.unsent = append(c.unsent, call{request: request})
+	c.unsent = append(c.unsent, call{request: request, recordLength: request.RecordLength})
 	if c.isLate && !c.isTimerRunning {
 		c.expireCalls()
 	}

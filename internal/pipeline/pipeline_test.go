@@ -190,3 +190,15 @@ func TestCancelledRequestIsNotSent(t *testing.T) {
 		}
 	})
 }
+
+func TestLengthOfALateResponseIsRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, request, lengths := startFixture(t, echoTarget), pipeline.NewRequest("/path", "", 1), make(chan int, 1)
+		f.serviceTime.Store(int64(2 * timeout))
+		request.RecordLength = func(byteCount int) { lengths <- byteCount }
+		f.client.SendRequest(request)
+		if response, length := <-request.GetResponses(), <-lengths; response.Err == nil || length != len("/path") {
+			t.Errorf("the response is %+v with length %d, expected a timeout with the body's length", response, length)
+		}
+	})
+}

@@ -27,6 +27,7 @@ func readResponse(reader *bufio.Reader, maxBodyBytes int, needsBody bool) (_ Res
 		IsRedirect: parsed.Header.Get("Location") != "",
 	}
 	if length := parsed.ContentLength; length >= 0 && length <= int64(maxBodyBytes) {
+		response.length = int(length)
 		if !needsBody {
 			_, err = reader.Discard(int(length))
 			return response, parsed.Close, err
@@ -35,6 +36,7 @@ func readResponse(reader *bufio.Reader, maxBodyBytes int, needsBody bool) (_ Res
 		_, err = io.ReadFull(reader, response.Body)
 	} else {
 		response.Body, err = io.ReadAll(http.MaxBytesReader(nil, parsed.Body, int64(maxBodyBytes)))
+		response.length = len(response.Body)
 	}
 	return response, parsed.Close, err
 }

@@ -3,8 +3,7 @@ package pipeline
 import "time"
 
 const (
-	minWindowSize     = 2
-	initialWindowSize = 256
+	minWindowSize = 2
 	// maxWindowSize carries 80,000 requests a second over a round trip of 25 ms.
 	maxWindowSize = 2048
 	// maxQueueDuration is how long a request should wait behind others in the connection.
