@@ -60,6 +60,31 @@ transfer of the uncompacted bytes, was 24, 12 and 18 in those single runs. The g
 
 The old and the new count gave the same bytes for 30,000 random sets of reports, live and rebuilt (294,613 events). Every total of replica seeds 1 to 150 (100 slots) is the same.
 
+## The whole runs, and what stands in the way
+
+**The machine was never idle, so the released binary has no valid p99 here.** Builds and tests of the class `SCHED_IDLE` ran on every core. In up to two thirds of the instants, the kernel kept both of the
+gateway's threads on one core for 200 to 400 ms, in turns of 4 ms, while such a task had the other (`perf record -C`). The floor seldom suffered that; why is not traced.
+
+`experiments/spreadworkers/spread-after-preemption.patch` moves a writer to another core when a second writer has run on its own during one batch. It stands in for an idle machine, where
+[no such patch gained anything](peak-load.md#what-failed). "After" includes the work on [queries](gateway-fan-out.md) and on overload.
+
+| Validators | Build | Attestation p99 | ÷ floor | Slot event p99 | ÷ floor | Expired | Queries over 50 ms |
+|-|-|-|-|-|-|-|-|
+| 400,000 | Before | 117, 155 | 3.7, 4.1 | 364, 387 | 3.1, 3.3 | 0, 2,606 | 0, 1,165 |
+| | After | 118 | 3.0 | 409 | 3.9 | 1,957 | 15,679 |
+| | Before, with the patch | 240, 124 | 8.1, 2.6 | 498, 374 | 4.4, 2.2 | 0, 0 | 427, 330 |
+| | After, with the patch | 62, 66, 67 | **1.3, 1.4, 1.9** | 171, 205, 159 | **1.1, 1.8, 1.4** | 0, 0, 0 | 0, 32, 0 |
+| 1,000,000 | After, with the patch | 175 | 3.2 | 303 | 3.0 | 0 | 1,482 |
+
+The first run before still counted late duties from their due time. In the run after without the patch, the gateway had about one core in half of the instants.
+
+The patch is not in the product. Restoring a thread's affinity fixes it to that moment's set of processors, which Kubernetes changes, and a library must not move its host's threads. A gateway on a
+saturated host therefore needs cores of its own.
+
+**With 1,000,000 validators the aim is missed.** The median instant's last event is at 1.6 (attestations), 1.7 (slots) and 2.2 (aggregations) times the floor's. An instant of 18,000 events takes 95 to 173 ms of processor
+time, of which 60% is the kernel's, and the queries take another 25 to 89 meanwhile. In the worst slots the broadcast outlasts the 167 ms between a slot's event and its attestations, so the two queue behind each
+other. Only short slots have that. Those slots have the reorg's misses, or the same work at a slower rate on the loaded machine. In one, a validator list took 99 ms during the deliveries.
+
 ## What failed, and what was not built
 
 - **The first merge of misses went row by row** unless the replicas' misses were equal, and a benchmark with equal ones showed 4 ms. Replicas resolve a reorg at different times, so theirs differ, and
