@@ -37,7 +37,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [A gateway's events](gateway-events.md) | A gateway sends one event per validator, not per batch. | Batches are 3 to 8 ms faster, but lost 72 of 112,649 duties. |
 | [A gateway's votes](gateway-votes.md) | A vote refers to its upcoming notice, and the count merges sorted lists. | After a reorg of 1,000,000 validators, a slot's event waited 1 s for the count, and now 8 ms. |
 | [A gateway's queries](gateway-queries.md) | Small queries go to the replicas, and only large sets have a local copy. | Without the copy, 24 of 24 queries for a slot of 1,000,000 validators were `unresolved`; with it, the first. |
-| [A gateway's fan-out](gateway-fan-out.md) | A query times out only while a replica is late, and a window keeps the backlog in the gateway. | With 3,000 connections, 4 cluster queries a second were resolved before, and 20,000 after. |
+| [A gateway's fan-out](gateway-fan-out.md) | A query times out only while a replica is late, and a window keeps the backlog in the gateway. | With 3,000 connections, 4 cluster queries a second were resolved before, and 24,900 after. |
 | [Priority of reloads](reload-priority.md) | A reload pauses from before each due time until its deliveries have ended. | In a loop of reloads at 1,000,000 validators, 36,196 events expired, and now none. |
 | [Handover](handover.md) | The old node tells the new one what it has fired. | Moving 400 validators behind a fence lost 354 attestations. |
 | [Deterministic simulation](deterministic-simulation.md) | Test the production state machine under seeded, overlapping faults. | Code that passed every scripted test failed 62 of the first 300 seeds. |

@@ -81,6 +81,23 @@ Sharing equal unsent queries was not built: a line of a batch costs a replica 2 
 **What stands in the way of more.** With 64 connections the rate is close to half of a node's, and some runs are below. A query takes the gateway 1.5 to 1.7 times a node's processor time, and the 64 queries move
 in groups, so that each stage idles while another works. A batch then has about seven lines.
 
+## The result
+
+| Resolved a second | Validator, 64 | Validator, 3,000 | Cluster, 64 | Cluster, 3,000 |
+|-|-|-|-|-|
+| 120,000 validators | 28,500 (46%) | 24,800 (57%) | 26,500 (61%) | 24,900 (62%) |
+| The same with TLS | 24,100 (52%) | 23,100 (72%) | 21,700 (65%) | 18,700 (83%) |
+| 1,000,000 validators | 30,400 (64%) | | | 24,300 (69%) |
+
+| Recovery under 10,000 queries a second, in ms | Pause of the gateway | Of one replica | Of two | Overload |
+|-|-|-|-|-|
+| Without TLS; with it | 200; 800 | 0; 0 | 0; 100 | 200; 400 |
+
+The benchmark's definition changed twice on the way. Its open loop first caught up on all queries that an overload had delayed, which prolonged that overload; it now skips those that are 0.4 s overdue. And the recovery first
+ended with the last bad 100 ms, which was often a stall of the host seconds later; it now ends where five good ones begin. At `9805b366`, under 6% of the answers were good in the 3 s after each fault.
+
+In `gateway-conditions-120k`, with replicas 1, 20 and 25 ms away, 0.005% of the queries were `unresolved` instead of 99%. With one replica down, none were instead of 2.2%.
+
 ## Large answers
 
 A large response delays those behind it, so each replica has three connections: for validators, for clusters, and for what is large. A batch leaves a line empty instead of answering over 64 duties. The gateway
@@ -114,4 +131,5 @@ Its 1,250 concurrent queries took as long at a trivial handler as at a node, so 
 - A replica that hangs is noticed anew by each query, so with two of them each query waits 31 ms. Refusing at once would also refuse the first queries after their return. Two that refuse connections now cost no wait.
 - A new connection needs its handshakes within the first query's 30 ms. A node closes a connection after two idle minutes.
 - Responses are matched by their order. A batch's count of lines is checked. A `not_assigned` answer does not name its validator, so a proxy that drops a response is not detected, but two would have to do the same.
+- With 3,000 connections that prefer the largest clusters, 15% of the answers are `unresolved`, at 57% of a node's rate. The cause was not traced.
 - The first query for a large cluster takes two round trips if it was in a batch.
