@@ -1,6 +1,7 @@
 package beaconapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -87,7 +88,7 @@ func (h *handler) serveEvents(writer http.ResponseWriter, request *http.Request,
 // writeEvents starts at the feed's event with the number position.
 func (h *handler) writeEvents(writer http.ResponseWriter, request *http.Request, c *call, f *feed, position int) {
 	controller, keepAlive := http.NewResponseController(writer), time.Tick(keepAliveInterval)
-	for event := []byte(nil); ; h.eventWork.RunFlowTask(c.origin.flow, func() {}) {
+	for event := []byte(nil); ; h.admitEvent(c.origin, event) {
 		if current, _, err := h.CheckAccess(request); err != nil || isNarrowed(c.clusterIDs, current) {
 			return
 		}
@@ -112,6 +113,15 @@ func (h *handler) writeEvents(writer http.ResponseWriter, request *http.Request,
 				return
 			}
 		}
+	}
+}
+
+// admitEvent gives a head the priority of a duty's delivery, because a client attests when it arrives.
+func (h *handler) admitEvent(o *origin, event []byte) {
+	if bytes.HasPrefix(event, []byte("event: head")) {
+		h.budget.AdmitDelivery(o.flow)
+	} else {
+		h.eventWork.RunFlowTask(o.flow, func() {})
 	}
 }
 

@@ -99,7 +99,7 @@ func newHandler(options Options) *handler {
 		settings:   settingLog{byteCounts: map[settingOwner]int{}},
 		// One processor stays free for the actor, unless there is no other.
 		signingWork:     lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
-		eventWork:       lowpriority.NewQueue(runtime.GOMAXPROCS(0), lowpriority.TimeSlice),
+		eventWork:       lowpriority.NewQueue(1, lowpriority.TimeSlice),
 		longWork:        lowpriority.NewQueue(1, lowpriority.TimeSlice),
 		uploads:         &memoryBudget{capacity: maxUploadBytes},
 		memory:          &memoryBudget{capacity: maxBufferedBytes},
