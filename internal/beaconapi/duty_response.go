@@ -64,7 +64,7 @@ func (h *handler) writeDuties(ctx context.Context, writer http.ResponseWriter, o
 		pageCount: max((len(answer.indices)+pageLength-1)/pageLength, 1), encoderCount: 1,
 	}
 	var secondEncoder sync.WaitGroup
-	if w.pageCount >= minParallelPageCount {
+	if w.pageCount >= minParallelPageCount && w.dutyType == duty.Attester { // The other routes have few rows.
 		w.encoderCount = 2
 		secondEncoder.Go(func() { w.encodePages(1) })
 	}
