@@ -62,7 +62,7 @@ func listRestartMutants() []restartMutant {
 			},
 		}},
 		{"lock permits a later slot after a fenced one", "TestLockPermitsNoLaterSlotAfterAFencedOne", []replacement{
-			{locks, "f.findFirstUnfencedSlot(slot)", "0"},
+			{locks, "f.findFirstUnfencedSlot(slot)", "duty.Slot(0)"},
 		}},
 		{
 			"lock permits an earlier slot", "TestLockBindsAProcessWithACompleteHistory",
