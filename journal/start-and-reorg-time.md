@@ -82,7 +82,13 @@ The shipped rule, in three runs beside the old binary. The limit is 52 plus the 
 | 2,000, 100 Mbit/s | 40 | 164, 200, 212 | 163, 122, 134 | 409, 431, 421 | 311, 279, 267 | 0.52 to 0.53; 0.65 to 0.76 |
 | 2,000, 10 Mbit/s | 410 | 548, 595, 602 | 535, 488, 551 | 827, 960, 976 | 798, 853, 853 | 0.75 to 0.76; 0.68 to 0.76 |
 
-QUARTER
+The quarter of the collective shows no clear gain at the reorg's median. Its 50 nodes need about 250 ms of its 6 cores for a reorg, so processors bound it.
+
+| Quarter of the collective, one run each | Start: half; 90% | Reorg: half; 90% |
+|-|-|-|
+| Before | 1,471; 1,689 | 268; 433 |
+| Before, again | 1,493; 1,914 | 174; 393 |
+| Shipped | 1,345; 1,565 | 183; 286 |
 
 ## Costs
 
@@ -112,7 +118,8 @@ Each range has 600 seeds. The last column runs the old code on the held-out rang
 | Firings after their slot | 234 | +6 | 331 | +21 | +11; +13 |
 | Failed seeds | 1 | 0 | 2 | -1 | +2; -1 |
 
-No seed has a wrong answer, a repeat or a lost record. One held-out seed has all 21 late firings, and one has 106 of the early ones. The old code has them too, with 7 and 4 of 10 other jitters.
+No seed has a wrong answer, a repeat or a lost record. One held-out seed has all 21 late firings, and one has 106 of the early ones. The old code has them too, with 7 and 4 of 10 jitters.
+One held-out seed also causes the -7,781 of the old code. It was not traced.
 
 ## A start at ten times the size
 
@@ -125,7 +132,7 @@ No seed has a wrong answer, a repeat or a lost record. One held-out seed has all
 | Building the registry, and the lookup's proof | 0.4 | |
 | The attesters, beside the sync committee | 0.9 | 9 up per request, 260 down |
 
-The node computes for 72% of that. In the collective, 600 nodes with 14.4 million seats download 10.6 GB, which takes 11.5 s at the measured 0.92 GB a second. The lookup is 65% of it. THREE
+The node computes for 72% of that. In the collective, 600 nodes with 14.4 million seats download 10.6 GB, which takes 11.5 s at the measured 0.92 GB a second. The lookup is 65% of it. With three upstreams (`cold-three-400k-slow`), hedges added no bytes to the median of five starts, and 21% to the worst.
 
 ## What stands in the way
 

@@ -4,5 +4,5 @@
 - **Symptom:** A node was ready 100 ms after its last response.
 - **Cause:** A step applied the buffered inputs once, and then counted the votes. A lookup that waited for that very vote stayed buffered until the next input or timer.
 - **Fix:** The step repeats both until no input is ready.
-- **Cost:** None measured.
+- **Cost:** None measured. With one upstream, the median start in virtual time fell from 960 to 840 ms.
 - **Test:** `TestStartTakesFourRoundTrips` in `internal/sim/deterministic` fails without it.
