@@ -31,6 +31,9 @@ type replica struct {
 	transfers *semaphore.Weighted
 	// setRequests has maxSetQueryCount permits.
 	setRequests *semaphore.Weighted
+	// omitsTags is true if its last large set had no ETag, as behind a proxy that removes it. Each request is then a
+	// transfer.
+	omitsTags atomic.Bool
 	// stream is nil until the first event stream has opened.
 	stream atomic.Pointer[openStream]
 }

@@ -37,6 +37,8 @@ const (
 	selectionWeight = 16
 	// maxTransferCount bounds the large responses that one replica is sending.
 	maxTransferCount = 2
+	// maxTransferWait leaves most of queryTimeout for a transfer that no later query can use.
+	maxTransferWait = 10 * time.Millisecond
 	// transferTimeout exceeds queryTimeout, so that a set that is too large for one query serves the next.
 	transferTimeout = time.Second
 	// maxSmallSetBytes exceeds every answer that a node sends without an ETag.
@@ -185,7 +187,13 @@ func (g *Gateway) fetchSet(ctx context.Context, target *replica, query setQuery)
 	}
 	defer target.setRequests.Release(query.getWeight())
 	var entityTag string
-	if !target.transfers.TryAcquire(1) {
+	if target.omitsTags.Load() {
+		waitContext, cancel := context.WithTimeout(ctx, maxTransferWait)
+		defer cancel()
+		if err := target.transfers.Acquire(waitContext, 1); err != nil {
+			return nil, err
+		}
+	} else if !target.transfers.TryAcquire(1) {
 		found, entityTag, err = g.requestSet(ctx, target, query, anyTag)
 		if err != nil || found != nil {
 			return found, err
@@ -219,6 +227,7 @@ func (g *Gateway) requestSet(
 	defer response.Body.Close()
 	entityTag = response.Header.Get("ETag")
 	if response.StatusCode == http.StatusNotModified {
+		target.omitsTags.Store(false)
 		return g.sets.findCopy(entityTag, nil), entityTag, nil
 	}
 	maxBytes := int64(maxSetBytes)
@@ -228,6 +237,9 @@ func (g *Gateway) requestSet(
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxBytes)+bytes.MinRead))
 	if size, err := body.ReadFrom(io.LimitReader(response.Body, maxBytes+1)); err != nil || size > maxBytes {
 		return nil, "", cmp.Or(err, fmt.Errorf("the set exceeds %d bytes", maxBytes))
+	}
+	if body.Len() > maxSmallSetBytes {
+		target.omitsTags.Store(entityTag == "")
 	}
 	found, err := g.sets.addCopy(entityTag, body.Bytes())
 	return found, entityTag, err

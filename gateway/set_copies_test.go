@@ -90,7 +90,8 @@ func (s *setServers) setServers(a, b, c setServer) {
 	s.servers = map[string]setServer{"a": a, "b": b, "c": c}
 }
 
-func (s *setServers) getTransferCount(slot duty.Slot) int {
+// getTransferCount returns the count of the constant slot, once the pending responses have been sent.
+func (s *setServers) getTransferCount() int {
 	time.Sleep(time.Second)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -130,7 +131,7 @@ func TestConcurrentQueriesForASlotShareItsTransfers(t *testing.T) {
 				queries.Go(func() { assertSet(t, g, slot, &distant) })
 			}
 			queries.Wait()
-			if count := servers.getTransferCount(slot); count > 6 {
+			if count := servers.getTransferCount(); count > 6 {
 				t.Fatalf("the replicas have sent the set %d times, expected at most twice each", count)
 			}
 		}
@@ -213,26 +214,31 @@ func TestCopiesOfSetsAreBounded(t *testing.T) {
 			assertSet(t, g, slot+offset, &setServer{})
 			synctest.Wait()
 		}
-		earlierCount := servers.getTransferCount(slot)
+		earlierCount := servers.getTransferCount()
 		_, err := g.ReadDuties(t.Context(), duty.Attester, slot, "")
 		require.NoError(t, err)
-		if servers.getTransferCount(slot) == earlierCount {
+		if servers.getTransferCount() == earlierCount {
 			t.Error("the first of 70 sets still has a copy, expected at most 64 copies")
 		}
 	})
 }
 
-// A node without tags sends its whole set to each query. The gateway reads only two of those at once.
+// A replica without tags sends its whole set to each request, so it gets only two at once.
 func TestTransfersWithoutTagsAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		untagged := setServer{hasNoTags: true, roundTrip: 20 * time.Millisecond}
-		g, _, _ := startSetGateway(t, untagged, untagged, untagged)
+		g, servers, _ := startSetGateway(t, untagged, untagged, untagged)
+		assertSet(t, g, slot-1, &untagged)
+		time.Sleep(time.Second)
 		var queries sync.WaitGroup
 		for _, expected := range []*setServer{&untagged, &untagged, nil} {
 			queries.Go(func() { assertSet(t, g, slot, expected) })
 			synctest.Wait()
 		}
 		queries.Wait()
+		if count := servers.getTransferCount(); count != 6 {
+			t.Errorf("the replicas have sent the set %d times, expected twice each", count)
+		}
 	})
 }
 
