@@ -43,10 +43,10 @@ Both sides have the same fan-out, first without its batches (`3b7f0e6d`) and the
 
 | Closed loop, percent of a node's resolved queries (`gateway-queries-120k`) | Fan-out without batches | With the copy | Fan-out | With the copy |
 |-|-|-|-|-|
-| A validator, 64 connections | 42, 42, 40, 41 | 45, 54, 50, 43 | @A@ | @B@ |
-| A validator, 3,000 connections | 51, 55, 53, 55 | 80, 92, 78, 81 | @C@ | @D@ |
-| A cluster, 64 connections | 44, 42, 48, 41 | 50, 61, 63, 57 | @E@ | @F@ |
-| The three replicas' CPU in the first row, percent of a core | 175-249 | 64-81 | @G@ | @H@ |
+| A validator, 64 connections | 42, 42, 40, 41 | 45, 54, 50, 43 | 54, 48 | 58, 54 |
+| A validator, 3,000 connections | 51, 55, 53, 55 | 80, 92, 78, 81 | 52, 56 | 55, 72 |
+| A cluster, 64 connections | 44, 42, 48, 41 | 50, 61, 63, 57 | 52, 62 | 69, 72 |
+| The three replicas' CPU in the first row, percent of a core | 175-249 | 64-81 | 130, 154 | 81, 88 |
 
 | 10,000 queries a second (`gateway-conditions-120k`); two runs without batches, and one with them | Fan-out | With the copy |
 |-|-|-|
@@ -83,9 +83,10 @@ It is the design to take up if the replicas' CPU, distant replicas or the steady
 |-|-|-|
 | Before | 24 | 37 (16) |
 | Conditional requests, one decoding per hash, and the decoder of exact layouts | 24 | 32 (17) |
-| And the next slot is fetched ahead | 1, the first | 25 (19) |
+| And the next slot is fetched ahead | 1, the first; 2 in a later run | 25 (19); 21 (18) |
 
-@SLOTS@
+With 64 connections in a loop (`gateway-queries-1m -phases ^slot`), the gateway resolved none before, and 589 a second afterwards,
+beside a node's 538. In that run none was `unresolved`, and in two earlier ones 7%. Its peak RSS fell from 536 to 336 MiB.
 
 The first query misses its target. A node alone takes 16 to 19 ms to encode and send the set. The gateway has to receive and decode
 that, and then takes as long again to send it. It could fetch every slot ahead, but then each gateway would pay for a query that
@@ -93,6 +94,17 @@ few clients send. The transfer outlives the query, so a repeated one resolves.
 
 At most two requests to a replica can receive a large body. Further ones send `If-None-Match: *`, and wait for those. One
 processor at most decodes, behind the runnable goroutines.
+
+**Replicas of 0.4.0** send no tag, so a large answer then has no copy. In front of three of them, small queries passed the
+benchmark's reorgs at 24,400 a second. But a loop of 64 connections on whole slots of 120,000 validators resolves 3 a second,
+where the old gateway resolved 158. Probably the replicas' permits go to different queries, so that few get two answers. The manual's
+order of an upgrade, with the gateway last, avoids that.
+
+| Beyond two transfers, a query | Resolved a second | The replicas' CPU, percent |
+|-|-|-|
+| Asks for the tag, and aborts the body | 4.3 | 184 |
+| Fails at once | 0.7 | 26 |
+| Waits 10 ms for a permit (chosen) | 2.9 | 24 |
 
 ## Wrong guesses
 
