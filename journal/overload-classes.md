@@ -32,6 +32,9 @@ small requests leave: 51 to 81.
 
 The old node's phases overlap where it was over a slot late.
 
+With 1,000,000 validators, six of those phases lost nothing either, and the slowest recovery took 476. `peak-400k` had a query p99 of 12, 9.8 and 6.9, against 10 and 6.7 before.
+Its last run, of the final code, had no query over 50 ms, and 354 events that resolved late after the reorg and expired. `peak-1m` had neither.
+
 With TLS and tokens, the probe has a token of its own. Its median was 1.4 to 6.6 in every phase, and its slowest query 132. Without tokens it shares the
 queue of 3,000 connections, and its median is 49.
 
@@ -77,11 +80,14 @@ spread over functions that first touch the request after its wait, so it is prob
 - **Refusing at once.** Closed-loop clients turned the refusals into a flood of small requests, which has a higher priority than the accepted large ones.
 - **Judging a set by its number of clusters.** The 64 largest have 43% of the validators.
 - **Subscriptions as background work.** Of 10,000 that reconnect, the last was served after 1,290 instead of 1,026. It is now 1,039.
+- **Turns of 512 KiB for one cluster's stream,** for the gateway's loss below: 0, 0 and 754 duties lost, against 0, 1,398 and 0.
 - Not built: a longer slice for the dispatcher alone, which leaves the readers of upstreams and votes in the FIFO list. LIFO order with refusals of old queries, which turns
   75 ms into errors. Flows by a connection's idle time, which cannot tell a client that has fallen behind from a loop.
 
 ## What stands in the way
 
+- **A gateway under all loads at once** lost 309 and 1,398 duties in two of six runs, and none under any single load. Its many queues each take a slice, so the dispatcher's
+  limit of 8 ms binds, and the last duty event came after about 185. With a limit of 32 ms it came after 108, 75 and 89, and nothing was lost. That limit's cost at peak load is not measured.
 - **Queries of the overloading token** wait for their connections' count times 25 µs. Only a refusal that is cheaper than an answer would help, and the write is most of both.
 - **A connection storm** still delays a query on a new connection by up to 830 ms (before: 916), because its token and route are unknown until it is accepted. On an open
   connection the slowest took 26 and 27 (before: 138). The storm's peak RSS rose from 95 to 141 MiB.
