@@ -19,7 +19,7 @@ const (
 	// deliveryShareRatio times its length, up to maxDeliveryTimeSlice, so that their share does not depend on the others.
 	deliveryTimeSlice    = time.Millisecond
 	deliveryShareRatio   = 3
-	maxDeliveryTimeSlice = 8 * time.Millisecond
+	maxDeliveryTimeSlice = 32 * time.Millisecond
 )
 
 // signalDispatcher never blocks, and does not take the mutex.
