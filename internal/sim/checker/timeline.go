@@ -127,8 +127,6 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	t.responsive = t.running.subtract(t.paused)
 	m.addInterruptedRemovals(t, isRemoved)
 	m.deferLossesToPrimary(t)
-	t.upstreamFaults = mergeIntervals(t.upstreams.faulty, t.partitioned)
-	m.buildClockTimeline(t)
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
 			// A reload takes effect when the process has had the time to read the list.
@@ -143,6 +141,8 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 			t.removed.addIf(removal.start < fault.End, interval{removal.start, fault.End})
 		}
 	}
+	t.upstreamFaults = mergeIntervals(t.upstreams.faulty, t.partitioned)
+	m.buildClockTimeline(t)
 	m.findChainPeriods(t)
 	t.active = t.responsive.subtract(mergeIntervals(t.unlisted, t.partitioned, t.clock.wrong, t.otherChain))
 	t.storing = t.active.subtract(t.diskBlocked)
@@ -151,8 +151,7 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 }
 
 // getReloadStart returns when a reload that is requested at instant is applied at the latest. Reloads are applied in
-// order, and one that removes a validator waits up to removalTimeout for a commit. None succeeds on a disk that does not
-// sync, or in a process whose clock has been wrong since its start.
+// order, and one that removes a validator waits up to removalTimeout for a disk that does not sync.
 func (m *model) getReloadStart(t *timeline, instant time.Duration) time.Duration {
 	const removalTimeout = time.Second
 	var previousEnd time.Duration
@@ -162,9 +161,7 @@ func (m *model) getReloadStart(t *timeline, instant time.Duration) time.Duration
 		}
 		applied := m.findSyncDeadline(t, max(fault.startedBy, previousEnd))
 		wait := interval{fault.Start, applied + m.delays.start + removalTimeout + minActionTime}
-		lacksClock := t.running.contains(fault.Start) &&
-			t.clock.wrong.covers(interval{getTimedValue(t.runs, fault.Start).start, fault.Start})
-		if t.diskBlocked.overlaps(wait) || lacksClock {
+		if t.diskBlocked.overlaps(wait) {
 			previousEnd = wait.end
 		}
 	}
