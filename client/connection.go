@@ -28,7 +28,7 @@ func (c *Client) Connect(ctx context.Context, options duty.SubscribeOptions) (*C
 func (c *Connection) GetReplicaID() string { return c.stream.header.Get(duty.ReplicaIDHeader) }
 
 // ReadEvent waits for the next event. It returns [io.EOF] only after ToSlot. Every error but [duty.ErrStoreRead] is
-// final.
+// final. Later events can share the event's slices, so the caller must not modify them.
 func (c *Connection) ReadEvent() (duty.Event, error) {
 	event, err := c.reader.readEvent()
 	switch {

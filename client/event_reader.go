@@ -37,6 +37,8 @@ type eventReader struct {
 	longLine []byte
 	// kind is from the last event field.
 	kind duty.EventKind
+	// copiesRows keeps an event from sharing slices with decoder and references, and so with later events.
+	copiesRows bool
 }
 
 func newEventReader(source io.Reader) *eventReader {
@@ -126,7 +128,20 @@ func (r *eventReader) decodeEvent(data []byte, event *duty.Event) error {
 	if err := r.references.RestoreRows(data, event); err != nil {
 		return fmt.Errorf("%w: %s", ErrProtocol, err.Error())
 	}
+	if r.copiesRows {
+		copyRows(event)
+	}
 	return nil
+}
+
+func copyRows(event *duty.Event) {
+	event.Validators = slices.Clone(event.Validators)
+	event.ClusterKeys = slices.Clone(event.ClusterKeys)
+	event.Definitions = slices.Clone(event.Definitions)
+	for index := range event.Definitions {
+		definition := &event.Definitions[index]
+		definition.SyncCommitteeIndices = slices.Clone(definition.SyncCommitteeIndices)
+	}
 }
 
 func decodeReadError(data []byte) error {

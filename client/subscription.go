@@ -150,6 +150,8 @@ func (s *Subscription) forwardEvents(ctx context.Context, source *stream) error 
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { source.cancel(ctx.Err()) })()
 	reader := newEventReader(source)
+	// The reader retains only the rows of upcoming notices, and rows with cluster keys.
+	reader.copiesRows = s.options.ClusterKeys || slices.Contains(s.options.Notices, duty.UpcomingNotice)
 	for {
 		events, err := reader.readEvents(s.buffers[0][:0])
 		for index := range events {

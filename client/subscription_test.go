@@ -188,6 +188,53 @@ func TestNoticeDoesNotMoveTheCursor(t *testing.T) {
 	})
 }
 
+func TestModifiedEventDoesNotChangeLaterEvents(t *testing.T) {
+	const (
+		rows       = `"cluster_keys":["8","9"],"validators":["1","2"]`
+		definition = `{"validator_index":"%d","validator_sync_committee_indices":["7"]}`
+		notice     = "event: upcoming\ndata: {\"notice\":\"upcoming\",\"type\":\"sync_message\"," +
+			"\"slot_start\":\"2100-01-01T00:00:00Z\",%s}\n\n"
+		dutyEvent = "event: duty\ndata: {\"slot\":\"1\",\"id\":\"1-1-%d\",\"type\":\"sync_message\",%s}\n\n"
+	)
+	announced := fmt.Sprintf(`"validators":["1","2"],"definitions":[`+definition+","+definition+"]", 1, 2)
+	for name, test := range map[string]struct {
+		options duty.SubscribeOptions
+		stream  string
+	}{
+		"references": {
+			duty.SubscribeOptions{Notices: []duty.EventKind{duty.UpcomingNotice}},
+			fmt.Sprintf(notice+dutyEvent+dutyEvent, announced, 1, `"rows_of_notice":1`, 2, `"rows_of_notice":1`),
+		},
+		"equal_rows": {
+			duty.SubscribeOptions{ClusterKeys: true},
+			fmt.Sprintf(dutyEvent+dutyEvent+dutyEvent, 1, rows, 2, rows, 3, rows),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			transport := &scriptedTransport{responses: []scriptedResponse{{chunks: []string{test.stream}, staysOpen: true}}}
+			subscription, err := transport.newClient(t).Subscribe(t.Context(), test.options)
+			require.NoError(t, err)
+			defer subscription.Close()
+			var expected string
+			for range 3 {
+				event, err := subscription.Next(t.Context())
+				require.NoError(t, err)
+				actual := fmt.Sprint(event.Validators, event.ClusterKeys, event.Definitions)
+				expected = cmp.Or(expected, actual)
+				if actual != expected || len(event.Validators) != 2 {
+					t.Fatalf("event %s has rows %s, expected the first event's two: %s", event.ID, actual, expected)
+				}
+				clear(event.Validators)
+				clear(event.ClusterKeys)
+				for _, modified := range event.Definitions {
+					clear(modified.SyncCommitteeIndices)
+				}
+				clear(event.Definitions)
+			}
+		})
+	}
+}
+
 func TestPermanentErrorsEndTheSubscription(t *testing.T) {
 	for messagePart, response := range map[string]scriptedResponse{
 		"HTTP 401: Unauthorized":      {code: http.StatusUnauthorized},
