@@ -35,7 +35,23 @@ type bulkReplicas struct {
 func startBulkGateway(t *testing.T, path string, getBody func(*http.Request) any) (*gateway.Gateway, *bulkReplicas) {
 	f := &bulkReplicas{path: path, getBody: getBody}
 	g, _ := startGatewayWithTransport(t, &f.fakeReplicas, f)
+	for _, stream := range f.streams {
+		go sendHeartbeats(t.Context(), stream)
+	}
 	return g, f
+}
+
+// sendHeartbeats keeps stream open, as a node does. The gateway reopens a stream that is silent for 10 s, and a request
+// that starts during that omits the replica.
+func sendHeartbeats(ctx context.Context, stream io.Writer) {
+	for {
+		select {
+		case <-time.After(time.Second):
+			_, _ = io.WriteString(stream, ":\n\n") // The gateway can have closed the stream.
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (f *bulkReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
