@@ -58,6 +58,8 @@ type streamAccess struct {
 	token access.TokenDigest
 	// followsToken is true if the request has named no cluster, so that the stream has those of its token.
 	followsToken bool
+	// hasRowDigests is true if the events can depend on all clusters, whatever the filter.
+	hasRowDigests bool
 }
 
 // applyPolicy returns errTokenRevoked unless the stream's token still has all of its clusters. A stream that follows
@@ -67,7 +69,7 @@ func (s *stream) applyPolicy() error {
 	defer s.server.policyMutex.Unlock()
 	clusterIDs := s.cursor.GetClusterIDs()
 	grant := s.server.Guard.GetPolicy().FindGrant(s.access.token)
-	if grant == nil || !grant.CoversClusters(clusterIDs) {
+	if grant == nil || !grant.CoversClusters(clusterIDs) || (s.access.hasRowDigests && grant.IsScoped()) {
 		return errTokenRevoked
 	}
 	if s.access.followsToken && len(grant.Clusters) != len(clusterIDs) {

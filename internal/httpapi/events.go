@@ -35,6 +35,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	cursor := (*eventlog.Cursor)(subscription)
 	if request.Header.Get(rowdigest.RequestHeader) == "true" && !getGrant(request).IsScoped() {
 		cursor.EnableRowDigests()
+		options.access.hasRowDigests = true
 	}
 	if cursor.PeekEOF(request.Context()) {
 		cursor.Close()

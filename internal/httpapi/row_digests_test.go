@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
 	"bifrost.internal/dutyd/internal/rowdigest"
 )
@@ -35,5 +37,24 @@ func TestOnlyAnUnscopedTokenReceivesRowDigests(t *testing.T) {
 			t.Errorf("token %s with the header value %s received %q, expected %d duty events",
 				c.token, c.header, body, c.expectedCount)
 		}
+	}
+}
+
+func TestReloadEndsAStreamOfRowDigestsWhenItsTokenBecomesScoped(t *testing.T) {
+	f := newFixture(t)
+	f.setTenantPolicy()
+	f.startServer()
+	const history = "/v1/events?cluster=alpha&definitions=false&cluster_keys=true&from_slot=100&to_slot=100"
+	response := f.sendRequest(http.MethodGet, history, "Authorization", "Bearer reader", rowdigest.RequestHeader, "true")
+	if response.Code != http.StatusOK {
+		t.Fatalf("the status code is %d, expected 200", response.Code)
+	}
+	scoped := &access.Grant{Role: access.Read, Clusters: []string{"alpha"}}
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"reader": scoped}))
+	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 6, 3))
+	f.node.PublishSlot(101)
+	body, _ := io.ReadAll(response.Body) // A revoked stream has no last chunk.
+	if strings.Contains(string(body), "event: duty") {
+		t.Errorf("the stream has %q, expected no duty event of another cluster", body)
 	}
 }
