@@ -24,6 +24,8 @@ const (
 	lastExplanationTimeout = 500 * time.Millisecond
 	// maxWaitingLargeExplanationCount leaves three of the HTTP API's eight concurrent explanations to small ones.
 	maxWaitingLargeExplanationCount = 4
+	// maxSmallExplanationValidatorCount validators have about 1,000 duties per slot, which fit in maxSmallResponseBytes.
+	maxSmallExplanationValidatorCount = 16_384
 )
 
 // Explain is Scheduler.Explain for a gateway. The firings and deliveries are the gateway's own. Each duty also has its
@@ -31,7 +33,8 @@ const (
 // [duty.ErrUnavailable] if too many other explanations are waiting.
 func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.ExplainOptions) (duty.Explanation, error) {
 	options.Clusters = slices.Clone(options.Clusters)
-	unsharedKey, isLarge := &options, options.Validator == nil && len(options.Clusters) == 0
+	unsharedKey, selectsAll := &options, options.Validator == nil && len(options.Clusters) == 0
+	isLarge := selectsAll && g.status.Load().Validators.Total > maxSmallExplanationValidatorCount
 	return g.explanations.runRequest(ctx, unsharedKey, isLarge,
 		func(ctx context.Context, policy bodyPolicy) (duty.Explanation, error) {
 			return g.buildExplanation(ctx, policy, slot, options)

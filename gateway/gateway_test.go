@@ -43,6 +43,8 @@ type fakeReplicas struct {
 	silentHost string
 	// validators holds each host's validator list.
 	validators map[string][]duty.ValidatorStatus
+	// validatorCount is the total in each host's status.
+	validatorCount int
 	// downHost refuses every request.
 	downHost string
 	// historyDelays holds the time that each host takes for a response of histories.
@@ -92,7 +94,9 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 		}
 		return response, nil
 	case "/v1/status":
-		body, isHung = duty.NodeStatus{Ready: true, Chain: &f.spec, ReplicaID: id}, f.isStatusHung
+		status := duty.NodeStatus{Ready: true, Chain: &f.spec, ReplicaID: id}
+		status.Validators.Total = f.validatorCount
+		body, isHung = status, f.isStatusHung
 	case "/v1/validators":
 		if validators, found := f.validators[host]; found {
 			body = validators
