@@ -95,6 +95,9 @@ type streamChecker struct {
 	nextSlot, endSlot duty.Slot
 	// isReplay accepts expired events, which have no definitions.
 	isReplay bool
+	// allowsPartialExpiry accepts a fired event with the first pending duties, if another event has the rest. A gateway
+	// reads the clock for each write, so the deadline can pass among the events that mergeEvents combines.
+	allowsPartialExpiry bool
 	// listExpected returns the sorted validators that the subscription must receive.
 	listExpected func(duty.Type, duty.Slot, duty.Root) []duty.ValidatorIndex
 	pending      [duty.TypeCount][]duty.ValidatorIndex
@@ -117,6 +120,9 @@ func (s *streamChecker) checkEvent(event *duty.Event) error {
 	}
 	expected, root := s.pending[event.Type], getFinalRoot(s.chain, event.Type, event.Slot)
 	s.pending[event.Type] = nil
+	if count := len(event.Validators); s.allowsPartialExpiry && event.Status == duty.Fired && count < len(expected) {
+		expected, s.pending[event.Type] = expected[:count], expected[count:]
+	}
 	switch {
 	case event.Status != duty.Fired && (event.Status != duty.Expired || !s.isReplay):
 		return fmt.Errorf("%s event of slot %d is %s (%s), expected fired",

@@ -53,6 +53,44 @@ func TestStreamCheckerAcceptsOnlyTheCorrectStream(t *testing.T) {
 	}
 }
 
+func TestStreamCheckerRequiresEveryDutyOfAPartlyExpiredBatch(t *testing.T) {
+	c := fatal.RequireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
+	const firedCount = 5
+	for name, modifyRows := range map[string]func([]duty.Event) []duty.Event{
+		"correct":             func(e []duty.Event) []duty.Event { return e },
+		"no expired duty":     func(e []duty.Event) []duty.Event { return e[:firedCount] },
+		"missing fired duty":  func(e []duty.Event) []duty.Event { return slices.Delete(e, firedCount-1, firedCount) },
+		"missing last duty":   func(e []duty.Event) []duty.Event { return e[:len(e)-1] },
+		"repeated duty":       func(e []duty.Event) []duty.Event { return slices.Insert(e, firedCount, e[firedCount]) },
+		"fired after expired": func(e []duty.Event) []duty.Event { e[firedCount+1].Status = duty.Fired; return e },
+		"wrong definition":    func(e []duty.Event) []duty.Event { e[1].Definitions[0].CommitteeIndex++; return e },
+	} {
+		slot := duty.Slot(startSlot)
+		events := listCorrectEvents(c, slot)
+		batch := events[1+duty.Aggregator]
+		var rows []duty.Event
+		for index := range batch.Validators {
+			row := batch
+			row.Validators = []duty.ValidatorIndex{batch.Validators[index]}
+			row.Definitions = []duty.Definition{batch.Definitions[index]}
+			if index >= firedCount {
+				row.Status = duty.Expired
+			}
+			rows = append(rows, row)
+		}
+		checker := newStreamChecker(c, duty.SubscribeOptions{FromSlot: &slot, ToSlot: &slot})
+		checker.isReplay, checker.allowsPartialExpiry = true, true
+		var err error
+		index := 1 + int(duty.Aggregator)
+		for _, event := range slices.Replace(events, index, index+1, mergeEvents(modifyRows(rows))...) {
+			err = errors.Join(err, checker.checkEvent(&event))
+		}
+		if err = errors.Join(err, checker.checkEnd()); (err == nil) != (name == "correct") {
+			t.Errorf("stream %q: error %v", name, err)
+		}
+	}
+}
+
 func TestCheckResultRejectsWrongAndStaleAnswers(t *testing.T) {
 	c := fatal.RequireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
 	event := listCorrectEvents(c, startSlot)[1+duty.Attester]

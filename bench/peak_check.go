@@ -80,6 +80,7 @@ func (c *peakChecker) checkStream(stream *recordedStream) error {
 	checker := c.newClusterChecker(duty.SubscribeOptions{FromSlot: new(duty.Slot(peakFirstSlot)), ToSlot: &c.lastSlot},
 		stream.members)
 	checker.isReplay = true
+	checker.allowsPartialExpiry = c.PeakServer == gatewayServer
 	listExpected := checker.listExpected
 	checker.listExpected = func(dutyType duty.Type, slot duty.Slot, root duty.Root) []duty.ValidatorIndex {
 		if c.isAfterReorg(slot) {
