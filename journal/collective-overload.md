@@ -50,3 +50,7 @@ they are [fenced](../docs/restarts.md#after-a-downtime). The rest waits for the 
 - The start and the reorg keep the machines busy, so each node needs less to do: about 200 ms of processor time for a start and 50 for a reorg, over half of it in the kernel.
 - The largest gateway's events are the tail of each slot.
 - A query's slowest 1% is the gateway's timeout of 30 ms. With one replica down, a query needs both others in that time, and 11% were `unresolved` at 1,200,000.
+
+## After the work on overload
+
+The question is the same. The hosts differ from one cluster to the next, so the larger size also runs once with the old code on the new machines.
