@@ -41,9 +41,11 @@ func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipeline
 	for kind := range pipelineCount {
 		config.BatchPath = pipeline.DutiesPath
 		config.InitialWindowSize = 256
+		config.MinWindowSize = config.InitialWindowSize
 		if kind == largePipeline {
 			config.BatchPath = ""
 			config.InitialWindowSize = 8 // A request can take a replica 15 ms.
+			config.MinWindowSize = 0
 		}
 		pipelines[kind] = pipeline.NewClient(config)
 	}

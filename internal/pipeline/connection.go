@@ -35,7 +35,7 @@ func (c *Client) runConnection(ctx context.Context) {
 	defer c.mutex.Unlock()
 	c.unsent = slices.Concat(c.unanswered, c.unsent)
 	c.unanswered = nil
-	c.window = window{size: float64(c.config.InitialWindowSize)}
+	c.window = newWindow(&c.config)
 	for index := 0; index < len(c.unsent) && !hasResponse; index++ {
 		c.finishCall(&c.unsent[index], Response{Err: err})
 	}

@@ -44,17 +44,22 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, respond responder) *fixture {
-	return startBatchingFixture(t, "", respond)
+	return startConfiguredFixture(t, pipeline.Config{}, respond)
 }
 
 func startBatchingFixture(t *testing.T, batchPath string, respond responder) *fixture {
+	return startConfiguredFixture(t, pipeline.Config{BatchPath: batchPath}, respond)
+}
+
+// startConfiguredFixture uses the BatchPath and the MinWindowSize of options.
+func startConfiguredFixture(t *testing.T, options pipeline.Config, respond responder) *fixture {
 	f := &fixture{t: t, respond: respond}
-	if batchPath != "" {
+	if options.BatchPath != "" {
 		f.dialDelay = time.Millisecond
 	}
 	f.client = pipeline.NewClient(pipeline.Config{
-		BaseURL: &url.URL{Host: "node"}, Dial: f.dial, Timeout: timeout, MaxBodyBytes: 64 << 10, BatchPath: batchPath,
-		InitialWindowSize: 256,
+		BaseURL: &url.URL{Host: "node"}, Dial: f.dial, Timeout: timeout, MaxBodyBytes: 64 << 10,
+		BatchPath: options.BatchPath, InitialWindowSize: 256, MinWindowSize: options.MinWindowSize,
 	})
 	go f.client.Run(t.Context())
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // The server's goroutines end.

@@ -50,6 +50,9 @@ type Config struct {
 	MaxBodyBytes int
 	// InitialWindowSize is the number of unanswered requests that a new connection can have.
 	InitialWindowSize int
+	// MinWindowSize is a number of requests that the server answers in a small part of Timeout. A delay behind so few is
+	// the link's or the host's, and a smaller window would only add a backlog to it.
+	MinWindowSize int
 	// BatchPath is empty, or the route that answers several requests at once. See batch.go.
 	BatchPath string
 }
@@ -137,7 +140,7 @@ type Client struct {
 // NewClient opens no connection.
 func NewClient(config Config) *Client {
 	c := &Client{config: config, canSend: make(chan struct{}, 1), isLate: true}
-	c.window = window{size: float64(config.InitialWindowSize)}
+	c.window = newWindow(&config)
 	c.SetToken("")
 	return c
 }

@@ -3,6 +3,7 @@ package pipeline
 import "time"
 
 const (
+	// minWindowSize requests can be unanswered without a queue in the connection.
 	minWindowSize = 2
 	// maxWindowSize carries 80,000 requests a second over a round trip of 25 ms.
 	maxWindowSize = 2048
@@ -12,20 +13,25 @@ const (
 
 // window bounds the unanswered requests. Its size can double or halve in one round trip.
 type window struct {
-	size float64
+	size, minSize float64
 	// roundTrip is the least latency since that of the last request which even the smallest window would have admitted.
 	roundTrip time.Duration
+}
+
+func newWindow(config *Config) window {
+	return window{size: float64(config.InitialWindowSize), minSize: float64(max(config.MinWindowSize, minWindowSize))}
 }
 
 func (w *window) getSize() int { return int(w.size) }
 
 // recordLatency takes the latency of a request that was sent behind position unanswered ones.
 func (w *window) recordLatency(latency time.Duration, position int, isLate, isFull bool) {
-	if position < minWindowSize || latency < w.roundTrip {
+	isInSmallestWindow := w.size == w.minSize && position < w.getSize()
+	if position < minWindowSize || isInSmallestWindow || latency < w.roundTrip {
 		w.roundTrip = latency
 	}
 	if isLate || latency > w.roundTrip+maxQueueDuration {
-		w.size = max(w.size-0.5, minWindowSize)
+		w.size = max(w.size-0.5, w.minSize)
 	} else if isFull {
 		w.size = min(w.size+1, maxWindowSize)
 	}
