@@ -20,6 +20,8 @@ import (
 const (
 	// explainTimeout exceeds the 10 s for which a replica reads the chain.
 	explainTimeout = 12 * time.Second
+	// largeExplainTimeout also covers the decoding of 60 MB at the lowest priority. A command waits for 30 s.
+	largeExplainTimeout = 25 * time.Second
 	// lastExplanationTimeout is how long the third replica can take after the second, because it can be hung.
 	lastExplanationTimeout = 500 * time.Millisecond
 	// maxWaitingLargeExplanationCount leaves three of the HTTP API's eight concurrent explanations to small ones.
@@ -77,10 +79,14 @@ func (g *Gateway) collectExplanations(
 		err error
 	}
 	var responses []replicas.Answer[response]
+	timeout := explainTimeout
+	if policy.maxBytes == 0 {
+		timeout = largeExplainTimeout
+	}
 	waitContext, endWait := context.WithCancel(ctx)
 	defer endWait()
 	_ = queryReplicas(waitContext, g, request[response]{ // checkAvailable repeats its error, unless endWait has caused it.
-		timeout: explainTimeout,
+		timeout: timeout,
 		send: func(ctx context.Context, replica *client.Client, answer *replicas.Answer[response]) error {
 			answer.Value.Explanation, answer.Value.err = replica.Explain(withBodyPolicy(ctx, policy), slot, options)
 			return nil

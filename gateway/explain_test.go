@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestExplanationsOfAllValidatorsAreSerializedOnlyForALongList(t *testing.T) {
@@ -26,4 +27,24 @@ func TestExplanationsOfAllValidatorsAreSerializedOnlyForALongList(t *testing.T) 
 			}
 		})
 	}
+}
+
+// The delay stands for the decoding of 60 MB at the lowest priority.
+func TestLargeExplanationKeepsTheReplicasAnswersAfterASlowTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &bulkReplicas{path: "/v1/explain", getBody: func(*http.Request) any {
+			time.Sleep(20 * time.Second)
+			return duty.Explanation{Duties: []duty.Outcome{{Validator: new(duty.ValidatorIndex(7))}}}
+		}}
+		f.validatorCount = 1_000_000
+		g, _ := startGatewayWithTransport(t, &f.fakeReplicas, f)
+		for _, stream := range f.streams {
+			go sendHeartbeats(t.Context(), stream)
+		}
+		explanation, err := g.Explain(t.Context(), slot, duty.ExplainOptions{})
+		require.NoError(t, err)
+		if len(explanation.Duties) != 1 || len(explanation.Duties[0].Replicas) != 3 {
+			t.Errorf("the duties are %+v, expected one with 3 replicas", explanation.Duties)
+		}
+	})
 }
