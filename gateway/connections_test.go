@@ -237,6 +237,27 @@ func TestVeryLargeClusterIsConfirmedByItsTag(t *testing.T) {
 	})
 }
 
+// A query for a copy waits for one of four permits, which takes a round trip for each four queries ahead of it.
+func TestSmallSetOfManyClustersNeedsNoCopy(t *testing.T) {
+	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("If-None-Match") != "" {
+			t.Error("the request for an empty set has If-None-Match, expected a pipelined one without it")
+		}
+		writer.Header().Set(duty.ReplicaIDHeader, fmt.Sprint(index))
+		result := duty.SetResult{Status: duty.NotAssigned}
+		_, _ = writer.Write(result.AppendJSON(nil)) // The gateway can have stopped.
+	})
+	clusterIDs := make([]string, 256)
+	for index := range clusterIDs {
+		clusterIDs[index] = fmt.Sprint(index)
+	}
+	harness.WaitUntil(t, "a query is resolved", func() bool {
+		result, err := g.ReadFilteredDuties(t.Context(), duty.Attester, slot, clusterIDs)
+		require.NoError(t, err)
+		return result.Status == duty.NotAssigned
+	})
+}
+
 func TestQueryThatABatchDefersIsSentAlone(t *testing.T) {
 	var deferredCount atomic.Int64
 	g := startQueriedGateway(t, func(index int, writer http.ResponseWriter, request *http.Request) {

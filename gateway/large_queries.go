@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"hash/maphash"
 	"sync"
 
 	"bifrost.internal/dutyd/duty"
@@ -17,8 +18,15 @@ const (
 
 // selection is a query for clusters, without its slot.
 type selection struct {
-	dutyType   duty.Type
-	parameters string
+	dutyType duty.Type
+	// parametersHash replaces up to 200 KiB of parameters. A collision only selects another connection.
+	parametersHash uint64
+}
+
+var selectionSeed = maphash.MakeSeed()
+
+func newSelection(dutyType duty.Type, parameters string) selection {
+	return selection{dutyType, maphash.String(selectionSeed, parameters)}
 }
 
 // largeQueries lists the selections whose answers have been large. A batch would not answer those, and the repetition

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,8 +27,9 @@ import (
 // query. So nothing has to invalidate it. See journal/gateway-queries.md.
 
 const (
-	// maxSmallClusterCount clusters of 100 validators have 200 attestations in a slot.
-	maxSmallClusterCount = 64
+	// maxSmallClusterCount clusters are a small request at a node. One with more waits behind long tasks there, and
+	// would block a pipeline.
+	maxSmallClusterCount = 256
 	// maxCopyBytes of JSON are eight slots of 1,000,000 validators, which take 30 MB. maxCopyCount bounds a header.
 	maxCopyBytes, maxCopyCount = 64 << 20, 64
 	// maxSetQueryCount bounds the queries whose timeout runs, and separately each replica's unanswered requests. Hundreds
@@ -142,12 +144,16 @@ func (c *setCopies) addCopy(entityTag string, body []byte) (found *setCopy, err 
 // readLargeSet is ReadFilteredDuties with conditional requests.
 func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetResult, error) {
 	merged, _ := replicas.MergeSetResults(nil)
-	waitContext, cancel := context.WithTimeout(ctx, pipeline.MaxBacklogDuration)
+	weight, maxWait := query.getWeight(), pipeline.MaxBacklogDuration
+	if g.needsTransfer() { // With more queries, each replica's transfers would go to different ones.
+		weight, maxWait = maxSetQueryCount/maxTransferCount, maxTransferWait
+	}
+	waitContext, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	if g.sets.queries.Acquire(waitContext, query.getWeight()) != nil {
+	if g.sets.queries.Acquire(waitContext, weight) != nil {
 		return merged, g.checkAvailable(ctx)
 	}
-	defer g.sets.queries.Release(query.getWeight())
+	defer g.sets.queries.Release(weight)
 	err := queryReplicas(ctx, g, request[duty.SetResult]{
 		timeout: queryTimeout,
 		send: func(ctx context.Context, _ *client.Client, answer *replicas.Answer[duty.SetResult]) error {
@@ -155,7 +161,7 @@ func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetRes
 			if err != nil {
 				return err
 			}
-			if found.entityTag != "" {
+			if found.entityTag != "" && !g.replicas[answer.Index].omitsTags.Load() {
 				found.readAheadOnce.Do(func() { g.readNextSlot(answer.Voter, query) })
 			}
 			answer.Value = found.result
@@ -167,6 +173,14 @@ func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetRes
 		},
 	})
 	return merged, err
+}
+
+// needsTransfer reports whether too few voters send tags to confirm a copy.
+func (g *Gateway) needsTransfer() bool {
+	voters := replicas.ListVoters(g.status.Load())
+	voterCount := len(voters)
+	voters = slices.DeleteFunc(voters, func(voter replicas.Voter) bool { return g.replicas[voter.Index].omitsTags.Load() })
+	return len(voters) < min(voterCount, replicas.QuorumSize)
 }
 
 // readNextSlot fetches a copy in the background. With 1,000,000 validators, a transfer takes longer than queryTimeout.
@@ -240,6 +254,9 @@ func (g *Gateway) requestSet(
 	}
 	if body.Len() > maxSmallSetBytes {
 		target.omitsTags.Store(entityTag == "")
+		if entityTag == "" { // Equal bodies are then decoded once too.
+			entityTag = fmt.Sprintf(`"%x"`, sha256.Sum256(body.Bytes()))
+		}
 	}
 	found, err := g.sets.addCopy(entityTag, body.Bytes())
 	return found, entityTag, err

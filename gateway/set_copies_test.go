@@ -18,6 +18,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/gateway"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -179,6 +180,21 @@ func TestOneNodeCannotConfirmACopyTwice(t *testing.T) {
 	})
 }
 
+func TestQueriesForAllValidatorsEndInTimeWithHungReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _ := startGateway(t, &fakeReplicas{hungHosts: "abc"})
+		var queries sync.WaitGroup
+		start := time.Now()
+		for range 64 {
+			queries.Go(func() { assertSet(t, g, slot, nil) })
+		}
+		queries.Wait()
+		if elapsed := time.Since(start); elapsed != 30*time.Millisecond {
+			t.Errorf("64 queries took %s, expected the timeout of 30ms", elapsed)
+		}
+	})
+}
+
 func TestSetThatExceedsTheTimeoutServesLaterQueries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := setServer{bodyDelay: 100 * time.Millisecond}
@@ -242,6 +258,73 @@ func TestTransfersWithoutTagsAreBounded(t *testing.T) {
 	})
 }
 
+func TestEqualSetsWithoutTagsAreDecodedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		untagged, reorged := setServer{hasNoTags: true}, setServer{hasNoTags: true, root: 1}
+		g, servers, _ := startSetGateway(t, untagged, untagged, untagged)
+		var results [2]duty.SetResult
+		for index := range results {
+			results[index], _ = g.ReadDuties(t.Context(), duty.Attester, slot, "") // After an error, it has no rows.
+			synctest.Wait()
+		}
+		if results[0].Definitions.Len() != largeRowCount || results[0] != results[1] {
+			t.Errorf("two queries have separate or incomplete sets, expected one copy of %d rows", largeRowCount)
+		}
+		servers.setServers(untagged, reorged, reorged)
+		assertSet(t, g, slot, &reorged)
+	})
+}
+
+// The replicas free their permits at different times. If each went to another query, none would get two answers.
+func TestLoopOfQueriesWithoutTagsKeepsResolving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 12 * time.Millisecond
+		a := setServer{hasNoTags: true, roundTrip: delay}
+		b, c := a, a
+		b.roundTrip += time.Millisecond
+		c.roundTrip += 3 * time.Millisecond
+		g, _, _ := startSetGateway(t, a, b, c)
+		assertSet(t, g, slot, &a)
+		time.Sleep(time.Second)
+		var queries sync.WaitGroup
+		var resolvedCount atomic.Int64
+		end := time.Now().Add(500 * time.Millisecond)
+		for range 64 {
+			queries.Go(func() {
+				for time.Now().Before(end) {
+					if result, _ := g.ReadDuties(t.Context(), duty.Attester, slot, ""); result.Status == duty.Assigned {
+						resolvedCount.Add(1)
+					}
+				}
+			})
+			time.Sleep(170 * time.Microsecond)
+		}
+		queries.Wait()
+		if count := resolvedCount.Load(); count < 70 {
+			t.Errorf("%d queries have been resolved in 500 ms, expected two in each %s", count, b.roundTrip)
+		}
+	})
+}
+
+func TestLargeSelectionsAtADistanceEndInTime(t *testing.T) {
+	knownbug.ExpectFailure(t, "large-selections-wait-at-a-gateway", "12 queries took 60ms")
+	synctest.Test(t, func(t *testing.T) {
+		distant := setServer{roundTrip: 20 * time.Millisecond}
+		g, _, _ := startSetGateway(t, distant, distant, distant)
+		assertSet(t, g, slot, &distant)
+		time.Sleep(time.Second)
+		var queries sync.WaitGroup
+		start := time.Now()
+		for range 12 { // Only the duration matters.
+			queries.Go(func() { _, _ = g.ReadFilteredDuties(t.Context(), duty.Attester, slot, make([]string, 257)) })
+		}
+		queries.Wait()
+		if elapsed := time.Since(start); elapsed > 50*time.Millisecond {
+			t.Errorf("12 queries took %s, expected at most 50ms", elapsed)
+		}
+	})
+}
+
 // The replicas take 100 ms, so each query times out while its requests are still being served.
 func TestUnansweredRequestsForLargeSelectionsAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -255,7 +338,7 @@ func TestUnansweredRequestsForLargeSelectionsAreBounded(t *testing.T) {
 		}})
 		var queries sync.WaitGroup
 		for range 200 { // The result is unresolved.
-			queries.Go(func() { _, _ = g.ReadFilteredDuties(t.Context(), duty.Attester, slot, make([]string, 100)) })
+			queries.Go(func() { _, _ = g.ReadFilteredDuties(t.Context(), duty.Attester, slot, make([]string, 257)) })
 		}
 		time.Sleep(99 * time.Millisecond)
 		if count := requestCount.Load(); count > 3*4 {

@@ -80,9 +80,10 @@ func (g *Gateway) ReadFilteredDuties(
 	send := func(ctx context.Context, replica *client.Client) (duty.SetResult, error) {
 		return replica.ReadFilteredDuties(ctx, dutyType, slot, clusterIDs)
 	}
-	key := selection{dutyType, formatClusters(clusterIDs)}
+	parameters := formatClusters(clusterIDs)
+	key := newSelection(dutyType, parameters)
 	query := dutyQuery[duty.SetResult]{
-		kind: clusterPipeline, path: formatSlotPath(dutyType, slot), parameters: key.parameters, send: send,
+		kind: clusterPipeline, path: formatSlotPath(dutyType, slot), parameters: parameters, send: send,
 		merge: replicas.MergeSetResults, recordLength: func(byteCount int) { g.largeQueries.recordLength(key, byteCount) },
 	}
 	switch byteCount := g.largeQueries.getLength(key); {

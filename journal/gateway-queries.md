@@ -95,10 +95,9 @@ few clients send. The transfer outlives the query, so a repeated one resolves.
 At most two requests to a replica can receive a large body. Further ones send `If-None-Match: *`, and wait for those. One
 processor at most decodes, behind the runnable goroutines.
 
-**Replicas of 0.4.0** send no tag, so a large answer then has no copy. In front of three of them, small queries passed the
-benchmark's reorgs at 24,400 a second. But a loop of 64 connections on whole slots of 120,000 validators resolves 3 a second,
-where the old gateway resolved 158. Probably the replicas' permits go to different queries, so that few get two answers. The manual's
-order of an upgrade, with the gateway last, avoids that.
+**Replicas of 0.4.0** send no tag. In front of three of them, small queries passed the benchmark's reorgs at 24,400 a second.
+But a loop of 64 connections on whole slots of 120,000 validators resolved 3 a second, where the old gateway resolved 158.
+These variants did not help. [One permit for each query did](bugs/gateway-starves-sets-without-tags.md).
 
 | Beyond two transfers, a query | Resolved a second | The replicas' CPU, percent |
 |-|-|-|
