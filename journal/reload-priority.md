@@ -76,5 +76,5 @@ Two smaller changes: a poll no longer parses the list that a reload has just app
 - **A renewal of the lookup** sorts the list in one step, which takes 320 to 480 ms at 1,000,000 public keys. It follows only an outvoted lookup or a corrected chain.
 - Each slot's batches take 10 to 20 ms at that size, ahead of their due time. After a reorg, the step before the late firing took 40 ms, before the change of one allocation.
 - With 10,000 streams, a status takes 50 to 130 ms, most of it for the subscribers.
-- A state write that waits at the gate delays the next one, which can hold a reorg's orphaned sets, by up to a slot.
+- A state write no longer waits at the gate once [a reorg waits for it](bugs/stop-loses-a-reorg-behind-a-state-write.md), but finishes a wait that it has begun.
 - A reload's duration under a flood of queries was not measured.

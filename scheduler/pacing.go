@@ -22,7 +22,11 @@ func (s *Scheduler) YieldToFirings(ctx context.Context) {
 func (s *Scheduler) initPacing() {
 	s.pacedContext = pacing.WithGate(s.lifetime, s.YieldToFirings)
 	s.stateContext, s.cancelStateSave = context.WithCancel(context.Background())
-	s.stateContext = pacing.WithGate(s.stateContext, func(context.Context) { s.YieldToFirings(s.lifetime) })
+	s.stateContext = pacing.WithGate(s.stateContext, func(context.Context) {
+		if !s.actor.HasUnsavedOrphan() { // Until the next write, a kill would lose the reorg.
+			s.YieldToFirings(s.lifetime)
+		}
+	})
 }
 
 // extendsList reports whether request adds validators to a list or a set that is in use. Its result is a copy of that.

@@ -166,6 +166,7 @@ func (a *Actor) Stop() {
 	a.log.Close()
 	a.uncommittedReload, a.deferredInstall, a.releases = nil, nil, releaseState{}
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
+	a.saveOrphanedSets()
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {
 		// A large list takes long to build, and a read can hang.

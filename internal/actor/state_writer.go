@@ -2,6 +2,7 @@ package actor
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -26,6 +27,8 @@ type stateWriter struct {
 	lastError           error
 	// durableSets holds the sets that the next start would load.
 	durableSets []stored.Set
+	// hasUnsavedOrphan is true if state has taken a root out of use since the last write was requested.
+	hasUnsavedOrphan atomic.Bool
 
 	// The tasks of StateQueue own these. savedList is the last list that was passed to the store.
 	savedList       stored.List
@@ -45,8 +48,29 @@ func (w *stateWriter) setRegistry(registry *dutyset.Registry) {
 }
 
 func (w *stateWriter) setState(state stored.State) {
+	if slices.ContainsFunc(w.state.Sets, func(set stored.Set) bool {
+		return !set.IsOrphaned && stored.IsRootOrphaned(state.Sets, set.Endpoint, set.Epoch, set.Root)
+	}) {
+		w.hasUnsavedOrphan.Store(true)
+	}
 	state.List = w.state.List
 	w.state, w.isDirty = state, true
+}
+
+// HasUnsavedOrphan reports whether the record of a reorg waits for the state write in flight. It is safe for concurrent
+// use.
+func (a *Actor) HasUnsavedOrphan() bool { return a.stateWriter.hasUnsavedOrphan.Load() }
+
+// saveOrphanedSets replaces the state write that a stop prevents. A start in an outage would fire the orphan's duties.
+func (a *Actor) saveOrphanedSets() {
+	if !a.HasUnsavedOrphan() {
+		return
+	}
+	sets := a.stateWriter.state.Sets
+	a.runTask(StateQueue, func() continuation {
+		a.logError(&a.stateWriter.errorLog, "a reorg is not saved", a.store.SaveOrphanedSets(sets))
+		return nil
+	})
 }
 
 // setDirectoryGeneration saves the state again in a data directory that has changed.
@@ -71,6 +95,7 @@ func (a *Actor) saveState(now clock.Instant) {
 		return
 	}
 	w.isDirty, w.isWriting = false, true
+	w.hasUnsavedOrphan.Store(false)
 	state, generation, registry := w.state, w.generation, w.state.List.Registry
 	state.MaxDrift = a.config.Machine.MaxDrift
 	state.ClosedRange = a.updateClosedRange()

@@ -20,6 +20,11 @@ func (m *manifest) getParity() int64 {
 	return int64(m.sequence & 1)
 }
 
+// SaveOrphanedSets is the first step of SaveState, and must not run beside it. It writes only to the runtime directory.
+func (s *Store) SaveOrphanedSets(sets []stored.Set) error {
+	return s.runWriter(func() error { return s.saveOrphanedSets(sets) })
+}
+
 // saveOrphanedSets must be called before the save of sets. It writes nothing while the manifest's roots stay in use.
 func (s *Store) saveOrphanedSets(sets []stored.Set) error {
 	var length int64
@@ -27,9 +32,7 @@ func (s *Store) saveOrphanedSets(sets []stored.Set) error {
 		return set.IsOrphaned
 	})
 	for index, old := range synced {
-		hasSameDuties := func(set stored.Set) bool { return set.Endpoint == old.Endpoint && set.Epoch == old.Epoch }
-		isInUse := func(set stored.Set) bool { return hasSameDuties(set) && set.Root == old.Root && !set.IsOrphaned }
-		if slices.ContainsFunc(sets, hasSameDuties) && !slices.ContainsFunc(sets, isInUse) {
+		if stored.IsRootOrphaned(sets, old.Endpoint, old.Epoch, old.Root) {
 			length |= 2<<index | s.saver.manifest.syncedParity
 		}
 	}

@@ -2,6 +2,7 @@
 package stored
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -69,6 +70,13 @@ type Set struct {
 	Duties       *dutyset.Set
 	// Digest is set by the store.
 	Digest record.SetDigest
+}
+
+// IsRootOrphaned reports whether sets has the duties of endpoint and epoch, but none in use under root.
+func IsRootOrphaned(sets []Set, endpoint dutyset.Endpoint, epoch duty.Epoch, root duty.Root) bool {
+	hasSameDuties := func(set Set) bool { return set.Endpoint == endpoint && set.Epoch == epoch }
+	isInUse := func(set Set) bool { return hasSameDuties(set) && set.Root == root && !set.IsOrphaned }
+	return slices.ContainsFunc(sets, hasSameDuties) && !slices.ContainsFunc(sets, isInUse)
 }
 
 // List is a validator list with its lookup results. The zero value is no list.
