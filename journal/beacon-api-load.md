@@ -92,7 +92,7 @@ The rejected options of that table were compared by reasoning, except the rate l
   refused bodies 6.
 - **The listener must keep up with the handlers.** With a time slice of 0.25 ms for accepting beside 2 ms for requests, a new connection took 413 ms at the median; with 1 ms, 192.
 - **Requests at the gate are not stalled.** The first version refused 141 of a sole client's 192 requests for data, which 64 connections had served before. A test found that. Such requests now
-  have a slot while only one address is connected.
+  have [a slot](bugs/bursts-of-signed-duties-were-refused.md).
 - **Event streams share a history.** Each had a queue of 96 KiB, which a storm of streams allocated for every connection.
 
 ## What remains

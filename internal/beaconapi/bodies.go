@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
@@ -61,7 +62,12 @@ func (h *handler) readBody(ctx context.Context, source bodySource, maxBytes int)
 	return body, nil
 }
 
-func (h *handler) readRequestBody(request *http.Request, o *origin) (body []byte, err error) {
+func (h *handler) readRequestBody(
+	writer http.ResponseWriter, request *http.Request, o *origin,
+) (body []byte, err error) {
+	if request.ContentLength != 0 {
+		defer interruptReadOnCancel(request.Context(), writer)()
+	}
 	if request.ContentLength <= maxRequestBytes {
 		source := bodySource{request.Body, request.ContentLength, o, h.uploads}
 		body, err = h.readBody(request.Context(), source, maxRequestBytes)
@@ -75,6 +81,22 @@ func (h *handler) readRequestBody(request *http.Request, o *origin) (body []byte
 		return nil, newError(http.StatusRequestEntityTooLarge, "the body exceeds %d MiB", maxRequestBytes>>20)
 	}
 	return body, nil
+}
+
+// interruptReadOnCancel ends a read of the request's body when ctx ends, until stop is called. The response then closes
+// the connection, because after a failed read net/http cancels the context of each later request on it.
+func interruptReadOnCancel(ctx context.Context, writer http.ResponseWriter) (stop func()) {
+	interrupted := make(chan struct{})
+	stopWaiting := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now()) // A host's writer can lack deadlines.
+	})
+	return func() {
+		if !stopWaiting() {
+			<-interrupted
+			writer.Header().Set("Connection", "close")
+		}
+	}
 }
 
 // refuseUpload answers at once, and then discards the body at a low priority. After a closed connection, a

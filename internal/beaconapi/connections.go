@@ -40,6 +40,8 @@ type connectionTable struct {
 	mutex sync.Mutex
 	// shares has a *connection for each holding.
 	shares shareTable
+	// spareTime is when a connection was last accepted while at most half of capacity was in use.
+	spareTime time.Time
 }
 
 // connection is an accepted connection. The table's mutex guards its other fields.
@@ -76,6 +78,9 @@ func (t *connectionTable) Accept() (net.Conn, error) {
 	c.host.host, _, _ = net.SplitHostPort(accepted.RemoteAddr().String()) // A listener can lack addresses.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.shares.total <= t.capacity/2 {
+		t.spareTime = time.Now()
+	}
 	c.addHolding(lowpriority.Flow{Tenant: c.host, Route: newRoute})
 	return c, nil
 }
@@ -104,13 +109,17 @@ func isWithoutRequest(flow lowpriority.Flow) bool {
 func (t *connectionTable) getStallDelay(share *flowShare) time.Duration {
 	stallAge := stalledRequestAge
 	switch view := t.node.GetView(); {
+	case share.flow.Route == newRoute && view.Spec != nil && time.Since(t.spareTime) < view.getHedgeDelay():
+		// A client can open all connections of a burst before it writes to the first.
+		return view.getHedgeDelay() - time.Since(t.spareTime)
 	case isWithoutRequest(share.flow):
 		stallAge = stalledIdleAge
 	case share.flow.Route == eventsResource:
 		stallAge = 0
 	case view.Spec == nil:
-	case strings.HasSuffix(share.flow.Route, signingSuffix) && t.hasOneHost():
-		stallAge = view.Spec.SlotDuration // The gate can hold all of an ordinary client's connections for that long.
+	case strings.HasSuffix(share.flow.Route, slotTimeoutSuffix),
+		strings.HasSuffix(share.flow.Route, signingSuffix) && t.hasOneHost():
+		stallAge = view.Spec.SlotDuration
 	default:
 		stallAge = view.getHedgeDelay()
 	}

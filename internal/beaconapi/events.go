@@ -18,7 +18,9 @@ const (
 	eventsResource  = "events"
 	eventStreamType = "text/event-stream"
 	// maxFeedCount bounds the distinct sets of topics, each of which has a stream from every upstream.
-	maxFeedCount  = 48
+	maxFeedCount = 48
+	// minFeedCount gives one client four sets at any open file limit, because a client can open a stream for each topic.
+	minFeedCount  = 6
 	maxTopicCount = 64
 	// subscriberQueueLength is the number of unread events at which a client's stream is closed.
 	subscriberQueueLength = 4096
@@ -125,6 +127,8 @@ func (h *handler) admitEvent(o *origin, event []byte) {
 	}
 }
 
+func (h *handler) getFeedLimit() int { return max(h.scaleConnectionLimit(maxFeedCount), minFeedCount) }
+
 // addSubscriber returns the feed of topics, and the number of its next event.
 func (h *handler) addSubscriber(topics []string, flow lowpriority.Flow) (_ *feed, position int, _ error) {
 	h.feeds.mutex.Lock()
@@ -132,7 +136,7 @@ func (h *handler) addSubscriber(topics []string, flow lowpriority.Flow) (_ *feed
 	key := strings.Join(topics, ",")
 	f := h.feeds.feeds[key]
 	if f == nil {
-		if limit := h.scaleConnectionLimit(maxFeedCount); !h.feeds.shares.canGrow(flow, limit) {
+		if limit := h.getFeedLimit(); !h.feeds.shares.canGrow(flow, limit) {
 			return nil, 0, newError(http.StatusServiceUnavailable,
 				"this client's share of the limit of %d topic sets is reached", limit)
 		}

@@ -58,11 +58,11 @@ type reply struct {
 	checkValidity func() error
 }
 
-func (h *handler) readCall(request *http.Request, c *call) (err error) {
+func (h *handler) readCall(writer http.ResponseWriter, request *http.Request, c *call) (err error) {
 	c.method = request.Method
 	c.policy = c.getPolicy(request.Method)
 	c.header = selectHeaders(request.Header, "Accept", "Content-Type", "Content-Encoding")
-	c.body, err = h.readRequestBody(request, c.origin)
+	c.body, err = h.readRequestBody(writer, request, c.origin)
 	return err
 }
 

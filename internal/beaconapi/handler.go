@@ -125,7 +125,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		err = newError(statusCode, "%v", accessErr)
 		target = route{} // Its flow must not be that of a valid request from the same address.
 	}
-	o := newOrigin(request, target, clusterIDs)
+	o := newOrigin(request, target, clusterIDs, h.HasGate)
 	err = cmp.Or(err, admitConnection(writer, request, o))
 	h.budget.AdmitRequest(o.flow)
 	ctx, cancel := context.WithCancel(request.Context())
@@ -161,7 +161,7 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	request = request.WithContext(ctx)
-	if err := h.readCall(request, c); err != nil {
+	if err := h.readCall(writer, request, c); err != nil {
 		return err
 	}
 	if err := h.checkScope(ctx, c); err != nil {

@@ -22,7 +22,7 @@ func newPostCall(resource string, body []byte, clusterIDs ...string) *call {
 	target := route{path: "/eth/v1/" + resource, segments: strings.Split("v1/"+resource, "/")}
 	return &call{
 		route: target, policy: target.getPolicy(http.MethodPost), body: body, clusterIDs: clusterIDs,
-		origin: newOrigin(&http.Request{Method: http.MethodPost}, target, clusterIDs),
+		origin: newOrigin(&http.Request{Method: http.MethodPost}, target, clusterIDs, false),
 	}
 }
 
@@ -69,10 +69,10 @@ func TestConnectionsFitIntoTheFileLimit(t *testing.T) {
 	for resource := range submissionPolicies {
 		pools[newPostCall(resource, nil).getConnectionPool()] = true
 	}
-	for fileLimit, expected := range map[uint64]int{1024: 26, 4096: 79, 1 << 20: maxLinkConnections} {
+	for fileLimit, expected := range map[uint64]int{1024: 30, 4096: 79, 1 << 20: maxLinkConnections} {
 		h := newHandler(Options{Node: node})
 		h.fileLimit = fileLimit
-		count := h.scaleConnectionLimit(maxFeedCount)
+		count := h.getFeedLimit()
 		for pool := range pools {
 			count += h.getPoolState(node.view.Upstreams[0].Client, pool).transport.(*http.Transport).MaxConnsPerHost
 		}

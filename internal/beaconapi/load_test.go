@@ -258,3 +258,89 @@ func TestSoleClientsHungDataKeepsNoConnectionFromALaterClient(t *testing.T) {
 		newClient(clientAddress).expectDutiesWithin(hedgeDelay / 2)
 	})
 }
+
+func TestSlowPublicationsAreServedBesideASecondClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		newClient := f.serveWithLimit(smallFileLimit)
+		newClient(loadAddress).openEvents("head")
+		f.upstreams[0].overridePath(poolPath, respondAfter(hedgeDelay*6/5, "accepted"))
+		const requestCount = 2 * smallConnectionLimit
+		successCount := newClient(clientAddress).startRequests(requestCount, poolPath, "[]")
+		time.Sleep(slotDuration)
+		if successCount.Load() != requestCount {
+			t.Errorf("%d of %d publications have succeeded", successCount.Load(), requestCount)
+		}
+	})
+}
+
+func TestGatedRequestsAreServedBesideASecondClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		newClient := f.serveWithLimit(smallFileLimit)
+		newClient(loadAddress).openEvents("head")
+		const requestCount = 3 * smallConnectionLimit
+		successCount := newClient(clientAddress).startRequests(requestCount, getDataPath(startSlot+2), "")
+		time.Sleep(slotDuration)
+		if successCount.Load() != requestCount {
+			t.Errorf("%d of %d requests have succeeded", successCount.Load(), requestCount)
+		}
+	})
+}
+
+func TestHungPublicationsKeepConnectionsFromOthersForOneSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		newClient := f.serveWithLimit(smallFileLimit)
+		newClient(loadAddress).startRequests(3*smallConnectionLimit, poolPath+"?hang", "[]")
+		time.Sleep(slotDuration)
+		newClient(clientAddress).expectDutiesWithin(hedgeDelay / 2)
+	})
+}
+
+func TestConnectionOfAnEvictedRequestServesTheNextOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		newClient := f.serveWithLimit(largeFileLimit)
+		const path, bodyBytes = "/eth/v1/validator/register_validator?hang", 30 << 20
+		client, body := newClient(clientAddress), strings.Repeat(" ", bodyBytes)
+		evicted := make(chan response, 1)
+		go func() { evicted <- client.sendRequest(path, body) }()
+		time.Sleep(2 * time.Second)
+		newClient(clientAddress).startRequests(4, path, body)
+		f.expectResponse(<-evicted, http.StatusServiceUnavailable, "MiB of bodies")
+		client.expectDutiesWithin(0)
+	})
+}
+
+func TestClientGetsFourSetsOfTopicsAtASmallFileLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, nil).startAndResolveDuties()
+		client := f.serveWithLimit(smallFileLimit)(clientAddress)
+		for _, topics := range []string{"head_v2", "chain_reorg", "head,chain_reorg"} {
+			client.openEvents(topics)
+		}
+		heads := client.openEvents("head")
+		f.sleepUntil(startSlot+3, 0)
+		f.expectCanonicalHeads(heads, startSlot+2, startSlot+2)
+	})
+}
+
+func TestBurstOfConnectionsCanPrecedeItsRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		client := f.serveWithLimit(smallFileLimit)(clientAddress)
+		transport := client.client.Transport.(*http.Transport)
+		dial := transport.DialContext
+		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			defer time.Sleep(hedgeDelay / 2)
+			return dial(ctx, network, address)
+		}
+		const requestCount = 2 * smallConnectionLimit
+		successCount := client.startRequests(requestCount, poolPath, "[]")
+		time.Sleep(slotDuration)
+		if successCount.Load() != requestCount {
+			t.Errorf("%d of %d publications have succeeded", successCount.Load(), requestCount)
+		}
+	})
+}

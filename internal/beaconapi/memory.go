@@ -44,7 +44,7 @@ type memoryAccount struct {
 }
 
 // openAccount returns the context of a request's reservations. An eviction cancels it with the cause errMemoryLimit,
-// and interrupts the transfers of writer, which can be nil. The caller must call closeAccount before its handler
+// and interrupts the writes of writer, which can be nil. The caller must call closeAccount before its handler
 // returns.
 func (b *memoryBudget) openAccount(
 	ctx context.Context, o *origin, writer http.ResponseWriter,
@@ -52,9 +52,8 @@ func (b *memoryBudget) openAccount(
 	ctx, cancel := context.WithCancelCause(ctx)
 	account := &memoryAccount{origin: o, abort: func() {
 		cancel(errMemoryLimit)
-		if controller := http.NewResponseController(writer); writer != nil { // A host's writer can lack deadlines.
-			_ = controller.SetReadDeadline(time.Now())
-			_ = controller.SetWriteDeadline(time.Now().Add(evictionWriteTimeout))
+		if writer != nil { // A host's writer can lack deadlines.
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(evictionWriteTimeout))
 		}
 	}}
 	return context.WithValue(ctx, b, account), func() {

@@ -14,7 +14,9 @@ const (
 	mediumBodyBytes, largeBodyBytes = 16 << 10, 4 << 20
 	// longTaskBytes is the size of input from which a task that cannot yield exceeds a time slice.
 	longTaskBytes = 256 << 10
-	signingSuffix = " signing"
+	// slotTimeoutSuffix replaces signingSuffix for signed duties and for requests that the gate delays. An ordinary
+	// client can have all connections in one such flow, and loses a duty with each request that is refused.
+	signingSuffix, slotTimeoutSuffix = " signing", " slot timeout"
 )
 
 // tenant identifies a client. The Beacon API has no identity but the address, and a token's clusters.
@@ -34,15 +36,19 @@ type origin struct {
 	progressTime atomic.Pointer[time.Time]
 }
 
-func newOrigin(request *http.Request, target route, clusterIDs []string) *origin {
+func newOrigin(request *http.Request, target route, clusterIDs []string, hasGate bool) *origin {
 	client := tenant{host: getHost(request), clusterCount: len(clusterIDs)}
 	if len(clusterIDs) > 0 {
 		client.firstCluster, client.lastCluster = clusterIDs[0], clusterIDs[len(clusterIDs)-1]
 	}
 	o := &origin{flow: lowpriority.Flow{Tenant: client, Route: "other"}}
+	var hasSlotTimeout bool
 	if len(target.segments) > 0 {
 		o.flow.Route = getFlowRoute(target)
-		o.isSigning = target.getPolicy(request.Method).isSigning()
+		p := target.getPolicy(request.Method)
+		_, isGated := gatedResources[target.getResource()]
+		isSignedDuty := p.class == classPublication && submissionFormats[o.flow.Route] != nil
+		o.isSigning, hasSlotTimeout = p.isSigning(), isSignedDuty || (isGated && hasGate)
 	}
 	switch length := request.ContentLength; {
 	case length < 0, length > largeBodyBytes:
@@ -50,7 +56,9 @@ func newOrigin(request *http.Request, target route, clusterIDs []string) *origin
 	case length > mediumBodyBytes:
 		o.flow.Route += " medium"
 	}
-	if o.isSigning {
+	if hasSlotTimeout {
+		o.flow.Route += slotTimeoutSuffix
+	} else if o.isSigning {
 		o.flow.Route += signingSuffix
 	}
 	o.recordProgress()
