@@ -77,4 +77,5 @@ Two smaller changes: a poll no longer parses the list that a reload has just app
 - Each slot's batches take 10 to 20 ms at that size, ahead of their due time. After a reorg, the step before the late firing took 40 ms, before the change of one allocation.
 - With 10,000 streams, a status takes 50 to 130 ms, most of it for the subscribers.
 - A state write no longer waits at the gate once [a reorg waits for it](bugs/stop-loses-a-reorg-behind-a-state-write.md), but finishes a wait that it has begun.
-- A reload's duration under a flood of queries was not measured.
+- No load that was tried starves a reload. At 400,000 validators, a removal took 0.5 s when idle, 0.9 s beside 3,000 closed-loop queries and 6.3 s beside 18,000 streams and 9,000 of those.
+  A revocation waits for the reload in progress. With an access file of 100,000 clusters and 5,000 unfiltered streams with definitions, it took 9.3 s, against 2.6 s before. One run each.
