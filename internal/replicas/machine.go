@@ -234,6 +234,9 @@ func (m *Machine) endSlot(slot duty.Slot) {
 		known := coverage{isObserved: slot > m.firstSlot}
 		for index := range m.replicas {
 			sender := &m.replicas[index]
+			if m.differsOnlyInList(sender, slot, dutyType) {
+				known.otherList.add(index)
+			}
 			if sender.hasSentSlot && sender.slot > slot {
 				known.complete.add(index)
 				continue

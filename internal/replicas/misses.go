@@ -28,6 +28,9 @@ type coverage struct {
 	// replica names, and so outvote none. Otherwise they count as complete, or an outage would report unknown duties in
 	// each slot without any.
 	unannounced replicaSet
+	// otherList is empty, or holds the replica of Machine.differsOnlyInList. The other two share their list, so an
+	// unannounced one lacks the duties that the second has not reported.
+	otherList replicaSet
 	// unknown holds the replicas that can have cast a vote that the reports lack.
 	unknown replicaSet
 	// forked holds a replica that has attested in the slot only under other roots than a quorum of others. That refutes
@@ -95,7 +98,7 @@ func (t *tally) listRemaining(header duty.Event, known coverage) []record.Record
 		}
 	}
 	complete := known.complete
-	known.complete &^= unnamed.named | known.unannounced
+	known.complete &^= unnamed.named
 	if unnamed.named != 0 {
 		known.forked = 0
 	}
@@ -152,6 +155,9 @@ func (t *tally) listUnknownClusters(isUnknown func(replicaSet) bool) (clusters [
 // or whether named is on a fork.
 func (t *tally) isOutvoted(named replicaSet, root duty.Root, known coverage) bool {
 	against := known.complete
+	if named != known.otherList {
+		against &^= known.unannounced
+	}
 	for _, voters := range t.agreedVoters {
 		against |= voters &^ t.agreedVoters[root]
 	}

@@ -40,3 +40,17 @@ func (m *Machine) hasConflictingList(r *replica) bool {
 	}
 	return hasOtherList && r.status.ListDigest != ""
 }
+
+// differsOnlyInList reports whether the other two replicas share a list that r does not have, and one of them has ended
+// slot with the same epoch notice of dutyType as r, which rules out a visible fork.
+func (m *Machine) differsOnlyInList(r *replica, slot duty.Slot, dutyType duty.Type) bool {
+	key, hasSameNotice := epochKey{m.spec.EpochOf(slot), dutyType}, false
+	for index := range m.replicas {
+		other := &m.replicas[index]
+		if other.status == nil || m.hasConflictingList(other) != (other == r) {
+			return false
+		}
+		hasSameNotice = hasSameNotice || (other != r && other.slot > slot && other.epochs[key] == r.epochs[key])
+	}
+	return hasSameNotice
+}

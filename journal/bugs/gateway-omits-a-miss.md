@@ -6,5 +6,6 @@
   duty". With the forked replica, that made two against the duty, which was dropped as one replica's error.
 - **Fix:** The gateway records which types were unresolved at a replica's slot event. Without a notice or a later event of that slot, such a replica
   outvotes no named duty. It still counts against unknown duties, or an outage of the upstreams would report those in every slot without a duty.
-- **Cost:** In that state, a forked replica's duty can be reported `missed` too. `experiments/replicamodel` has no notices, and is unchanged.
+- **Cost:** In that state, a forked replica's duty can be reported `missed` too, but [not that of a stale list](outage-reported-removed-validators.md).
+  `experiments/replicamodel` has no notices, and is unchanged.
 - **Test:** `TestReplicaThatCouldNotAnnounceItsDutiesOutvotesNone`, and the plan `unverified-slow-replica-beside-a-fork`, which passes 100 seeds.
