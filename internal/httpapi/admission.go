@@ -83,8 +83,14 @@ func (c *connection) admitNextRequest() {
 
 func getFlow(request *http.Request) lowpriority.Flow { return getConnection(request).flow }
 
+// flowQueue is a lowpriority.Queue or a *lowpriority.FlowLimiter.
+type flowQueue interface {
+	RunFlowTask(flow lowpriority.Flow, task func())
+	CountWaiters(flow lowpriority.Flow) int
+}
+
 // checkBacklog refuses a request if maxCount tasks of its flow wait in queue. A client that does not read has none.
-func checkBacklog(request *http.Request, queue lowpriority.Queue, maxCount int) error {
+func checkBacklog(request *http.Request, queue flowQueue, maxCount int) error {
 	if queue.CountWaiters(getFlow(request)) >= maxCount {
 		return newOverloadError("%d large requests of this token and route are waiting", maxCount)
 	}
@@ -142,7 +148,7 @@ func (s *server) writeInParts(writer http.ResponseWriter, request *http.Request,
 // runSharedTask runs compute in queue, once for all requests with the same key that arrive before it starts. So no
 // request gets a result that is older than itself.
 func runSharedTask[T any](
-	calls *singleflight.Group, key string, queue lowpriority.Queue, flow lowpriority.Flow, compute func() T,
+	calls *singleflight.Group, key string, queue flowQueue, flow lowpriority.Flow, compute func() T,
 ) T {
 	value, _, _ := calls.Do(key, func() (value any, _ error) {
 		queue.RunFlowTask(flow, func() {

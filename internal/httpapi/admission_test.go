@@ -351,3 +351,32 @@ func TestOneTokenCannotTakeEverySubscription(t *testing.T) {
 	f.token = "second"
 	f.expectEvent(f.openSubscription(duty.SubscribeOptions{}), 100, duty.OnTime)
 }
+
+func TestGatewayAsksForTheSetsOfEachTokenConcurrently(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		b := newBlockedServer(t)
+		b.HasUnsharedSets = true
+		var responses []*httptest.ResponseRecorder
+		for slot := range maxRemoteSetCount + maxWaitingLongCount {
+			responses = append(responses, b.startRequest(fmt.Sprint("/v1/duties/attester/", slot), "first"))
+		}
+		if refusal := b.startRequest("/v1/duties/attester/99", "first"); refusal.Code != http.StatusServiceUnavailable {
+			t.Errorf("a query beyond the bound has status %d, expected 503", refusal.Code)
+		}
+		// The last two share one query, which has not started.
+		for range maxRemoteSetCount + 2 {
+			responses = append(responses, b.startRequest("/v1/duties/attester/1", "second"))
+		}
+		if count := b.callCount.Load(); count != 2*maxRemoteSetCount {
+			t.Errorf("%d queries wait for the replicas, expected %d of each of two tokens", count, maxRemoteSetCount)
+		}
+		b.finishRequests()
+		if count := b.callCount.Load(); count != int64(len(responses)-1) {
+			t.Errorf("%d requests took %d queries, expected one fewer", len(responses), count)
+		}
+		for _, response := range responses {
+			harness.AssertContains(t, response.Body.String(), `{"status":"assigned"`)
+		}
+	})
+}

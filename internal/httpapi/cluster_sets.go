@@ -16,6 +16,10 @@ import (
 // maxLargeSelectionCount bounds largeSelections, whose keys hold 32 MiB of parameters at most.
 const maxLargeSelectionCount = 1024
 
+// maxRemoteSetCount bounds one flow's running queries of remoteSetWork. It is the number that a gateway sends at once
+// for large sets, so another flow's query waits there for one round trip.
+const maxRemoteSetCount = 4
+
 // selection is a query for several clusters, without its slot.
 type selection struct {
 	grant      *access.Grant
@@ -70,7 +74,12 @@ func (s *server) queryInlineSet(
 func (s *server) writeTenantSet(
 	writer http.ResponseWriter, request *http.Request, setName string, query func() duty.SetResult,
 ) error {
-	if err := checkBacklog(request, s.setWork, maxWaitingLongCount); err != nil {
+	flow := getFlow(request)
+	queue, runStep := flowQueue(s.setWork), func(_ lowpriority.Flow, step func()) { step() }
+	if s.HasUnsharedSets { // A wait for the replicas must not hold a worker, which all tokens share.
+		queue, runStep = s.remoteSetWork, s.setWork.RunFlowTask
+	}
+	if err := checkBacklog(request, queue, maxWaitingLongCount); err != nil {
 		return err
 	}
 	type response struct {
@@ -80,16 +89,19 @@ func (s *server) writeTenantSet(
 	}
 	key := fmt.Sprintf("%p %s %q %s",
 		getGrant(request), setName, request.Header.Get("If-None-Match"), request.URL.RawQuery)
-	shared := runSharedTask(&s.setCalls, key, s.setWork, getFlow(request), func() (computed response) {
+	shared := runSharedTask(&s.setCalls, key, queue, flow, func() (computed response) {
+		runStep(flow, func() {}) // This gives the start of a gateway's query a low priority.
 		result := query()
-		computed.entityTag, computed.isKnown = s.findEntityTag(request, result, false)
-		if !computed.isKnown {
-			computed.body = s.encodeSet(getFlow(request), result)
-		}
+		runStep(flow, func() {
+			computed.entityTag, computed.isKnown = s.findEntityTag(request, result, false)
+			if !computed.isKnown {
+				computed.body = s.encodeSet(flow, result)
+			}
+		})
 		return computed
 	})
 	if writeEntityTag(writer, shared.entityTag, shared.isKnown) {
-		s.Budget.AdmitRequest(getFlow(request)) // As in writeInParts.
+		s.Budget.AdmitRequest(flow) // As in writeInParts.
 		return nil
 	}
 	return s.writeLargeBody(writer, request, shared.body)

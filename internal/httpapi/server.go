@@ -58,6 +58,7 @@ type Options struct {
 	// ReplicaID is sent with every response and in the status. A gateway has none.
 	ReplicaID string
 	// HasUnsharedSets is true if Scheduler can allocate a new set for each query, which a cache must not retain.
+	// Such a query can also wait for the network.
 	HasUnsharedSets bool
 	// Guard must hold a policy unless the listener is on a loopback address. With a certificate, the listener has TLS.
 	Guard *access.Guard
@@ -94,6 +95,8 @@ type server struct {
 	setWork, selectionWork   lowpriority.Queue
 	explainWork, refusalWork lowpriority.Queue
 	largeSelections          largeSelections
+	// remoteSetWork holds a gateway's queries for the sets of setWork, which wait for its replicas.
+	remoteSetWork *lowpriority.FlowLimiter
 	// statusCalls and setCalls hold the tasks that requests share.
 	statusCalls, setCalls singleflight.Group
 	bodies                bodyMemory
@@ -156,6 +159,7 @@ func newServer(options Options, limits limits) *server {
 		subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		// A task of setWork takes up to 25 ms, so one processor stays free, unless there is no other.
 		setWork:       options.Budget.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
+		remoteSetWork: lowpriority.NewFlowLimiter(maxRemoteSetCount),
 		selectionWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		refusalWork:   options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		explainWork:   lowpriority.NewQueue(maxExplanationCount, lowpriority.TimeSlice),
