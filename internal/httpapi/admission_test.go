@@ -380,3 +380,27 @@ func TestGatewayAsksForTheSetsOfEachTokenConcurrently(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLargeSetsAreRefusedBehindABacklog(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	for rowCount, expected := range map[int]int{1: http.StatusOK, pageRowCount: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBlockedServer(t)
+			b.node.rowCount = rowCount
+			b.Scheduler = observedScheduler{b.node, func(slot duty.Slot) {
+				if slot <= maxWaitingLongCount {
+					<-b.release
+				}
+			}}
+			for slot := range maxWaitingLongCount + 1 {
+				b.startRequest(fmt.Sprint("/v1/duties/attester/", slot), "first")
+			}
+			response := b.startRequest("/v1/duties/attester/99?cluster=000&cluster=001", "first")
+			if response.Code != expected || response.Body.Len() == 0 {
+				t.Errorf("two clusters of %d rows have status %d and %d bytes, expected status %d",
+					rowCount, response.Code, response.Body.Len(), expected)
+			}
+			b.finishRequests()
+		})
+	}
+}

@@ -59,7 +59,7 @@ func (s *server) queryInlineSet(
 	}
 	key := selection{getGrant(request), dutyType, request.URL.RawQuery}
 	if len(clusterIDs) > maxInlineClusterCount || s.largeSelections.hasSelection(key) ||
-		s.setWork.CountWaiters(getFlow(request)) >= maxWaitingLongCount {
+		(s.setWork.CountWaiters(getFlow(request)) >= maxWaitingLongCount && s.isLongLocalSet(dutyType, slot, clusterIDs)) {
 		return result, false
 	}
 	result = s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
@@ -67,6 +67,16 @@ func (s *server) queryInlineSet(
 		s.largeSelections.addSelection(key)
 	}
 	return result, true
+}
+
+// isLongLocalSet reports whether a node's clusters have over a page of rows, without collecting them. So a set that
+// would be refused costs little, and a small one is never refused. A gateway would have to ask its replicas.
+func (s *server) isLongLocalSet(dutyType duty.Type, slot duty.Slot, clusterIDs []string) bool {
+	rowCount := 0
+	for index := 0; !s.HasUnsharedSets && index < len(clusterIDs) && rowCount <= pageRowCount; index++ {
+		rowCount += s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs[index:index+1]).Definitions.Len()
+	}
+	return rowCount > pageRowCount
 }
 
 // writeTenantSet calls query, which takes milliseconds, once for all equal requests that wait together. setName
