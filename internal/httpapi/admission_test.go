@@ -404,3 +404,17 @@ func TestOnlyLargeSetsAreRefusedBehindABacklog(t *testing.T) {
 		})
 	}
 }
+
+func TestReadinessDoesNotWaitForTheEncodingOfStatuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBlockedServer(t)
+		b.Scheduler = b.node
+		b.requests.Go(func() { b.statusEncodingWork.RunTask(func() { <-b.release }) })
+		synctest.Wait()
+		if status := b.startRequest("/v1/status", "first"); status.Body.Len() > 0 {
+			t.Error("the status is answered, expected it to wait for the other encoding")
+		}
+		harness.AssertContains(t, b.startRequest("/readyz", "").Body.String(), `"ready":true`)
+		b.finishRequests()
+	})
+}

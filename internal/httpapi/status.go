@@ -19,7 +19,7 @@ func (s *server) handleStatus(writer http.ResponseWriter, request *http.Request)
 	body, err, _ := s.statusCalls.Do(fmt.Sprintf("%p %p", status, grant), func() (any, error) {
 		var body bytes.Buffer
 		var err error
-		s.statusWork.RunFlowTask(getFlow(request), func() {
+		s.statusEncodingWork.RunFlowTask(getFlow(request), func() {
 			err = json.NewEncoder(&body).Encode(restrictStatus(status, grant))
 		})
 		return body.Bytes(), err
