@@ -112,12 +112,26 @@ func (s *server) reserveBody(request *http.Request, address *byte, byteCount int
 	}
 	accepted := getConnection(request)
 	body := countedBody{flow: accepted.flow, byteCount: byteCount, address: address}
-	release = s.bodies.reserveBytes(body, func() { _ = accepted.SetDeadline(time.Unix(1, 0)) })
-	if release == nil {
+	reservation := s.bodies.reserveBytes(body, func() { _ = accepted.SetDeadline(time.Unix(1, 0)) })
+	if reservation == nil {
 		return nil, newOverloadError("the bodies in transfer have reached %d MiB for this token and route, or %d MiB in all",
 			maxFlowBodyBytes>>20, maxBodyMemoryBytes>>20)
 	}
-	return release, nil
+	accepted.reservations = append(accepted.reservations, reservation)
+	return func() {
+		accepted.reservations = slices.DeleteFunc(accepted.reservations, func(r *bodyReservation) bool {
+			return r == reservation
+		})
+		s.bodies.releaseBytes(reservation)
+	}, nil
+}
+
+// writePart writes a part of a response that reserveBody can have counted. An error means that the client has
+// disconnected, or that the transfer is aborted.
+func (s *server) writePart(writer http.ResponseWriter, request *http.Request, part []byte) error {
+	s.bodies.recordProgress(getConnection(request).reservations)
+	_, err := writer.Write(part)
+	return err
 }
 
 // writeLargeBody sends JSON of any size, which ends with a newline. Requests can share body.
@@ -139,8 +153,8 @@ func (s *server) writeInParts(writer http.ResponseWriter, request *http.Request,
 		} else {
 			s.Budget.AdmitRequest(getFlow(request)) // The end of a shared call wakes all of its requests at once.
 		}
-		if _, err := writer.Write(part); err != nil {
-			return // The client has disconnected.
+		if s.writePart(writer, request, part) != nil {
+			return
 		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 // bodyMemory counts the large bodies in memory. The zero value has none.
 type bodyMemory struct {
 	mutex sync.Mutex
-	// reservations holds each *bodyReservation, oldest first.
+	// reservations holds each *bodyReservation, in the order of their start or last recordProgress.
 	reservations list.List
 	totalBytes   int
 	flowBytes    map[lowpriority.Flow]int
@@ -45,9 +45,9 @@ type bodyReservation struct {
 	element *list.Element
 }
 
-// reserveBytes returns a nil release if a limit is reached and no body that counts toward it is old enough to abort. So
-// a client that stalls cannot keep memory from another. The last body can exceed a limit, so none is too large.
-func (m *bodyMemory) reserveBytes(body countedBody, abort func()) (release func()) {
+// reserveBytes returns nil if a limit is reached and the body that has stalled longest is not old enough to abort. So a
+// client that stalls cannot keep memory from another. The last body can exceed a limit, so none is too large.
+func (m *bodyMemory) reserveBytes(body countedBody, abort func()) *bodyReservation {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	added := &bodyReservation{countedBody: body, startTime: time.Now(), abort: abort}
@@ -72,10 +72,23 @@ func (m *bodyMemory) reserveBytes(body countedBody, abort func()) (release func(
 		m.totalBytes += body.byteCount
 		m.flowBytes[body.flow] += body.byteCount
 	}
-	return func() {
+	return added
+}
+
+func (m *bodyMemory) releaseBytes(released *bodyReservation) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removeReservation(released)
+}
+
+// recordProgress makes reservations the last to be aborted.
+func (m *bodyMemory) recordProgress(reservations []*bodyReservation) {
+	for _, reservation := range reservations {
 		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.removeReservation(added)
+		if reservation.element != nil {
+			m.reservations.MoveToBack(reservation.element)
+		}
+		m.mutex.Unlock()
 	}
 }
 

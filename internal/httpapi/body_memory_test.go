@@ -1,31 +1,36 @@
 package httpapi
 
 import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bifrost.internal/dutyd/internal/lowpriority"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestStalledBodiesKeepNoMemoryFromOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var memory bodyMemory
 		var abortedTenants []string
-		var releases []func()
+		var reservations []*bodyReservation
 		shared := new(byte)
 		expectReservation := func(tenant string, address *byte, isExpected bool, expectedAborts ...string) {
 			t.Helper()
 			abortedTenants = nil
 			body := countedBody{flow: lowpriority.Flow{Tenant: tenant}, byteCount: maxFlowBodyBytes, address: address}
-			release := memory.reserveBytes(body, func() { abortedTenants = append(abortedTenants, tenant) })
-			if (release != nil) != isExpected || !slices.Equal(abortedTenants, expectedAborts) {
+			reservation := memory.reserveBytes(body, func() { abortedTenants = append(abortedTenants, tenant) })
+			if (reservation != nil) != isExpected || !slices.Equal(abortedTenants, expectedAborts) {
 				t.Fatalf("tenant %s has a reservation: %t, and aborted %v; expected %t and %v",
-					tenant, release != nil, abortedTenants, isExpected, expectedAborts)
+					tenant, reservation != nil, abortedTenants, isExpected, expectedAborts)
 			}
-			if release != nil {
-				releases = append(releases, release)
+			if reservation != nil {
+				reservations = append(reservations, reservation)
 			}
 		}
 		expectReservation("a", shared, true)
@@ -38,12 +43,54 @@ func TestStalledBodiesKeepNoMemoryFromOthers(t *testing.T) {
 		time.Sleep(bodyEvictionAge)
 		expectReservation("c", new(byte), true, "c")
 		expectReservation("e", new(byte), true, "a", "a")
-		for _, release := range releases {
-			release()
+		for _, reservation := range reservations {
+			memory.releaseBytes(reservation)
 		}
 		if memory.totalBytes != 0 || len(memory.flowBytes)+len(memory.referenceCounts)+memory.reservations.Len() > 0 {
 			t.Errorf("%d bytes of %d flows are counted after all releases, expected none",
 				memory.totalBytes, len(memory.flowBytes))
+		}
+	})
+}
+
+// pipeWriter writes a response's body to a connection without a buffer.
+type pipeWriter struct {
+	http.ResponseWriter
+	connection net.Conn
+}
+
+func (w pipeWriter) Write(data []byte) (int, error) { return w.connection.Write(data) }
+
+func TestStalledBodyIsAbortedBeforeAnOlderOneThatProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partCount = 3
+		s := newFixture(t).server
+		startTransfer := func() net.Conn {
+			reader, writer := net.Pipe()
+			t.Cleanup(func() { reader.Close() })
+			ctx := attachConnection(t.Context(), &connection{Conn: writer, server: s})
+			go func() {
+				defer writer.Close()
+				body := make([]byte, partCount*bytesPerTask, maxFlowBodyBytes/2)
+				request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+				if err := s.writeLargeBody(pipeWriter{httptest.NewRecorder(), writer}, request, body); err != nil {
+					t.Errorf("writeLargeBody() = %v, expected nil", err)
+				}
+			}()
+			synctest.Wait()
+			return reader
+		}
+		active, stalled := startTransfer(), startTransfer()
+		time.Sleep(bodyEvictionAge)
+		_, err := io.CopyN(io.Discard, active, bytesPerTask)
+		require.NoError(t, err)
+		synctest.Wait()
+		startTransfer()
+		activeBytes, _ := io.Copy(io.Discard, active) // The end of either transfer is io.EOF.
+		stalledBytes, _ := io.Copy(io.Discard, stalled)
+		if expected := int64((partCount - 1) * bytesPerTask); activeBytes != expected || stalledBytes != 0 {
+			t.Errorf("the active transfer had %d more bytes and the stalled one %d, expected %d and 0",
+				activeBytes, stalledBytes, expected)
 		}
 	})
 }

@@ -25,6 +25,8 @@ type connection struct {
 	pendingBody *pagedBody
 	// grant is that of the request in progress.
 	grant *access.Grant
+	// reservations holds the counted bodies of that request.
+	reservations []*bodyReservation
 	admissionState
 	eviction evictionState
 }

@@ -57,8 +57,8 @@ func (s *server) handleBatch(writer http.ResponseWriter, request *http.Request) 
 	header["Content-Type"], header["Content-Length"] = []string{"application/x-ndjson"}, []string{strconv.Itoa(len(body))}
 	for part := range slices.Chunk(body, bytesPerTask) { // As a bulk task, it would delay every query of the gateway.
 		waitForTurn()
-		if _, err := writer.Write(part); err != nil {
-			break // The client has disconnected.
+		if s.writePart(writer, request, part) != nil {
+			break
 		}
 	}
 	return nil

@@ -37,8 +37,8 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	for ; hasPage; s.Budget.RunBulkTask(getFlow(request), encodePage) {
-		if _, err := writer.Write(page); err != nil {
-			break // The client has disconnected.
+		if s.writePart(writer, request, page) != nil {
+			break
 		}
 	}
 	return nil
