@@ -357,6 +357,7 @@ func TestGatewayAsksForTheSetsOfEachTokenConcurrently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBlockedServer(t)
 		b.HasUnsharedSets = true
+		b.node.rowCount = maxInlineRowCount + 1
 		var responses []*httptest.ResponseRecorder
 		for slot := range maxRemoteSetCount + maxWaitingLongCount {
 			responses = append(responses, b.startRequest(fmt.Sprint("/v1/duties/attester/", slot), "first"))
