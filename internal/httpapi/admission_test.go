@@ -419,3 +419,22 @@ func TestReadinessDoesNotWaitForTheEncodingOfStatuses(t *testing.T) {
 		b.finishRequests()
 	})
 }
+
+func TestGatewayAsksForOneSetOfVeryManyClustersAtATime(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		b := newBlockedServer(t)
+		b.HasUnsharedSets = true
+		grant := &access.Grant{}
+		for index := range maxRemoteClusterCount + 1 {
+			grant.Clusters = append(grant.Clusters, fmt.Sprintf("%04d", index))
+		}
+		b.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"first": grant}))
+		b.startRequest("/v1/duties/attester/1", "first")
+		b.startRequest("/v1/duties/attester/2", "first")
+		if count := b.callCount.Load(); count != 1 {
+			t.Errorf("%d queries wait for the replicas, expected 1", count)
+		}
+		b.finishRequests()
+	})
+}

@@ -16,9 +16,13 @@ import (
 // maxLargeSelectionCount bounds largeSelections, whose keys hold 32 MiB of parameters at most.
 const maxLargeSelectionCount = 1024
 
-// maxRemoteSetCount bounds one flow's running queries of remoteSetWork. It is the number that a gateway sends at once
-// for large sets, so another flow's query waits there for one round trip.
-const maxRemoteSetCount = 4
+const (
+	// maxRemoteSetCount bounds one flow's running queries of remoteSetWork. It is the number that a gateway sends at once
+	// for large sets, so another flow's query waits there for one round trip.
+	maxRemoteSetCount = 4
+	// maxRemoteClusterCount bounds the clusters of such a query. Larger ones would time out behind each other at a replica.
+	maxRemoteClusterCount = 1024
+)
 
 // selection is a query for several clusters, without its slot.
 type selection struct {
@@ -79,14 +83,14 @@ func (s *server) isLongLocalSet(dutyType duty.Type, slot duty.Slot, clusterIDs [
 	return rowCount > pageRowCount
 }
 
-// writeTenantSet calls query, which takes milliseconds, once for all equal requests that wait together. setName
-// identifies the duty type and the slot.
+// writeTenantSet runs a query that takes milliseconds, once for all equal requests that wait together.
 func (s *server) writeTenantSet(
-	writer http.ResponseWriter, request *http.Request, setName string, query func() duty.SetResult,
+	writer http.ResponseWriter, request *http.Request, dutyType duty.Type, slot duty.Slot, clusterIDs []string,
 ) error {
 	flow := getFlow(request)
 	queue, runStep := flowQueue(s.setWork), func(_ lowpriority.Flow, step func()) { step() }
-	if s.HasUnsharedSets { // A wait for the replicas must not hold a worker, which all tokens share.
+	if s.HasUnsharedSets && len(clusterIDs) <= maxRemoteClusterCount {
+		// A wait for the replicas must not hold a worker, which all tokens share.
 		queue, runStep = s.remoteSetWork, s.setWork.RunFlowTask
 	}
 	if err := checkBacklog(request, queue, maxWaitingLongCount); err != nil {
@@ -97,11 +101,11 @@ func (s *server) writeTenantSet(
 		isKnown   bool
 		body      []byte
 	}
-	key := fmt.Sprintf("%p %s %q %s",
-		getGrant(request), setName, request.Header.Get("If-None-Match"), request.URL.RawQuery)
+	key := fmt.Sprintf("%p %d %d %q %s",
+		getGrant(request), dutyType, slot, request.Header.Get("If-None-Match"), request.URL.RawQuery)
 	shared := runSharedTask(&s.setCalls, key, queue, flow, func() (computed response) {
 		runStep(flow, func() {}) // This gives the start of a gateway's query a low priority.
-		result := query()
+		result := s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
 		runStep(flow, func() {
 			computed.entityTag, computed.isKnown = s.findEntityTag(request, result, false)
 			if !computed.isKnown {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 
@@ -93,9 +92,7 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	}
 	result, isInline := s.queryInlineSet(request, dutyType, slot, clusterIDs)
 	if !isInline {
-		return s.writeTenantSet(writer, request, fmt.Sprint(dutyType, slot), func() duty.SetResult {
-			return s.Scheduler.QueryFilteredDuties(dutyType, slot, clusterIDs)
-		})
+		return s.writeTenantSet(writer, request, dutyType, slot, clusterIDs)
 	}
 	entityTag, isKnown := s.findEntityTag(request, result, len(clusterIDs) == 0 && !s.HasUnsharedSets)
 	if writeEntityTag(writer, entityTag, isKnown) {
