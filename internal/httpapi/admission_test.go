@@ -231,8 +231,8 @@ func TestWaitingRequestsShareOneNewerStatus(t *testing.T) {
 			responses = append(responses, b.startRequest("/v1/status", "second"))
 		}
 		b.finishRequests()
-		if count := b.callCount.Load(); count != 2 {
-			t.Errorf("the status was read %d times, expected once for the first request and once for the others", count)
+		if count := b.callCount.Load(); count != 4 {
+			t.Errorf("the status was read %d times, expected for each route one for its first request and one more", count)
 		}
 		for _, response := range responses {
 			harness.AssertContains(t, response.Body.String(), `{"clusters":["0","000",`)
@@ -410,10 +410,10 @@ func TestReadinessDoesNotWaitForTheEncodingOfStatuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBlockedServer(t)
 		b.Scheduler = b.node
-		b.requests.Go(func() { b.statusEncodingWork.RunTask(func() { <-b.release }) })
+		b.requests.Go(func() { b.statusWork.RunTask(func() { <-b.release }) })
 		synctest.Wait()
 		if status := b.startRequest("/v1/status", "first"); status.Body.Len() > 0 {
-			t.Error("the status is answered, expected it to wait for the other encoding")
+			t.Error("the status is answered, expected it to wait for the other token's encoding")
 		}
 		harness.AssertContains(t, b.startRequest("/readyz", "").Body.String(), `"ready":true`)
 		b.finishRequests()

@@ -91,18 +91,19 @@ type server struct {
 	// Budget.RunBulkTask writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
 	statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowpriority.Queue
-	// statusEncodingWork has a task for each token, behind which /readyz would otherwise wait in statusWork.
-	statusEncodingWork lowpriority.Queue
+	// readinessWork reads the status for /readyz. In statusWork, a read waits for one encoding of each token, which
+	// bounds the number of statuses in memory.
+	readinessWork lowpriority.Queue
 	// setWork selects and encodes the sets of many clusters, and selectionWork parses and subscribes to such lists.
 	setWork, selectionWork   lowpriority.Queue
 	explainWork, refusalWork lowpriority.Queue
 	largeSelections          largeSelections
 	// remoteSetWork holds a gateway's queries for the sets of setWork, which wait for its replicas.
 	remoteSetWork *lowpriority.FlowLimiter
-	// statusCalls and setCalls hold the tasks that requests share.
-	statusCalls, setCalls singleflight.Group
-	bodies                bodyMemory
-	pages                 pageCache
+	// statusCalls, readinessCalls and setCalls hold the tasks that requests share.
+	statusCalls, readinessCalls, setCalls singleflight.Group
+	bodies                                bodyMemory
+	pages                                 pageCache
 	// entityTags maps a duty.SetResult to a func() string, for cacheLifetime.
 	entityTags sync.Map
 	// tableGrowth makes room for limits.maxConnections, before a connection storm would wait for each doubling.
@@ -160,14 +161,14 @@ func newServer(options Options, limits limits) *server {
 		replayWork:  lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),
 		subscribeWork: lowpriority.NewQueue(1, catchUpTimeSlice),
 		// A task of setWork takes up to 25 ms, so one processor stays free, unless there is no other.
-		setWork:            options.Budget.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
-		remoteSetWork:      lowpriority.NewFlowLimiter(maxRemoteSetCount),
-		selectionWork:      options.Budget.NewQueue(1, lowpriority.TimeSlice),
-		refusalWork:        options.Budget.NewQueue(1, lowpriority.TimeSlice),
-		explainWork:        lowpriority.NewQueue(maxExplanationCount, lowpriority.TimeSlice),
-		statusEncodingWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
-		aheadWarning:       rate.Sometimes{Interval: time.Minute},
-		resultBuffers:      sync.Pool{New: func() any { return new([resultBytes]byte) }},
+		setWork:       options.Budget.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
+		remoteSetWork: lowpriority.NewFlowLimiter(maxRemoteSetCount),
+		selectionWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
+		refusalWork:   options.Budget.NewQueue(1, lowpriority.TimeSlice),
+		explainWork:   lowpriority.NewQueue(maxExplanationCount, lowpriority.TimeSlice),
+		readinessWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
+		aheadWarning:  rate.Sometimes{Interval: time.Minute},
+		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
 	s.pages.hasUnsharedSets = options.HasUnsharedSets
 	s.visitor = newStreamVisitor(&s.streams)

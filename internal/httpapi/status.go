@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"strings"
 
+	"golang.org/x/sync/singleflight"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
@@ -15,11 +17,11 @@ func (s *server) handleStatus(writer http.ResponseWriter, request *http.Request)
 	if status, isFound := s.findMinimalStatus(request); isFound {
 		return writeJSON(writer, status)
 	}
-	status, grant := s.getSharedStatus(), getGrant(request)
+	status, grant := s.getSharedStatus(&s.statusCalls, s.statusWork), getGrant(request)
 	body, err, _ := s.statusCalls.Do(fmt.Sprintf("%p %p", status, grant), func() (any, error) {
 		var body bytes.Buffer
 		var err error
-		s.statusEncodingWork.RunFlowTask(getFlow(request), func() {
+		s.statusWork.RunFlowTask(getFlow(request), func() {
 			err = json.NewEncoder(&body).Encode(restrictStatus(status, grant))
 		})
 		return body.Bytes(), err
@@ -32,8 +34,8 @@ func (s *server) handleStatus(writer http.ResponseWriter, request *http.Request)
 
 // getSharedStatus returns a status that is newer than the call, and must not be modified. Reading it takes milliseconds
 // with 10,000 subscribers, so a gateway's poll or a probe must not wait for one read per other request.
-func (s *server) getSharedStatus() *duty.NodeStatus {
-	return runSharedTask(&s.statusCalls, "", s.statusWork, lowpriority.Flow{}, func() *duty.NodeStatus {
+func (s *server) getSharedStatus(calls *singleflight.Group, queue lowpriority.Queue) *duty.NodeStatus {
+	return runSharedTask(calls, "", queue, lowpriority.Flow{}, func() *duty.NodeStatus {
 		status := s.Scheduler.GetStatus()
 		status.ReplicaID = s.ReplicaID
 		return &status
@@ -52,7 +54,7 @@ type readiness struct {
 
 // handleReadiness needs no token, but gives the details only to a request that could read them in the status.
 func (s *server) handleReadiness(writer http.ResponseWriter, request *http.Request) error {
-	status := s.getSharedStatus()
+	status := s.getSharedStatus(&s.readinessCalls, s.readinessWork)
 	s.Budget.AdmitRequest(getFlow(request)) // The end of a shared call wakes all of its requests at once.
 	grant, refusal := s.Guard.GetPolicy().CheckRequest(request)
 	if refusal != nil {

@@ -13,7 +13,7 @@ func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	status := s.getSharedStatus()
+	status := s.getSharedStatus(&s.statusCalls, s.statusWork)
 	s.Budget.AdmitRequest(getFlow(request)) // As in writeInParts.
 	if status.Chain == nil {
 		return newError(http.StatusServiceUnavailable, "the node knows no chain yet: %s",
