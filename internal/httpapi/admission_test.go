@@ -438,3 +438,29 @@ func TestGatewayAsksForOneSetOfVeryManyClustersAtATime(t *testing.T) {
 		b.finishRequests()
 	})
 }
+
+func TestReloadAboveTheLimitOutlastsNewerConnections(t *testing.T) {
+	f := newFixture(t)
+	f.limits.maxConnections, f.limits.refusalConnections = 1, 1
+	readStatusCode := func(reader io.Reader) int {
+		response, err := http.ReadResponse(bufio.NewReader(reader), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	started, release := make(chan struct{}), make(chan struct{})
+	f.Reload = func(context.Context) (duty.ValidatorChanges, error) {
+		close(started)
+		<-release
+		return duty.ValidatorChanges{}, nil
+	}
+	query := formatRequest("/v1/duties/attester/1/7", "")
+	readStatusCode(f.startServer().openConnection(query))
+	reload := f.openConnection("POST /v1/reload HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	<-started
+	readStatusCode(f.openConnection(query))
+	close(release)
+	if code := readStatusCode(reload); code != http.StatusOK {
+		t.Errorf("the reload has status %d, expected 200", code)
+	}
+}

@@ -74,11 +74,20 @@ func (s *server) promoteConnection(c *connection) error {
 	if !c.isRefused {
 		return nil
 	}
-	if s.streams.countStreams() >= s.limits.maxSubscribers || !s.evictable.closeNewest() {
+	if s.streams.countStreams() >= s.limits.maxSubscribers || !s.replaceQueryConnection(c) {
 		return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
+	}
+	return nil
+}
+
+// replaceQueryConnection counts the refused connection c instead of the newest one for queries, so that newer refused
+// ones do not close it. It returns false if there is none for queries.
+func (s *server) replaceQueryConnection(c *connection) bool {
+	if !s.evictable.closeNewest() {
+		return false
 	}
 	if s.refused.removeConnection(c) { // Otherwise it is closed.
 		s.connectionCount.Add(1)
 	}
-	return nil
+	return true
 }

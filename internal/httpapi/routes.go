@@ -105,6 +105,10 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 		if err := s.checkAccess(route, writer, request); err != nil {
 			return err
 		}
+		// A reload or a handover outlasts a refused connection in a flood, whose token the reload can be revoking.
+		if accepted := getConnection(request); route.role == access.Admin && accepted.isRefused {
+			s.replaceQueryConnection(accepted)
+		}
 	}
 	if route.acceptsForm() && request.Method == http.MethodPost {
 		release, err := s.reserveBody(request, new(byte), getMaxFormLength(request))
