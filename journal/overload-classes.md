@@ -45,7 +45,7 @@ queue of 3,000 connections, and its median is 49.
 | Class | Rule |
 |-|-|
 | The actor, the store, upstream and vote readers | No queue. The network is polled every 2 ms or so. |
-| The dispatcher | After a yield, it runs for three times its length, up to 32 ms. |
+| The dispatcher | After a yield, it runs for three times its length, up to 8 ms, or 32 while duties are queued. |
 | Large live events | Parts of 512 KiB take turns, and the dispatcher does not encode them. |
 | Small requests | They pass at once while a probe sees a poll within 2 ms. Otherwise they run in slices of 2 ms, or a quarter of the last yield. |
 | Background work | After 25 ms of sustained work, each slice waits for the deliveries, and for small requests up to four times its length. |
@@ -87,7 +87,16 @@ spread over functions that first touch the request after its wait, so it is prob
 ## What stands in the way
 
 - **A gateway under all loads at once** lost 309 and 1,398 duties in two of six runs, and none under any single load. Its many queues each take a slice, so the dispatcher's
-  first limit of 8 ms was too short, and the last duty event came after about 185. With the present 32 ms it came after 108, 75 and 89, and nothing was lost. That limit's cost at peak load is not measured.
+  first limit of 8 ms was too short, and the last duty event came after about 185. With 32 ms it came after 108, 75 and 89, and nothing was lost. But a node at peak load then had 10 and 123 queries over 50 ms,
+  where the old code had none, so the longer limit applies only while duties are queued. The table has concurrent runs on a busy host. They are too few to separate the limits at peak load.
+
+  | Limit | `peak-400k`: queries over 50 ms | All loads at a gateway: last duty event; lost |
+  |-|-|-|
+  | The old code | 0, 0, 0 | |
+  | 8 ms | 0, 14, 0 | See above |
+  | 32 ms | 51, 0, 0 | 64, 73, 77, 84; none |
+  | 32 ms only for duties | 0, 0, 0 | 76, 54, 79, 61; none |
+
 - **Queries of the overloading token** wait for their connections' count times 25 µs. Only a refusal that is cheaper than an answer would help, and the write is most of both.
 - **A connection storm** still delays a query on a new connection by up to 830 ms (before: 916), because its token and route are unknown until it is accepted. On an open
   connection the slowest took 26 and 27 (before: 138). The storm's peak RSS rose from 95 to 141 MiB.

@@ -19,7 +19,9 @@ const (
 	// deliveryShareRatio times its length, up to maxDeliveryTimeSlice, so that their share does not depend on the others.
 	deliveryTimeSlice    = time.Millisecond
 	deliveryShareRatio   = 3
-	maxDeliveryTimeSlice = 32 * time.Millisecond
+	maxDeliveryTimeSlice = 8 * time.Millisecond
+	// maxDutyTimeSlice applies instead while duties are queued, because their deadline outranks a query's 50 ms.
+	maxDutyTimeSlice = 32 * time.Millisecond
 )
 
 // signalDispatcher never blocks, and does not take the mutex.
@@ -98,7 +100,13 @@ func (n *notifier) serveQueues() {
 func (n *notifier) yieldProcessor(lastSlice time.Duration) time.Duration {
 	start := time.Now()
 	n.yields.YieldProcessor()
-	return min(max(deliveryShareRatio*time.Since(start), deliveryTimeSlice), 2*lastSlice, maxDeliveryTimeSlice)
+	timeSlice := min(max(deliveryShareRatio*time.Since(start), deliveryTimeSlice), 2*lastSlice)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.hasQueuedDuties() {
+		return min(timeSlice, maxDutyTimeSlice)
+	}
+	return min(timeSlice, maxDeliveryTimeSlice)
 }
 
 // takeBatch unparks the next cursors and appends them to the empty cursors, up to its capacity.
