@@ -147,7 +147,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
 | [Scale runs](scale-runs.md) | The collective, ten times it and one process per seat, as a ratio to a bare sleep and sync |
 | [Where the collective's time goes](collective-time.md) | Each phase beside its limit; three replicas per operator through real faults; ten times the size |
-| [The collective's start and reorg](start-and-reorg-time.md) | A race of the upstreams for short lists, fewer proofs at a start, and the capacity that bounds it |
+| [The collective's start and reorg](start-and-reorg-time.md) | A race of the upstreams for short lists, why a start keeps its proofs, and the capacity that bounds it |
 | [The replicated collective at peak load](collective-overload.md) | The same table through a reorg and a replica's failure, before and after the work on overload |
 | [Earlier benchmarks](earlier-benchmarks.md) | The figures of the commits before release 0.2.0 |
 

@@ -23,18 +23,18 @@ The wrong guess was that serial round trips decide. Each upstream of the main jo
 | 1 | Genesis, spec and head of each upstream, and the lookup: 10 | Nothing |
 | 2 | Two probes of each, the sync committee of each, attesters and proposers: 11 | A majority's spec for the epoch, a majority's heads for the clock, and the lookup for the sets |
 | 3 | A proof of the chain from each, and two headers by root: 5 | The responses of round 2, which each proof must follow |
-| 4, now gone | Second proofs, for responses that arrived while the first was in flight | Round 3 |
+| 4 | Second proofs, for responses that arrived while the first was in flight | Round 3 |
 
 Those 26 requests take 650 ms of the capacity. A node sent about twice as many before it was ready, mostly hedges. The printed limit's own 18 requests would take 450 ms before any latency, so twice its 247 ms is out of reach.
 
 | Change, each alone | Median | Without the capacity | Requests in 3 s |
 |-|-|-|-|
 | None | 1,250 | 715 | 58 |
-| **A first root that another upstream's proof has made known needs no later proof** | 1,215 | 665 | 57 |
-| **The sync committee's proof does not wait for an earlier one** | 1,230 | 660 | 60 |
-| **No poll of the head while the clock waits for another upstream's first** | 1,225 | 710 | 57 |
-| **The lookup shares a later proof**, on top of the first and the third | 1,175 for 1,200 | 680 for 670 | 55 for 56 |
-| **All four** | **1,130** | **625** | **57** |
+| A first root that another upstream's proof has made known needs no later proof | 1,215 | 665 | 57 |
+| The sync committee's proof does not wait for an earlier one | 1,230 | 660 | 60 |
+| No poll of the head while the clock waits for another upstream's first | 1,225 | 710 | 57 |
+| The lookup shares a later proof, on top of the first and the third | 1,175 for 1,200 | 680 for 670 | 55 for 56 |
+| All four | 1,130 | 625 | 57 |
 | A proof for every buffered response at once | 1,220 | 630 | 63 |
 | A success cancels its duplicates at that upstream | 1,230 | 735 | 57 |
 | The lookup from all upstreams at once | 1,285 | 675 | 59 |
@@ -52,7 +52,15 @@ With one upstream the start went from 960 to 840 without the capacity, and with 
 balancer's backends, and the proofs exceed their budgets.
 
 Sharing the lookup's proof first applied to two upstreams too. The second is not asked for the sync committee, so its lookup then took a further round, and a fleet at upstreams that never reject
-started in 13.8 s instead of 13.25. Both rules for proofs now need three upstreams.
+started in 13.8 s instead of 13.25. Both rules for proofs then needed three upstreams.
+
+**All four changes were reverted**, and are in `experiments/startrequests/fewer_proofs.patch`. Every figure of a changed start on this page is of that patch.
+
+- Sharing the lookup's proof [accepts another network's lookup](bugs/delayed-proof-accepts-another-networks-lookup.md).
+- Without the poll, [a start at an old head takes 3 s longer](bugs/old-head-is-not-polled-at-a-start.md).
+- Without the shared proof, the sync committee's own makes 13 genesis requests, where a script allows 12.
+- The first change alone gives some processes a fifth round trip, and fails `TestStartTakesFourRoundTrips`.
+- The patch also applies buffered inputs until none is ready. That alone gave 1,260 for 1,265 in `TestMedianReorgOfTheCollectiveIsFasterThanOneUpstream`, and the whole patch 1,150.
 
 ## The reorg: a race where it pays
 
@@ -88,7 +96,7 @@ The quarter of the collective shows no clear gain at the reorg's median. Its 50 
 |-|-|-|
 | Before | 1,471; 1,689 | 268; 433 |
 | Before, again | 1,493; 1,914 | 174; 393 |
-| Shipped | 1,345; 1,565 | 183; 286 |
+| The race and all four changes of the start | 1,345; 1,565 | 183; 286 |
 
 ## Costs
 

@@ -73,9 +73,6 @@ func (m *Machine) receiveRoot(c *rootClaim) {
 	if isProbe {
 		input.attempt = attempt
 	}
-	if isUnknown && m.views.GetUpstreamRoot(upstream, boundary).IsFirstRootPending {
-		input.firstRoot = root
-	}
 	if !isUnknown {
 		u := &m.upstreams[upstream]
 		input.since = u.switchedAt

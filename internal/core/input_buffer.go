@@ -3,12 +3,10 @@ package core
 import (
 	"slices"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/identity"
-	"bifrost.internal/dutyd/internal/core/schedule"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -20,9 +18,6 @@ type bufferedInput struct {
 	// since is the earliest time of that proof: when the connection opened, or when the response arrived.
 	since      clock.Instant
 	receivedAt clock.Instant
-	// firstRoot is zero, or the unknown root of a response at its upstream's start. Once another input has made it
-	// known, this one needs only the proof that it would need if it arrived then.
-	firstRoot duty.Root
 	// isProven is true once the proof has arrived.
 	isProven bool
 	// attempt is the request that the input answers, or nil.
@@ -57,9 +52,6 @@ func (m *Machine) flushBufferedInputs() (hasApplied bool) {
 	m.updateSwitchProofs()
 	var remaining []bufferedInput
 	for _, h := range m.bufferedInputs {
-		if !h.firstRoot.IsZero() && m.isRootKnown(h.firstRoot) {
-			h.since = min(h.since, m.upstreams[h.upstream].switchedAt)
-		}
 		if !h.isProven && m.identity.HasShownChain(h.upstream, h.since) {
 			h.isProven = true
 			if m.views != nil && h.receivedAt < m.now.Elapsed {
@@ -114,8 +106,7 @@ func (m *Machine) dropBufferedEvents(upstream int) {
 // need not wait.
 func (m *Machine) getGenesisRecheckTime(upstream int) clock.Instant {
 	for index := range m.bufferedInputs {
-		h := &m.bufferedInputs[index]
-		if h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) && !m.canProofWait(h) {
+		if h := &m.bufferedInputs[index]; h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) {
 			return h.since
 		}
 	}
@@ -125,35 +116,6 @@ func (m *Machine) getGenesisRecheckTime(upstream int) clock.Instant {
 	if isDue && !u.isDisconnected && max(u.switchedAt, u.stream.openedAt) > m.identity.GetShownTime(upstream) {
 		// The result stays constant while a stream keeps closing, so that no close cancels the request.
 		return max(u.switchedAt, 1)
-	}
-	return 0
-}
-
-func (m *Machine) asksAllForSyncCommittee() bool {
-	return len(m.upstreams) >= schedule.MinSyncVoterCount
-}
-
-// canProofWait reports whether h is a lookup that cannot be applied before its upstream's first root. The sync
-// committee is requested meanwhile, and its proof will release h too.
-func (m *Machine) canProofWait(h *bufferedInput) bool {
-	if !h.isPromptLookup() || !m.asksAllForSyncCommittee() || m.now.Elapsed >= h.receivedAt.Add(chainview.AnswerTimeout) {
-		return false
-	}
-	return len(m.votes) == 0 || m.isFirstRootPending(h.upstream, &m.votes[0])
-}
-
-// getSyncProofTime returns the arrival of a buffered sync committee of upstream that the proof for earlierSince may not
-// release, or zero. No other upstream's proof can release it, so its own is requested beside that one.
-func (m *Machine) getSyncProofTime(upstream int, earlierSince clock.Instant) clock.Instant {
-	if !m.asksAllForSyncCommittee() || m.now.Elapsed < m.upstreams[upstream].overloadedUntil {
-		return 0
-	}
-	for index := range m.bufferedInputs {
-		h := &m.bufferedInputs[index]
-		isSyncSet := h.isRootless && h.attempt.Kind == exchange.FetchDuties
-		if isSyncSet && h.upstream == upstream && h.since > max(earlierSince, m.identity.GetShownTime(upstream)) {
-			return h.since
-		}
 	}
 	return 0
 }

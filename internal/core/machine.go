@@ -228,7 +228,7 @@ func (m *Machine) reconcileState() {
 	m.updateHeadEpochs()
 	m.expireRefutedClaims()
 	m.countVotes()
-	for m.flushBufferedInputs() { // An input can decide the vote that another one waits for.
+	if m.flushBufferedInputs() {
 		m.updateChain()
 		m.countVotes()
 	}

@@ -58,11 +58,6 @@ func (m *Machine) listTasks() []dispatch.Task {
 // queue that further requests would lengthen.
 const maxSpeculativeLatency = time.Second
 
-func (h *bufferedInput) isPromptLookup() bool {
-	isLookup := h.isRootless && h.attempt.Kind == exchange.LookUpValidators
-	return isLookup && h.receivedAt.Sub(h.attempt.SentAt) <= maxSpeculativeLatency
-}
-
 // findBufferedLookup returns the result of the first lookup that waits for the vote, and is of an upstream of this
 // chain, or nil. A sole upstream's lookup waits for no vote.
 func (m *Machine) findBufferedLookup() *dutyset.Registry {
@@ -71,7 +66,8 @@ func (m *Machine) findBufferedLookup() *dutyset.Registry {
 	}
 	for index := range m.bufferedInputs {
 		h := &m.bufferedInputs[index]
-		if h.omissions != nil && h.isPromptLookup() && m.identity.GetState(h.upstream) == identity.Matching {
+		isPromptLookup := h.omissions != nil && h.receivedAt.Sub(h.attempt.SentAt) <= maxSpeculativeLatency
+		if isPromptLookup && m.identity.GetState(h.upstream) == identity.Matching {
 			return h.omissions.registry
 		}
 	}
@@ -98,9 +94,6 @@ func (m *Machine) addIdentityTasks(upstream int) {
 		m.addTask(newUpstreamTask(upstream, exchange.Request{Kind: exchange.FetchGenesis}, 0, 0, true))
 	} else if since := m.getGenesisRecheckTime(upstream); since != 0 {
 		m.addTask(newUpstreamTask(upstream, exchange.Request{Kind: exchange.FetchGenesis}, since, 0, true))
-		if laterSince := m.getSyncProofTime(upstream, since); laterSince != 0 {
-			m.addTask(newUpstreamTask(upstream, exchange.Request{Kind: exchange.FetchGenesis}, laterSince, 0, true))
-		}
 	}
 	if needsSpec {
 		m.addTask(newUpstreamTask(upstream, exchange.Request{Kind: exchange.FetchSpec}, 0, 0, true))

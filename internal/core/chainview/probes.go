@@ -55,8 +55,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	}
 	// Until a head has accepted the clock there is no boundary, and without a stream only a probe can show such a head.
 	probe := Probe{InvalidatedAt: v.invalidatedAt, HeaderReceivedAt: v.headerReceivedAt, DueAt: clock.Never}
-	isPolled := len(v.evidence) == 0 && s.now >= s.getFirstPollTime(v)
-	probe.IsNeeded = v.headObservedAt < max(v.headRequestedAt, 1) || isPolled
+	probe.IsNeeded = v.headObservedAt < max(v.headRequestedAt, 1) || len(v.evidence) == 0
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		probe.DueAt = min(probe.DueAt, e.leaseEnd)
@@ -77,15 +76,6 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	probe.IsHeaderNeeded = probe.IsNeeded && (probe.Boundaries == nil || v.mayHaveRestartedSinceHeader()) &&
 		s.now >= v.invalidatedAt.Add(BurstDuration)
 	return probe
-}
-
-// getFirstPollTime returns from when the head of v is polled while there is no boundary. The clock can be waiting only
-// for another upstream's first head, and the answer to a poll would start the first probe again.
-func (s *Views) getFirstPollTime(v *view) clock.Instant {
-	if slices.ContainsFunc(s.views, func(other view) bool { return other.firstHeadAt == 0 && !other.isFailing }) {
-		return v.firstHeadAt.Add(AnswerTimeout)
-	}
-	return 0
 }
 
 // mayHaveRestartedSinceHeader reports whether a round of responses since the last header has reported one candidate

@@ -385,9 +385,6 @@ func (s *Views) GetNextDeadline() clock.Instant {
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime),
 			v.invalidatedAt.Add(BurstDuration))
 		next = next.GetNext(s.now, v.getStableTime(), v.probeScheduledAt)
-		if len(v.evidence) == 0 {
-			next = next.GetNext(s.now, s.getFirstPollTime(v))
-		}
 		if s.IsFirstHeadPending(index) {
 			next = next.GetNext(s.now, v.firstHeadAt.Add(s.GetLeaseDuration()))
 		}

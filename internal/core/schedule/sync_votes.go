@@ -12,8 +12,8 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// MinSyncVoterCount is the number of upstreams from which the others can outvote the first.
-const MinSyncVoterCount = 3
+// minSyncVoterCount is the number of upstreams from which the others can outvote the first.
+const minSyncVoterCount = 3
 
 // syncVotes is the vote on one sync committee. A committee has no dependent root, so only a comparison of the rows lets
 // a majority override the first upstream. An entry that reuses a committee shares its vote.
@@ -126,8 +126,8 @@ func (s *Schedule) NeedsSyncRepetition(epoch duty.Epoch, set *dutyset.Set) bool 
 // isSyncVoteOfAll reports whether each upstream is asked before set, which can be nil, is used. The second of two is
 // asked only after the first has failed, or has answered without rows.
 func (s *Schedule) isSyncVoteOfAll(epoch duty.Epoch, set *dutyset.Set) bool {
-	if s.upstreamCount != MinSyncVoterCount-1 {
-		return s.upstreamCount >= MinSyncVoterCount
+	if s.upstreamCount != minSyncVoterCount-1 {
+		return s.upstreamCount >= minSyncVoterCount
 	}
 	return set != nil && set.GetDutyCount() == 0 && !s.isSyncCommitteeInUse(epoch, set)
 }
@@ -274,7 +274,7 @@ func (s *Schedule) appendSyncFetches(fetches []Fetch, fetch Fetch, v *syncVotes)
 	if v.isOpen() && !v.isUndecidable {
 		fetch.Answered = v.listVoters(s.validators.registry)
 	}
-	if s.upstreamCount < MinSyncVoterCount {
+	if s.upstreamCount < minSyncVoterCount {
 		return append(fetches, fetch)
 	}
 	for upstream := range s.upstreamCount {
