@@ -151,3 +151,21 @@ The node computes for 72% of that. In the collective, 600 nodes with 14.4 millio
 | A reorg at a limited capacity | The queue adds 40 ms to the median, and the race barely helps with 600 replicas | More capacity |
 | Processors, with 50 nodes on 4 cores | A small node's start takes about 130 ms of CPU with its `init`, and a reorg 30. In `perf`, the state machine has 12 to 15%, and the requests' goroutines 16%. | No single part |
 | A large first start | The lookup's 475 bytes per validator | The attester response has both names too, but neither an exit epoch nor the inactive validators. |
+
+## The stale answers were chance
+
+On 600 further seeds from 130000001, the race, the start's changes and the paired backoff below changed 172,921 stale answers by +129, with a standard error of 800. They rose in 208 seeds and fell in 207.
+Two other jitters of the old code gave -193 and +6. With `--replicas`, 300 seeds and without the start's changes, 7,735 changed by +8, and other jitter gave -341.
+
+## A paired backoff, reverted
+
+`TestFailingEndpointDoesNotHoldUpOtherTypes` [can fail by chance](bugs/epoch-start-restarts-the-backoff-of-errors.md), because independent delays do not bound the retry rate. In
+`experiments/startrequests/paired_backoff.patch`, each pair of delays at the maximum adds up to it. That gave 100 to 111 requests in 500 runs, against a limit of 120, and no fault of it is known.
+
+Without the start's changes, its draws fail other tests, which have almost no margin:
+
+| Variant | Fails | The old code |
+|-|-|-|
+| The patch | `TestFleetStartsAndRefetchesWithoutRetryStorm`, with a reorg's p99 of 3.80 s for a limit of 3.75 | 3.30 to 3.70 s in eight seeds |
+| With the repeated application of buffered inputs | `TestFleetStartsIfUpstreamsNeverReject`, with 17.55 s for 17.5 | Not measured |
+| Pairs from one delay later | The plan `firing_waits_until_the_end_of_its_slot`, with 1 of 20 jitters | 1 of 20 too |

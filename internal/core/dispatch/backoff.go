@@ -22,23 +22,13 @@ type Backoff struct {
 	retryAt      clock.Instant
 	// followsSuccess is true if the delay only paces a poll.
 	followsSuccess bool
-	// complement is zero, or what the last delay has left of maxDelay.
-	complement time.Duration
 }
 
 // AddFailure delays the next attempt by retryAfter plus a random time below a limit that doubles up to maxDelay.
-// From there each pair of these times adds up to maxDelay, because independent draws would not bound the retry rate.
 func (b *Backoff) AddFailure(now clock.Instant, random *rand.Rand, retryAfter, maxDelay time.Duration) {
 	limit := min(MinBackoff<<min(b.failureCount, 16), maxDelay)
-	delay := drawDelay(random, limit)
-	if b.complement != 0 {
-		delay = min(b.complement, limit)
-		b.complement = 0
-	} else if limit == maxDelay {
-		b.complement = maxDelay - delay + 1
-	}
 	b.failureCount++
-	b.retryAt = now.Add(min(retryAfter, maxRetryAfter) + delay)
+	b.retryAt = now.Add(min(retryAfter, maxRetryAfter) + drawDelay(random, limit))
 }
 
 // drawDelay returns a uniform duration in (0, limit].
