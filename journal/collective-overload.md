@@ -55,7 +55,7 @@ they are [fenced](../docs/restarts.md#after-a-downtime). The rest waits for the 
 
 The question is the same. The hosts differ from one cluster to the next, so the larger size also runs once with the old code on the new machines.
 *New* is `cae9231b`. *Later* is `49b56fb7`, with the testers' first fixes, and *old* is `9805b366` on the same machines. 8 to 16% of the time was stolen, and one of the four machines with gateways
-needed twice the processor time of the others. The two clusters cost 73 core-hours.
+needed twice the processor time of the others. The two clusters cost 73 core-hours. New and later both include [changes to a start's requests](start-and-reorg-time.md) that were then reverted.
 
 | Phase | Validators | Code | Half | 90% | Last | Ratio at half | User; kernel; disk; stolen; idle, % | Why the last were last |
 |-|-|-|-|-|-|-|-|-|

@@ -39,14 +39,11 @@ These come from reading, unless a run is named. None has been rechecked since th
 - The Go client has no short dial timeout, so after a silent outage it reconnects by TCP's backoff.
 - `writeEnd` sends `close_notify` with a deadline of 5 s, which a paused reader can miss.
 - `host.AttestOnBlock` waits a third of the slot also from Gloas on, where the offset is a quarter.
-- A gateway's memory is bounded for lists that clients are reading, but not for concurrent lists of selected clusters, or
-  for stalled readers of whole slots.
 
 **Beacon API**
 
 - With a transport in `Config.HTTPClient`, forwarding has no limit per upstream, and shares the scheduler's connections.
 - An error response of over 256 KiB is cut into invalid JSON.
-- 24 submissions of 32 MiB took RSS to 1.0 GiB in one run.
 - Nimbus can take the gate's status 400 for an incompatible node. Payload data is released at the broadcast deadline.
 
 **From the testers of the fixes**
@@ -54,10 +51,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 Nine further models each tried one area's fixes for about 30 minutes. The fixes that they wrote had a shorter trial or none.
 
 - A gateway's `explain` said `unknown` for 1,267 of 35,324 delivered duties.
-- With 1,000,000 validators, the slowest status request during a reload rose from 130 to 267 ms. `countFenced` passes over
-  all validators once per slot of a fence.
-- With one replica down, each resuming stream rebuilds its slot again, which took ten times the replicas' CPU in a storm.
-  [That is fixed.](bugs/resuming-streams-rebuild-their-slot.md)
 - A gateway that starts on a fast clock before two replicas' clocks are confirmed probably takes the wrong slot.
 - A valid first half of a configuration file still removes the tokens of a loopback listener.
 - `released_validators` has no alert. A damaged `.released` file fails `dutyd backup` until the next handover.
@@ -75,8 +68,6 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 
 **From a review of the changed checks**
 
-- `gateway-omits-a-miss` and `added-validator-reads-as-unlisted` were not compared with 0.4.0, so they may be regressions.
-  [The first is none, and is fixed.](bugs/gateway-omits-a-miss.md)
 - The plan `standby_attests_under_the_root_of_a_forked_backend` permitted no repeat on one seed. Its test now permits an
   unannounced standby's repeat in 2 of 20 seeds, which may include that seed.
 - Three mutants remove a second, redundant rule too, and so are easier to catch: "one vote is enough", "events are counted
@@ -94,3 +85,19 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 - A missing `--validators-token-file` at a boot exits with 78, so systemd does not retry.
 - A list with a header and no rows removes all validators at a reload. Under `index,notes`, the notes become cluster IDs.
 - With `Parallel` pod management, the chart may take two replicas down.
+
+**From the testers of the work on overload**
+
+Seven models each tried one area's changes for about 30 minutes, and then fixed what they had found. One more read those fixes. [The known issues](../docs/known-issues.md) have their open finds.
+
+- After a reorg and a downtime, the status says "added validators are fenced", although none was added.
+- A reload that SIGTERM interrupts answers 422, not 503. A new admin token's first reload can wait longer under load.
+- The window in which SIGKILL loses a reorg is probably longer since a large list's write gives way to firings.
+- Two random histories differed between a long-running and a fresh gateway. The tester suspected its own checker, and did not repeat them.
+- Beside replicas of 0.4.0, or a lasting disagreement, a gateway fetches each filtered slot twice. Disk faults during such replays were not tried, and neither the model nor the simulator covers them.
+- A proxy that strips `ETag` from two replicas' responses 304 should leave large sets `unresolved`.
+- Each unfiltered compact stream with notices keeps about 4 MB at the server with 1,000,000 validators. The event decoder accepts `{,"validators":["0"]}`.
+- Unused TLS connections can fill the Beacon API's table for 30 s. With 1,024 open files, block production and publication share two connections.
+- With other jitter, seed 110000346 lost 8,072 firings, also before these changes.
+- `TestFailingEndpointDoesNotHoldUpOtherTypes` fails about once in a hundred runs. [Its fix](start-and-reorg-time.md#a-paired-backoff-reverted) fails two fleet tests, which have almost no margin.
+- Not tried: a gateway's queries with TLS, through handovers or with 1,000,000 validators; a gateway's revocations under load; a registration of 120,000 real entries.
