@@ -149,6 +149,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Where the collective's time goes](collective-time.md) | Each phase beside its limit; three replicas per operator through real faults; ten times the size |
 | [The collective's start and reorg](start-and-reorg-time.md) | A race of the upstreams for short lists, why a start keeps its proofs, and the capacity that bounds it |
 | [The replicated collective at peak load](collective-overload.md) | The same table through a reorg and a replica's failure, before and after the work on overload |
+| [Results of the work on overload](overload-results.md) | Every run before and after on a separate machine, and which targets are met |
 | [Earlier benchmarks](earlier-benchmarks.md) | The figures of the commits before release 0.2.0 |
 
 ## Simulation and tests
