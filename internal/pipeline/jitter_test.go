@@ -37,3 +37,15 @@ func TestWindowGrowsFromItsMinimumAfterTheRoundTripRises(t *testing.T) {
 		}
 	})
 }
+
+// 256 requests take this server 51 ms, which exceeds the timeout.
+func TestWindowShrinksBelowItsMinimumForASaturatedServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startConfiguredFixture(t, pipeline.Config{MinWindowSize: 256}, echoTarget)
+		f.serviceTime.Store(int64(200 * time.Microsecond))
+		f.roundTrip.Store(int64(time.Millisecond))
+		if result := f.sendRequests(400, 100*time.Microsecond, 50); result.answerCount < 9*result.failureCount {
+			t.Errorf("the outcome is %+v, expected 90%% answered", result)
+		}
+	})
+}

@@ -16,6 +16,9 @@ type window struct {
 	size, minSize float64
 	// roundTrip is the least latency since that of the last request which even the smallest window would have admitted.
 	roundTrip time.Duration
+	// isSaturated suspends minSize from a late response in a full window until the backlog has ended. A server that is
+	// slower than Config.MinWindowSize assumes would otherwise answer every request late.
+	isSaturated bool
 }
 
 func newWindow(config *Config) window {
@@ -26,13 +29,24 @@ func (w *window) getSize() int { return int(w.size) }
 
 // recordLatency takes the latency of a request that was sent behind position unanswered ones.
 func (w *window) recordLatency(latency time.Duration, position int, isLate, isFull bool) {
-	isInSmallestWindow := w.size == w.minSize && position < w.getSize()
+	isLateBehindQueue := isLate && isFull && position >= w.getSize()/2
+	if isLateBehindQueue && !w.isSaturated {
+		w.isSaturated = true
+		w.roundTrip = 0 // It can include the queue of minSize requests.
+	} else if !isLate && !isFull {
+		w.isSaturated = false
+	}
+	minSize := w.minSize
+	if w.isSaturated {
+		minSize = minWindowSize
+	}
+	isInSmallestWindow := w.size == minSize && position < w.getSize()
 	if position < minWindowSize || isInSmallestWindow || latency < w.roundTrip {
 		w.roundTrip = latency
 	}
 	if isLate || latency > w.roundTrip+maxQueueDuration {
-		w.size = max(w.size-0.5, w.minSize)
-	} else if isFull {
+		w.size = max(w.size-0.5, min(w.size, minSize))
+	} else if isFull || w.size < minSize {
 		w.size = min(w.size+1, maxWindowSize)
 	}
 }

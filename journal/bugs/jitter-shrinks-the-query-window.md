@@ -14,5 +14,7 @@
   | At least 256 | 0 | 0 | 0.1% |
 
 - **Cost:** More of such queries are `unresolved` in time, instead of resolved late: 13%, 19% and 47% failed at one replica, against 13%, 16% and 39%.
+- **Exception,** from a model's review of that fix: A late response in a full window suspends the minimum until the backlog ends. Otherwise a replica that needs 130 µs or more per request answered none of 400 looping callers in time.
+  With 10,000 queries a second and a median round trip of 10 ms or more, jitter can trigger that too. `TestWindowShrinksBelowItsMinimumForASaturatedServer` covers it.
 - **Limit:** The window of large answers can still shrink to 2, because one request can take 15 ms.
 - **Tests:** `TestJitterCausesNoBacklog` and `TestWindowGrowsFromItsMinimumAfterTheRoundTripRises` in `internal/pipeline`.
