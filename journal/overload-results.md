@@ -6,21 +6,21 @@ Each change had been measured on a loaded host. Which targets does the sum meet 
 
 | Target, on two cores | Result | Met |
 |-|-|-|
-| No duty lost to client load | A node and a gateway lost none in four floods, and a node none in reloads. A Beacon API client lost up to 9 of about 197 requests. | Node and gateway: yes. Beacon API: **no** |
+| No duty lost to client load | A node and a gateway lost none in four floods, and a node none in reloads. A Beacon API client lost 18-24 of about 197 requests beside a flood of the signing routes, and up to 47 beside stalled clients. | Node and gateway: yes. Beacon API: **no** |
 | A gateway resolves half of a node's queries, with 64 and 3,000 connections | 57-62% and 50.1-63%; with TLS 64-72% and 63-66% | Yes, one run barely |
-| Recovery within 1 s | 200-500 ms after a gateway's pause; at most 647 ms after a flood | Yes |
+| Recovery within 1 s | 200-500 ms after a gateway's pause; at most 726 ms after a flood | Yes |
 | A gateway's p99 at peak load within twice the floor, and no slow query | 400,000: 1.3, 1.8 and 1.95 times, none slow, in the one quiet run; missed in both others. 1,000,000: queries 2.4-2.6 times, 6-168 slow. | 400,000: **one run of three**. 1,000,000: **no** |
 | One cluster's replay at a gateway within twice a node's | 2.4-2.6 times, from 7.2-8.6 | **No** |
 | The collective's reorg and start within twice the limit | Not measured here. [Its own runs](collective-overload.md) have 3.6-3.8 times for the reorg, and 6.1-7.1 for the start. | **No** |
-| The Beacon API's duties of 120,000 validators within 50 ms | In the quiet run the median is 35 ms and the slowest 58 | **No**, only the median |
+| The Beacon API's duties of 120,000 validators within 50 ms | The median is 32-38 ms and the slowest 48-57; with a large token 38-48 and 56-78 | **No**, only the median |
 | The exit within 100 ms after a reorg; with 10,000 streams, that or 1.1 times the floor | 32-38 ms; 128-175 ms, which is 1.10-1.25 times | Reorg: yes. Streams: **no** |
 
 **A possible regression.** A node at peak load had more queries over 50 ms in each pair: 123 against 0 in the quiet one, with an equal p99. This was not traced.
 
 ## Method
 
-Two series ran on fresh virtual machines with 32 AMD EPYC cores on a shared host. *Old* is `9805b366`. *New* is `cae9231b` in the first series and `49b56fb7` in the second.
-**Later commits were not measured**, among them changes to the dispatcher's slice, the Beacon API's shares and a gateway's sets. Old and new alternated three times without a warm-up, under
+Three series ran on fresh virtual machines with 32 AMD EPYC cores on a shared host. *Old* is `9805b366`. *New* is `cae9231b` in the first series and `49b56fb7` in the second.
+The third series compares that with `ea6108c3` in the short cases. **Later commits were not measured**, among them a change to a gateway's window of queries. Old and new alternated three times without a warm-up, under
 the new commit's benchmark program. Four or five groups of cases ran side by side on disjoint cores:
 
 ```sh
@@ -118,3 +118,23 @@ One run with 14 slots on the loaded development host had ratios of 2.3, 1.4 and 
 The Beacon API's loads lost no event of the HTTP API in any run that finished.
 
 The replay's ratio was [1.8 in one run](gateway-replays.md) on the loaded host, where the node took 7.6 ms. It did not repeat here, where the node is faster.
+
+## Third series
+
+The dispatcher's slice, the Beacon API's shares and a gateway's sets changed after the second series. The processors waited for the host for at most 3 s in a run, and every case passed.
+
+| Case and figure | `49b56fb7` | `ea6108c3` |
+|-|-|-|
+| Lost duties in the four floods of a node and of a gateway; expired events in reloads | 0; 0; 0 | 0; 0; 0 |
+| Longest recovery, node | 390; 529; 332 | 560; 369; 348 |
+| Gateway | 584; 726; 485 | 448; 455; 452 |
+| `reload-peak-400k`: queries over 50 ms | 24; 52; 0 | 14; 10; 115 |
+| A requested reload, p50 | 2,013; 1,902; 1,699 | 2,064; 1,876; 1,955 |
+| `beacon-load`, `storm` and `hung`: lost | 0; 0; 0 | 0; 0; 0 |
+| `stalled`: lost | 0; 9; 47 | 13; 0; 7 |
+| `signing`: lost | 0; 3; 0 | **18; 21; 24** |
+| Longest recovery | 520; 599; 606 | 618; 604; 456 |
+| `beacon-duties`, random order: p50 (slowest) | 36 (54); 37 (58); 39 (54) | 35 (57); 38 (54); 32 (48) |
+| With a token of 30,000 clusters | 58 (90); 35 (48); 41 (66) | 43 (71); 48 (78); 38 (56) |
+
+The loss in `signing` grew. That is a known cost of `7c706aa2`, which fixes the loss of a burst of attestations beside a second address.
