@@ -15,7 +15,8 @@ Each change had been measured on a loaded host. Which targets does the sum meet 
 | The Beacon API's duties of 120,000 validators within 50 ms | The median is 32-38 ms and the slowest 48-57; with a large token 38-48 and 56-78 | **No**, only the median |
 | The exit within 100 ms after a reorg; with 10,000 streams, that or 1.1 times the floor | 32-38 ms; 128-175 ms, which is 1.10-1.25 times | Reorg: yes. Streams: **no** |
 
-**A possible regression.** A node at peak load had more queries over 50 ms in each pair: 123 against 0 in the quiet one, with an equal p99. This was not traced.
+**A possible regression.** A node at peak load had more queries over 50 ms in each pair: 123 against 0 in the quiet one, with an equal p99. The dispatcher's longer slice was then
+[limited to duties](overload-classes.md#what-stands-in-the-way). Three runs on the development host had none afterwards, which does not prove that cause.
 
 ## Method
 
