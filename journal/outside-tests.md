@@ -52,7 +52,6 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 
 - A gateway's `explain` said `unknown` for 1,267 of 35,324 delivered duties.
 - A gateway that starts on a fast clock before two replicas' clocks are confirmed probably takes the wrong slot.
-- A valid first half of a configuration file still removes the tokens of a loopback listener.
 - `released_validators` has no alert. A damaged `.released` file fails `dutyd backup` until the next handover.
 - A publication that the best upstream refuses with 400 never reaches a lagging one. Three random histories of the Beacon
   API had stale or missing heads.
@@ -78,8 +77,8 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 **Operator's tools**
 
 - `handover` and `maintenance` recognize a replica only while its gateway is connected.
-- `maintenance` ignores the warning `split`, although another root at one upstream fences a restart across an epoch's start.
-- `explain --cluster listed --cluster typo` is no error.
+- No bug: `maintenance` beside a forked upstream avoids an epoch's start (`TestRestartBesideAnotherBranchOrChainAvoidsAnEpochsStart`).
+- No bug: `explain --cluster listed --cluster typo` is no error, because a scoped token can name a cluster before the list does.
 - After `listen` or `tls-cert-file` is edited, commands with that configuration no longer reach the running node.
 - `quorum` sends the configuration's `auth-token-files` by position to whichever URLs it gets.
 - A missing `--validators-token-file` at a boot exits with 78, so systemd does not retry.
@@ -91,7 +90,7 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 Seven models each tried one area's changes for about 30 minutes, and then fixed what they had found. One more read those fixes. [The known issues](../docs/known-issues.md) have their open finds.
 
 - After a reorg and a downtime, the status says "added validators are fenced", although none was added.
-- A reload that SIGTERM interrupts answers 422, not 503. A new admin token's first reload can wait longer under load.
+- A new admin token's first reload can wait longer under load.
 - The window in which SIGKILL loses a reorg is probably longer since a large list's write gives way to firings.
 - Two random histories differed between a long-running and a fresh gateway. The tester suspected its own checker, and did not repeat them.
 - Beside replicas of 0.4.0, or a lasting disagreement, a gateway fetches each filtered slot twice. Disk faults during such replays were not tried, and neither the model nor the simulator covers them.

@@ -67,8 +67,6 @@ type credentials struct {
 	logger *slog.Logger
 	// pacedContext paces the parsing of the access file. It can be nil.
 	pacedContext context.Context
-	// publicAddress is that of a listener that needs tokens, or nil.
-	publicAddress net.Addr
 	// reloadMutex guards files and entries, and keeps a reload that has read older files from finishing last.
 	reloadMutex sync.Mutex
 	// files is what the start or the last reload has named.
@@ -101,9 +99,6 @@ func (c *credentials) openListener(options *AccessOptions, flagName, text string
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flagName, markTransient(err))
-	}
-	if !address.IP.IsLoopback() {
-		c.publicAddress = listener.Addr()
 	}
 	return listener, nil
 }
@@ -141,10 +136,11 @@ func (c *credentials) switchFiles(options *AccessOptions) error {
 }
 
 // switchFilesOfSettings is switchFiles for settings whose validation has returned settingsErr, which must not delay a
-// revocation. Invalid settings without tokens can be a half-written file, so they do not turn authentication off.
+// revocation. Settings without tokens can be a half-written file, so they do not turn authentication off.
 func (c *credentials) switchFilesOfSettings(options *AccessOptions, settingsErr error) error {
-	if settingsErr != nil && !options.hasTokens() && c.GetPolicy() != nil {
-		return c.revokeAfterSettingsError(settingsErr)
+	if !options.hasTokens() && c.GetPolicy() != nil {
+		return c.revokeAfterSettingsError(cmp.Or(settingsErr, fmt.Errorf(
+			"neither %s nor --access-file is set, and only a restart turns authentication off", options.getTokenFlag())))
 	}
 	return cmp.Or(c.switchFiles(options), settingsErr)
 }
@@ -192,10 +188,6 @@ func (c *credentials) replaceCredentials(tokens tokenFiles, certificateFiles *Ac
 }
 
 func (c *credentials) replacePolicy(tokens tokenFiles) error {
-	if tokens.entries == nil && c.publicAddress != nil {
-		return errors.Join(tokens.err, fmt.Errorf("neither %s nor --access-file is set, but this process listens on %s, "+
-			"which needs a token; the previous tokens stay in use", c.files.getTokenFlag(), c.publicAddress))
-	}
 	previousCount := len(c.entries)
 	c.entries = tokens.selectEntries(c.entries)
 	if policy := newPolicy(c.entries); !reflect.DeepEqual(policy, c.GetPolicy()) {

@@ -86,7 +86,7 @@ func (o *ExporterOptions) reloadSettings(current *credentials, monitor *inspect.
 		return current.revokeAfterSettingsError(err)
 	}
 	next.tokenFlag = exporterTokenFlag
-	return errors.Join(current.switchFiles(&next.AccessOptions), next.reloadTargets(monitor))
+	return errors.Join(current.switchFilesOfSettings(&next.AccessOptions, nil), next.reloadTargets(monitor))
 }
 
 func (o *ExporterOptions) reloadTargets(monitor *inspect.Monitor) error {

@@ -58,6 +58,9 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 		defer startReload()()
 		changes, err = r.loader.reloadList(current, &r.reloaded.Load().ValidatorSource)
 	}
+	if err != nil && r.scheduler.ctx.Err() != nil {
+		return changes, scheduler.ErrStopped
+	}
 	r.hasFailed.Store(err != nil)
 	if err != nil {
 		err = errors.New(settings.RedactURLs(err.Error()))

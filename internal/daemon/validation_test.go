@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,11 +49,11 @@ func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
 	return options, chain
 }
 
-func TestReloadKeepsTheTokenOfANonLoopbackListener(t *testing.T) {
+func TestReloadWithoutTokensKeepsAuthentication(t *testing.T) {
 	running, _ := newRunningOptions(t)
-	c := &credentials{logger: slog.New(slog.DiscardHandler), publicAddress: &net.TCPAddr{IP: net.IPv4zero}}
-	require.NoError(t, c.switchFiles(&running.AccessOptions))
-	if c.switchFiles(&AccessOptions{}) == nil || len(c.GetPolicy()) != 1 {
+	c := &credentials{logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, c.loadFiles(&running.AccessOptions))
+	if c.switchFilesOfSettings(&AccessOptions{}, nil) == nil || len(c.GetPolicy()) != 1 {
 		t.Error("the token was removed")
 	}
 }

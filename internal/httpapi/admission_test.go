@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -22,7 +23,6 @@ import (
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
 	"bifrost.internal/dutyd/test/harness"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -339,17 +339,33 @@ func TestFewClustersWithManyRowsLeaveTheSmallRequests(t *testing.T) {
 }
 
 func TestOneTokenCannotTakeEverySubscription(t *testing.T) {
-	knownbug.ExpectFailure(t, "one-token-takes-all-streams", "limit of 8 subscribers")
 	f := newFixture(t)
-	f.limits.maxSubscribers = 8
-	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"first": {}, "second": {}}))
+	f.limits.maxSubscribers, f.limits.reservedSubscribers = 8, 4
+	f.Guard.SetPolicy(access.NewPolicy(map[string]*access.Grant{"first": {}, "second": {}, "third": {}, "fourth": {}}))
 	f.startServer()
-	for range f.limits.maxSubscribers {
-		_, err := bufio.NewReader(f.openConnection(formatRequest(eventsPath, "first"))).ReadString('\n')
-		require.NoError(t, err)
+	var connections []net.Conn
+	openStreams := func(token string, expectedCount int) {
+		t.Helper()
+		for count := 0; ; count++ {
+			opened := f.openConnection(formatRequest(eventsPath, token))
+			statusLine, err := bufio.NewReader(opened).ReadString('\n')
+			require.NoError(t, err)
+			if isRefused := strings.Contains(statusLine, " 503 "); isRefused != (count == expectedCount) {
+				t.Fatalf("stream %d of token %s has %q, expected %d streams", count+1, token, statusLine, expectedCount)
+			} else if isRefused {
+				return
+			}
+			connections = append(connections, opened)
+		}
 	}
-	f.token = "second"
-	f.expectEvent(f.openSubscription(duty.SubscribeOptions{}), 100, duty.OnTime)
+	openStreams("first", 8)
+	openStreams("second", 2)
+	openStreams("third", 1)
+	openStreams("fourth", 1)
+	require.NoError(t, connections[len(connections)-1].Close())
+	harness.WaitUntil(t, "the stream is removed", func() bool { return len(f.streams.listStreams()) == 11 })
+	openStreams("first", 0)
+	openStreams("fourth", 1)
 }
 
 func TestGatewayAsksForTheSetsOfEachTokenConcurrently(t *testing.T) {

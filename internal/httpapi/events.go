@@ -23,7 +23,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	if err := s.promoteConnection(getConnection(request)); err != nil {
+	if err := s.promoteConnection(getConnection(request), options.access.token); err != nil {
 		return err
 	}
 	subscription, err := s.openSubscription(request, options.SubscribeOptions)
@@ -47,7 +47,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	}
 	accepted := getConnection(request)
 	opened := s.newStream(accepted, cursor, &options, request.ProtoAtLeast(1, 1))
-	if err := s.streams.addStream(s.limits.maxSubscribers, opened); err != nil {
+	if err := s.streams.addStream(&s.limits, opened); err != nil {
 		cursor.Close()
 		writer.Header().Set("Connection", "close") // A subscriber that retries would keep a connection that is for queries.
 		return err

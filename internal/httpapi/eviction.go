@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+
+	"bifrost.internal/dutyd/internal/access"
 )
 
 // protectedRoutes holds the routes of flows whose connection a subscriber never replaces.
@@ -70,11 +72,11 @@ func (e *evictableConnections) closeNewest() bool {
 
 // promoteConnection lets a refused connection carry a subscription, in the place of one for queries. Those would
 // otherwise keep a signer or a gateway from reconnecting, which costs its duties.
-func (s *server) promoteConnection(c *connection) error {
+func (s *server) promoteConnection(c *connection, token access.TokenDigest) error {
 	if !c.isRefused {
 		return nil
 	}
-	if s.streams.countStreams() >= s.limits.maxSubscribers || !s.replaceQueryConnection(c) {
+	if !s.streams.canAddStream(&s.limits, token) || !s.replaceQueryConnection(c) {
 		return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
 	}
 	return nil

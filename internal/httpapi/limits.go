@@ -20,19 +20,28 @@ const (
 type limits struct {
 	maxConnections int64
 	maxSubscribers int64
+	// reservedSubscribers is how many streams above maxSubscribers can be open, for the tokens that have few.
+	reservedSubscribers int64
 	// refusalConnections is how many connections above maxConnections can be open, each for one request.
 	refusalConnections int64
 }
 
-// computeLimits leaves a quarter of the file descriptors to the store and the upstreams, and a fifth of the
+// computeLimits leaves a quarter of the file descriptors to the store and the upstreams, and a tenth of the
 // connections to queries.
 func computeLimits(fileLimit uint64) limits {
 	socketCount := int64(min(maxConnections+maxRefusalConnections, fileLimit/4*3))
 	refusalCount := min(maxRefusalConnections, socketCount/4)
 	connectionCount := socketCount - refusalCount
 	return limits{
-		maxConnections: connectionCount, maxSubscribers: connectionCount * 4 / 5, refusalConnections: refusalCount,
+		maxConnections: connectionCount, refusalConnections: refusalCount,
+		maxSubscribers: connectionCount * 4 / 5, reservedSubscribers: connectionCount / 10,
 	}
+}
+
+// admitsStream reports whether a token with tokenCount of the totalCount open streams can open another. It can take at
+// most half of the reserve that is left, so it cannot keep another token from subscribing.
+func (l *limits) admitsStream(tokenCount, totalCount int64) bool {
+	return totalCount < l.maxSubscribers || tokenCount < l.maxSubscribers+l.reservedSubscribers-totalCount
 }
 
 // refusedConnections holds the open connections above maxConnections, oldest first.

@@ -155,7 +155,8 @@ func newServer(options Options, limits limits) *server {
 	}
 	s := &server{
 		policySemaphore: make(chan struct{}, 1),
-		Options:         options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
+		Options:         options, limits: limits,
+		streams:     streamGroup{streams: map[uint64]*stream{}, countsByToken: map[access.TokenDigest]int64{}},
 		statusWork:  options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		metricsWork: options.Budget.NewQueue(1, lowpriority.TimeSlice),
 		replayWork:  lowpriority.NewQueue(1, catchUpTimeSlice), acceptWork: lowpriority.NewQueue(1, lowpriority.TimeSlice),

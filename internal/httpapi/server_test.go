@@ -14,6 +14,7 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -117,6 +118,19 @@ func TestFailuresReportTheirCause(t *testing.T) {
 	if !isRefusal || refusal.Code != http.StatusUnprocessableEntity || !strings.Contains(refusal.Message, "list.csv:3") {
 		t.Errorf("Reload() error = %v, expected 422 with the cause", err)
 	}
+}
+
+func TestReloadDuringTheStopIsNoInvalidInput(t *testing.T) {
+	f := newFixture(t)
+	f.Reload = func(context.Context) (duty.ValidatorChanges, error) {
+		return duty.ValidatorChanges{}, scheduler.ErrStopped
+	}
+	f.startServer()
+	f.expectError(
+		f.sendRequest(http.MethodPost, "/v1/reload"),
+		http.StatusServiceUnavailable,
+		scheduler.ErrStopped.Error(),
+	)
 }
 
 func TestTokenProtectsEveryRouteExceptHealthChecks(t *testing.T) {

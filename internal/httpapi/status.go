@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/lowpriority"
+	"bifrost.internal/dutyd/scheduler"
 )
 
 func (s *server) handleStatus(writer http.ResponseWriter, request *http.Request) error {
@@ -94,7 +96,9 @@ func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write
 
 func (s *server) handleReload(writer http.ResponseWriter, request *http.Request) error {
 	changes, err := s.Reload(request.Context())
-	if err != nil {
+	if errors.Is(err, scheduler.ErrStopped) {
+		return newError(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
 		return newError(http.StatusUnprocessableEntity, "%v", err)
 	}
 	return writeJSON(writer, changes)

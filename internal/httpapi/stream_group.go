@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"bifrost.internal/dutyd/internal/access"
 	"bifrost.internal/dutyd/internal/lowpriority"
 )
 
@@ -22,10 +23,11 @@ type streamGroup struct {
 	disconnects *disconnectPoller
 	watcher     sync.WaitGroup
 
-	mutex    sync.Mutex
-	streams  map[uint64]*stream
-	lastID   uint64
-	isClosed bool
+	mutex         sync.Mutex
+	streams       map[uint64]*stream
+	countsByToken map[access.TokenDigest]int64
+	lastID        uint64
+	isClosed      bool
 }
 
 // startWatcher closes each stream whose subscriber disconnects, at a low priority: thousands can do so at once.
@@ -57,25 +59,26 @@ func (g *streamGroup) watchStream(opened *stream) error {
 	return nil
 }
 
-// addStream fails if the group is closed or has maxCount streams.
-func (g *streamGroup) addStream(maxCount int64, opened *stream) error {
+// addStream fails if the group is closed, or if bounds admits no further stream of that token.
+func (g *streamGroup) addStream(bounds *limits, opened *stream) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
 	case g.isClosed:
 		return newError(http.StatusServiceUnavailable, "the server is stopping")
-	case int64(len(g.streams)) == maxCount:
-		return newError(http.StatusServiceUnavailable, "the limit of %d subscribers is reached", maxCount)
+	case !bounds.admitsStream(g.countsByToken[opened.access.token], int64(len(g.streams))):
+		return newError(http.StatusServiceUnavailable, "the limit of %d subscribers is reached", bounds.maxSubscribers)
 	}
+	g.countsByToken[opened.access.token]++
 	g.lastID++
 	opened.id, g.streams[g.lastID] = g.lastID, opened
 	return nil
 }
 
-func (g *streamGroup) countStreams() int64 {
+func (g *streamGroup) canAddStream(bounds *limits, token access.TokenDigest) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return int64(len(g.streams))
+	return bounds.admitsStream(g.countsByToken[token], int64(len(g.streams)))
 }
 
 func (g *streamGroup) listStreams() []*stream {
@@ -94,9 +97,15 @@ func (g *streamGroup) findStream(id uint64) *stream {
 func (g *streamGroup) removeStream(ended *stream) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	_, found := g.streams[ended.id]
+	if _, found := g.streams[ended.id]; !found {
+		return false
+	}
 	delete(g.streams, ended.id)
-	return found
+	g.countsByToken[ended.access.token]--
+	if g.countsByToken[ended.access.token] == 0 {
+		delete(g.countsByToken, ended.access.token)
+	}
+	return true
 }
 
 // closeStreams ends all streams, and refuses new ones. It uses every processor: the kernel would close the sockets of

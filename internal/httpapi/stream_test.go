@@ -111,7 +111,7 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		require.NoError(f.t, err)
 		serverConnection, clientConnection := net.Pipe()
 		opened := f.newStream(f.registerConnection(serverConnection), cursor, &streamOptions{}, true)
-		require.NoError(t, f.streams.addStream(1, opened))
+		require.NoError(t, f.streams.addStream(&f.limits, opened))
 		go func() { opened.closeOnError(opened.startDelivery()) }()
 		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)
 		require.NoError(f.t, err)

@@ -91,6 +91,34 @@ func TestOnlyARestartCanCrossAnEpochsStart(t *testing.T) {
 	})
 }
 
+func TestRestartBesideAnotherBranchOrChainAvoidsAnEpochsStart(t *testing.T) {
+	for _, kind := range []beacontest.FaultKind{beacontest.FaultMinorityFork, beacontest.FaultOtherChain} {
+		synctest.Test(t, func(t *testing.T) {
+			var upstreamConfig beacontest.Config
+			f := newFixture(t, 1, 16, func(config *beacontest.Config) { upstreamConfig = *config })
+			faulty, err := beacontest.New(upstreamConfig)
+			require.NoError(t, err)
+			require.NoError(t, faulty.AddFault(beacontest.Fault{Kind: kind, Start: faulty.Now() - 5*time.Minute}))
+			f.config.HTTPClient.Transport.(beacontest.Transport)["faulty.test"] = faulty
+			f.config.BeaconNodes = append(f.config.BeaconNodes, "http://faulty.test")
+			f.startProcess()
+			f.sleepUntil(firstSlot+29, 0)
+			plan := f.fetchPlan(Options{Duration: time.Minute, IsRestartOnly: true, MaxProposals: 8})
+			if !plan.IsSafe {
+				t.Fatalf("%s: the plan has the obstacles %q, expected a safe one", kind, plan.Obstacles)
+			}
+			time.Sleep(time.Until(plan.Window.StopAt))
+			f.stopProcess()
+			time.Sleep(time.Minute)
+			f.startProcess()
+			time.Sleep(time.Until(plan.Window.ResumesAt) + slotDuration)
+			if status, _ := f.GetStatus(t.Context()); !status.Ready {
+				t.Errorf("%s: after the window %+v, the node is not ready: %q", kind, plan.Window, status.NotReadyReasons)
+			}
+		})
+	}
+}
+
 func TestWaitDoesNotRelyOnAnAssumedLock(t *testing.T) {
 	configure := func(config *beacontest.Config) {
 		config.Chain.Periods = []beacontest.Period{
