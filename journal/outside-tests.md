@@ -83,7 +83,7 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 - `quorum` sends the configuration's `auth-token-files` by position to whichever URLs it gets.
 - A missing `--validators-token-file` at a boot exits with 78, so systemd does not retry.
 - A list with a header and no rows removes all validators at a reload. Under `index,notes`, the notes become cluster IDs.
-- With `Parallel` pod management, the chart may take two replicas down.
+- With `Parallel` pod management, an update can take a second replica down if the first is still down after the hook's 15 minutes. Kubernetes does not let an upgrade change that policy.
 
 **From the testers of the work on overload**
 

@@ -110,6 +110,11 @@ awaitInit: true
 	p.waitForProbes()
 	harness.WaitForOK(t, "http://client:signer-token@"+p.beaconAPIAddress+"/eth/v1/beacon/genesis")
 	harness.AssertContains(t, p.runCommand(c, "dutyd", "validators"), "beta")
+	// The old pod's hook must still reach its node after an upgrade that turns TLS on.
+	_, err = server.runHelm(values, "upgrade", "single", chartPath, "--set", "tls.secretName=tls")
+	require.NoError(t, err)
+	p.files = newRelease(t, server.readObjects(t, "single"), newFiles(harness.Certificate{})).files
+	p.mountVolumes(c)
 	harness.AssertContains(t, p.runCommand(c, c.Lifecycle.PreStop.Exec.Command...), "Run again by")
 	process.Stop(syscall.SIGTERM)
 	const lostHistory = "history unknown"

@@ -51,7 +51,15 @@ type volume struct {
 	Secret    struct {
 		Name string `yaml:"secretName"`
 	}
-	Projected struct{ Sources []volume }
+	Projected   struct{ Sources []volume }
+	DownwardAPI struct {
+		Items []struct {
+			Path     string
+			FieldRef struct {
+				FieldPath string `yaml:"fieldPath"`
+			} `yaml:"fieldRef"`
+		}
+	} `yaml:"downwardAPI"`
 }
 
 // release runs the pods of an installed chart. Each container has a directory that stands for its root, and each pod a
@@ -69,6 +77,7 @@ type release struct {
 type pod struct {
 	*release
 	spec                                 podSpec
+	annotations                          map[string]any
 	directory, address, beaconAPIAddress string
 }
 
@@ -88,7 +97,10 @@ func newRelease(t *testing.T, objects map[string]object, files map[string]map[st
 			}
 		}
 		for _, name := range names {
-			p := &pod{r, workload.Spec.Template.Spec, t.TempDir(), harness.FindFreeAddress(t), harness.FindFreeAddress(t)}
+			p := &pod{
+				release: r, spec: workload.Spec.Template.Spec, annotations: workload.Spec.Template.Metadata.Annotations,
+				directory: t.TempDir(), address: harness.FindFreeAddress(t), beaconAPIAddress: harness.FindFreeAddress(t),
+			}
 			r.pods[name] = p
 			r.addDNSNames(name, &workload, objects)
 		}
@@ -122,7 +134,7 @@ func (p *pod) translateText(root, text string) string {
 	return text
 }
 
-// mountVolumes writes the ConfigMaps and Secrets of a container.
+// mountVolumes writes the ConfigMaps, Secrets and annotations of a container.
 func (p *pod) mountVolumes(c *container) {
 	root := filepath.Join(p.directory, c.Args[0])
 	for _, mount := range c.VolumeMounts {
@@ -136,6 +148,10 @@ func (p *pod) mountVolumes(c *container) {
 		for _, source := range append(p.spec.Volumes[index].Projected.Sources, p.spec.Volumes[index]) {
 			for name, content := range p.files[source.ConfigMap.Name+source.Secret.Name] {
 				files[name] = p.translateText(root, content)
+			}
+			for _, item := range source.DownwardAPI.Items {
+				key := strings.TrimSuffix(strings.TrimPrefix(item.FieldRef.FieldPath, "metadata.annotations['"), "']")
+				files[item.Path] = p.translateText(root, fmt.Sprint(p.annotations[key]))
 			}
 		}
 		if len(files) > 0 {

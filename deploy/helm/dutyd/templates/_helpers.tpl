@@ -117,12 +117,21 @@ timeoutSeconds: 3
 {{- end }}
 {{- end }}
 
+{{/*
+Takes (list $ FILE_NAME). The settings are in the pod's annotation, so that an old pod's preStop command and restarts
+read the settings of its own revision. The access file is in a ConfigMap, so that a change restarts nothing.
+*/}}
 {{- define "dutyd.commonVolumes" -}}
+{{- $root := first . -}}
 - name: config
-  configMap: {name: {{ .Release.Name }}-config}
+  projected:
+    sources:
+      - configMap: {name: {{ $root.Release.Name }}-access}
+      - downwardAPI:
+          items: [{path: {{ last . }}, fieldRef: {fieldPath: "metadata.annotations['dutyd/settings']"}}]
 - name: tokens
-  secret: {secretName: {{ .Values.access.secretName | quote }}, defaultMode: 288} # 0440
-{{- with .Values.tls.secretName }}
+  secret: {secretName: {{ $root.Values.access.secretName | quote }}, defaultMode: 288} # 0440
+{{- with $root.Values.tls.secretName }}
 - name: tls
   secret: {secretName: {{ quote . }}, defaultMode: 288}
 {{- end }}

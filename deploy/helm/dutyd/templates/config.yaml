@@ -9,14 +9,8 @@
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  name: {{ .Release.Name }}-config
+  name: {{ .Release.Name }}-access
 data:
-  node.yaml: |
-    {{- include "dutyd.nodeConfig" . | nindent 4 }}
-  {{- if eq (int .Values.replicas) 3 }}
-  gateway.yaml: |
-    {{- include "dutyd.gatewayConfig" . | nindent 4 }}
-  {{- end }}
   access.yaml: |
     {{- toPrettyJson $entries | nindent 4 }}
   # This time is not in the pod's spec, so that its removal by the first upgrade restarts nothing.

@@ -16,7 +16,7 @@ spec:
     metadata:
       labels:
         {{- $selector | nindent 8 }}
-      annotations: {{ merge (dict "checksum/config" (include "dutyd.gatewayConfig" . | sha256sum)) .Values.gateway.podAnnotations | toJson }}
+      annotations: {{ merge (dict "dutyd/settings" (print (include "dutyd.gatewayConfig" .) "\n")) .Values.gateway.podAnnotations | toJson }}
     spec:
       {{- include "dutyd.podFields" (list . .Values.gateway) | nindent 6 }}
       topologySpreadConstraints:
@@ -42,7 +42,7 @@ spec:
           volumeMounts:
             {{- include "dutyd.commonMounts" . | nindent 12 }}
       volumes:
-        {{- include "dutyd.commonVolumes" . | nindent 8 }}
+        {{- include "dutyd.commonVolumes" (list . "gateway.yaml") | nindent 8 }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -18,7 +18,7 @@ spec:
     metadata:
       labels:
         {{- $selector | nindent 8 }}
-      annotations: {{ merge (dict "checksum/config" (include "dutyd.nodeConfig" . | sha256sum)) .Values.node.podAnnotations | toJson }}
+      annotations: {{ merge (dict "dutyd/settings" (print (include "dutyd.nodeConfig" .) "\n")) .Values.node.podAnnotations | toJson }}
     spec:
       {{- include "dutyd.podFields" (list . .Values.node) | nindent 6 }}
       terminationGracePeriodSeconds: {{ add 30 (ternary .Values.maintenance.maxWaitSeconds 0 .Values.maintenance.enabled) }}
@@ -92,7 +92,7 @@ spec:
             - {{ toJson . }}
             {{- end }}
       volumes:
-        {{- include "dutyd.commonVolumes" . | nindent 8 }}
+        {{- include "dutyd.commonVolumes" (list . "node.yaml") | nindent 8 }}
         # The rollback marker ends with the pod. One on the host could outlast a move to another host and a restore there.
         - name: runtime
           emptyDir: {medium: Memory}
