@@ -99,8 +99,8 @@ Neither rule passes such a stall, so the test needs idle processors or longer sl
 - **Without the gate, dutyd's firings do not bind the client.** That is the meaning of the setting.
 - **A second request is answered.** dutyd cannot tell a retry after a lost response from a second signer. Refusing it loses the duty of every client
   with a short timeout, so the rule is applied to the publication instead: one signature for each block and attestation.
-- **That signature is forgotten at a restart.** Keeping it needs a synced write before each publication, and a new store format. That was not built.
-  A repeat needs a client without slashing protection that signs twice for one slot, on both sides of a restart.
+- **That signature is forgotten at a restart.** Keeping it seemed to need a synced write and a new store format.
+  [It needs neither](gate-signatures.md).
 
 ## Reports that needed no change
 

@@ -14,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/deliveries"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // BeaconAPIOptions configures NewBeaconAPIHandler.
@@ -34,11 +35,26 @@ type BeaconAPIOptions struct {
 // from the scheduler, and forwards the other routes to those of Config.BeaconNodes that are on the winning branch.
 // Once the context of Run has ended, every request fails.
 func (s *Scheduler) NewBeaconAPIHandler(options BeaconAPIOptions) (http.Handler, error) {
+	if options.Gate {
+		s.hasGate.Store(true)
+		s.loadSignatures()
+	}
 	return beaconapi.NewHandler(beaconapi.Options{
 		Node: beaconAPINode{s}, Lifetime: s.lifetime, HasGate: options.Gate, CheckAccess: options.CheckAccess,
 		Logger: s.config.Logger, Registerer: options.Registerer, Clients: s.beaconClients,
 		Transport: s.getHostTransport(), Deliveries: s.log.GetDeliveries(),
 	})
+}
+
+// loadSignatures does nothing unless the scheduler has started and has a gated handler. Each of the two events calls it.
+func (s *Scheduler) loadSignatures() {
+	select {
+	case <-s.started:
+		if s.hasGate.Load() {
+			_, _ = s.actor.AddSignatures(nil) // It fails only after a stop.
+		}
+	default:
+	}
 }
 
 // getHostTransport returns nil unless Config.HTTPClient has a transport.
@@ -94,6 +110,16 @@ func (n beaconAPINode) GetView() beaconapi.View {
 	view.Snapshot = snapshot.Snapshot
 	view.Clock.Elapsed = elapsed
 	return view
+}
+
+// AddSignatures returns an error if the runtime directory is read-only or the scheduler has stopped.
+func (n beaconAPINode) AddSignatures(signatures []record.Signature) ([]record.SignatureStatus, error) {
+	select {
+	case <-n.started:
+		return n.actor.AddSignatures(signatures)
+	case <-n.lifetime.Done():
+		return nil, n.lifetime.Err()
+	}
 }
 
 // ListFiredValidators returns an error if the store is unreadable or the scheduler has stopped.

@@ -63,6 +63,7 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 	if err = d.startActor(); err == nil {
 		close(s.started)
 		d.workers.Go(d.reportObservations)
+		d.workers.Go(d.loadSignatures)
 		d.workers.Go(func() {
 			timesource.Run(ctx, s.timeSources, s.clock, func(measurement clock.Measurement) { d.sendInput(measurement) })
 		})

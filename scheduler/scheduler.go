@@ -53,6 +53,8 @@ type Scheduler struct {
 	viewChange   changeSignal
 	// beaconClients is shared by all handlers of the Beacon API.
 	beaconClients *beaconapi.ClientTable
+	// hasGate is true once one of those handlers has the gate.
+	hasGate atomic.Bool
 	// lifetime ends with the context of Run, or with its return.
 	lifetime    context.Context
 	endLifetime context.CancelFunc

@@ -191,6 +191,11 @@ func (a *Actor) CheckInvariants() error { return a.machine.CheckInvariants() }
 // GetLog returns the event log.
 func (a *Actor) GetLog() *eventlog.Log { return a.log }
 
+// AddSignatures calls the store's method of that name. It is safe for concurrent use once Start has returned.
+func (a *Actor) AddSignatures(signatures []record.Signature) ([]record.SignatureStatus, error) {
+	return a.store.AddSignatures(signatures)
+}
+
 // ReadClock extrapolates the last step's reading to the present.
 func (a *Actor) ReadClock() clock.Reading {
 	last := a.reading.Load() // The reading must be loaded first, so that it precedes the sample.

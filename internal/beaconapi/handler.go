@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -19,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/deliveries"
 	"bifrost.internal/dutyd/internal/descriptors"
@@ -74,7 +72,6 @@ type handler struct {
 	largeQueries    *permitPool
 	flights         singleflight.Group
 	feeds           feedTable
-	signatures      signatureTable
 	proposers       proposerTable
 	links           linkTable
 	settings        settingLog
@@ -91,12 +88,11 @@ func newHandler(options Options) *handler {
 		options.CheckAccess = func(*http.Request) ([]string, int, error) { return nil, http.StatusOK, nil }
 	}
 	h := &handler{
-		Options:    options,
-		metrics:    newMetrics(),
-		fileLimit:  descriptors.ReadSocketLimit(),
-		signatures: signatureTable{seed: maphash.MakeSeed(), digests: map[slotDuty]map[duty.ValidatorIndex]uint64{}},
-		links:      linkTable{links: map[*beaconhttp.Client]*link{}},
-		settings:   settingLog{byteCounts: map[settingOwner]int{}},
+		Options:   options,
+		metrics:   newMetrics(),
+		fileLimit: descriptors.ReadSocketLimit(),
+		links:     linkTable{links: map[*beaconhttp.Client]*link{}},
+		settings:  settingLog{byteCounts: map[settingOwner]int{}},
 		// One processor stays free for the actor, unless there is no other.
 		signingWork:     lowpriority.NewQueue(max(runtime.GOMAXPROCS(0)-1, 1), lowpriority.TimeSlice),
 		eventWork:       lowpriority.NewQueue(1, lowpriority.TimeSlice),

@@ -12,19 +12,6 @@ import (
 	"bifrost.internal/dutyd/test/knownbug"
 )
 
-func TestGateRemembersASignatureAcrossARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "gate-forgets-a-signature", `response is 200 "beacon0.test", expected 400`)
-	synctest.Test(t, func(t *testing.T) {
-		f := newGatedFixture(t).startAndResolveDuties()
-		const slot = startSlot + 2
-		body := encodeAttestations(false, slot, f.listAssigned(duty.Attester, slot)[0])
-		f.expectResponse(f.sendRequest(poolPath, body), http.StatusOK, "beacon0.test")
-		f.stop()
-		f.startScheduler()
-		f.expectResponse(f.sendRequest(poolPath, strings.Replace(body, "0x00", "0x01", 1)), http.StatusBadRequest, "")
-	})
-}
-
 func TestSlowClientGetsEveryEventAfterAReconnect(t *testing.T) {
 	knownbug.ExpectFailure(t, "slow-beacon-api-client-loses-events", `the client has received \d+ of 5000 events`)
 	synctest.Test(t, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/quorum"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // voteTimeout is how long a request waits for the vote. It is the time in which a healthy upstream answers a probe.
@@ -22,6 +23,8 @@ type Node interface {
 	OpenSubscription(context.Context, duty.SubscribeOptions) (duty.Subscription, error)
 	// ListFiredValidators returns, sorted, the validators whose duty has fired in slot so far.
 	ListFiredValidators(duty.Type, duty.Slot) ([]duty.ValidatorIndex, error)
+	// AddSignatures returns the status of each signature, and keeps the first of each duty across a restart.
+	AddSignatures([]record.Signature) ([]record.SignatureStatus, error)
 }
 
 // View is the scheduler's state at one instant.

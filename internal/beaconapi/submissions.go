@@ -2,18 +2,18 @@ package beaconapi
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // indexedError is the Beacon API's error of one element of a submission.
@@ -121,17 +121,22 @@ func (h *handler) partitionMessages(
 		}
 	}
 	view = h.Node.GetView()
+	hasFired := func(m *signedMessage) bool {
+		_, isFound := slices.BinarySearch(firedBySlot[m.slot], m.validator)
+		return isFound && c.hasValidator(&view, m.validator)
+	}
 	passedSlots := map[duty.Slot]bool{}
-	for index, m := range messages {
-		_, hasFired := slices.BinarySearch(firedBySlot[m.slot], m.validator)
-		switch {
-		case !hasFired || !c.hasValidator(&view, m.validator):
-			message := fmt.Sprintf("no %s duty of validator %d has fired in slot %d", dutyType, m.validator, m.slot)
-			failures = append(failures, indexedError{index, message})
-		case m.signature != nil && !h.signatures.addSignature(&view, dutyType, &m):
-			message := fmt.Sprintf("validator %d has signed another %s message for slot %d", m.validator, dutyType, m.slot)
-			failures = append(failures, indexedError{index, message})
-		default:
+	for chunk := range slices.Chunk(messages, elementsPerYield) {
+		causes, err := h.checkMessages(dutyType, chunk, hasFired)
+		if err != nil {
+			return nil, nil, err
+		}
+		for position, m := range chunk {
+			index := len(acceptedIndices) + len(failures)
+			if causes[position] != "" {
+				failures = append(failures, indexedError{index, causes[position]})
+				continue
+			}
 			acceptedIndices = append(acceptedIndices, index)
 			if dutyType == duty.Attester {
 				h.Deliveries.RecordGateAttestation(m.slot, m.validator)
@@ -140,11 +145,53 @@ func (h *handler) partitionMessages(
 				h.recordRequest(c, dutyType, m.slot, duty.Released)
 			}
 		}
-		if (index+1)%elementsPerYield == 0 {
+		if len(chunk) == elementsPerYield {
 			h.yieldProcessor(c.origin)
 		}
 	}
 	return acceptedIndices, failures, nil
+}
+
+// checkMessages returns the cause of each message's refusal, or an empty string. It saves the signatures of the
+// accepted blocks and attestations. A BLS signature is unique, so it identifies a message in every encoding.
+func (h *handler) checkMessages(
+	dutyType duty.Type, messages []signedMessage, hasFired func(*signedMessage) bool,
+) (causes []string, err error) {
+	causes = make([]string, len(messages))
+	var signatures []record.Signature
+	var signedIndices []int
+	for index := range messages {
+		switch m := &messages[index]; {
+		case !hasFired(m):
+			causes[index] = fmt.Sprintf("no %s duty of validator %d has fired in slot %d", dutyType, m.validator, m.slot)
+		case m.signature != nil:
+			digest := sha256.Sum256(m.signature)
+			signatures = append(signatures, record.Signature{
+				Type: dutyType, Slot: m.slot, Validator: m.validator, Digest: binary.LittleEndian.Uint64(digest[:]),
+			})
+			signedIndices = append(signedIndices, index)
+		}
+	}
+	if len(signatures) == 0 {
+		return causes, nil
+	}
+	statuses, err := h.Node.AddSignatures(signatures)
+	if err != nil {
+		h.Logger.Warn("the gate cannot save a signature", "error", err)
+		return nil, newRefusal(dutyType, signatures[0].Slot, "its signature cannot be saved")
+	}
+	for position, signature := range signatures {
+		if format, isRefused := signatureRefusalFormats[statuses[position]]; isRefused {
+			causes[signedIndices[position]] = fmt.Sprintf(format, signature.Validator, dutyType, signature.Slot)
+		}
+	}
+	return causes, nil
+}
+
+// signatureRefusalFormats take the validator, the duty type and the slot.
+var signatureRefusalFormats = map[record.SignatureStatus]string{
+	record.SignatureConflicting: "validator %d has signed another %s message for slot %d",
+	record.SignatureUnknown:     "validator %d may have signed another %s message for slot %d, whose signatures are lost",
 }
 
 // isRecentSlot reports whether slot is between the start of the previous epoch and the next slot. It requires a spec.
@@ -174,35 +221,4 @@ func (h *handler) waitForFiredValidators(
 		return nil, newRefusal(dutyType, slot, "its records cannot be read")
 	}
 	return validators, nil
-}
-
-// signatureTable remembers the attestations and blocks that have passed the gate. A BLS signature is unique, so it
-// identifies a message in every encoding. It is safe for concurrent use.
-type signatureTable struct {
-	mutex   sync.Mutex
-	seed    maphash.Seed
-	digests map[slotDuty]map[duty.ValidatorIndex]uint64
-}
-
-type slotDuty struct {
-	dutyType duty.Type
-	slot     duty.Slot
-}
-
-// addSignature reports whether m is the first message of its duty, or equals that.
-func (t *signatureTable) addSignature(view *View, dutyType duty.Type, m *signedMessage) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	key, digest := slotDuty{dutyType, m.slot}, maphash.Bytes(t.seed, m.signature)
-	if t.digests[key] == nil {
-		maps.DeleteFunc(t.digests, func(other slotDuty, _ map[duty.ValidatorIndex]uint64) bool {
-			return view.Spec.EpochOf(other.slot)+2 < view.Spec.EpochOf(m.slot)
-		})
-		t.digests[key] = map[duty.ValidatorIndex]uint64{}
-	}
-	if first, exists := t.digests[key][m.validator]; exists {
-		return first == digest
-	}
-	t.digests[key][m.validator] = digest
-	return true
 }

@@ -61,6 +61,9 @@
 // While commits fail, a file that ends in ".misses" holds their outcomes as one frame without key tables.
 // The length of a sparse file that ends in ".withdrawn" names the sets whose root a reorg has replaced since the last
 // manifest.
+// With the Beacon API's gate, three files that end in ".signaturesN" take turns for 32 slots each. Every block there
+// follows its length as u64. The first has the boot ID's SHA-256, then the store ID and the first complete slot as u64.
+// Each other has a slot, and then the duty type, the validator and the u64 digest of each published signature.
 //
 // A store has lost history unless it reaches a marker of this boot. It also has if the marker is emptied, if a needed
 // record is corrupt or pruned, or if an earlier loss has no durable fence.

@@ -25,6 +25,7 @@ type Store struct {
 	markers                 *markerSet
 	clockRecord, listRecord *runtimeFile
 	orphanedSetsFile        *runtimeFile
+	signatures              *signatureLog
 	stateContext            context.Context
 
 	// Open sets these.
@@ -116,6 +117,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		clockRecord:      baseFile.appendExtension(clockRecordExtension),
 		listRecord:       baseFile.appendExtension(listRecordExtension),
 		orphanedSetsFile: baseFile.appendExtension(orphanedSetsExtension),
+		signatures:       newSignatureLog(baseFile),
 		outcomeFiles:     listRuntimeOutcomeFiles(baseFile),
 		state:            frame.State{StoreID: fileSystem.GenerateID()},
 		saver:            newStateSaver(0),
@@ -166,6 +168,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		return nil, fmt.Errorf("data directory %s: %w", options.DataDir, errors.Join(err, s.Close()))
 	}
 	s.state.NeedsFence = s.historyLoss != ""
+	s.signatures.setStore(s.state.StoreID, s.catalog)
 	s.measureVolumes()
 	return s, nil
 }

@@ -1,0 +1,201 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
+)
+
+const (
+	// The files take turns, so they hold the latest signature's range of slotsPerSignatureFile slots and two more.
+	signatureFileCount, slotsPerSignatureFile = 3, 32
+	signatureLengthSize                       = 8
+)
+
+// signatureLog holds the first signature of each recent duty, in unsynced files of the runtime directory.
+//
+// Invariant: a file whose header is of this boot and this store has every accepted signature of its slots from
+// firstSlot on. Without such a file, the slots of the earlier processes' records are unknown.
+type signatureLog struct {
+	// storeID and inheritedEndSlot are set by Open. No earlier process has a record of inheritedEndSlot or later.
+	storeID          uint64
+	inheritedEndSlot duty.Slot
+
+	mutex    sync.Mutex
+	isLoaded bool
+	files    [signatureFileCount]signatureFile
+}
+
+type signatureFile struct {
+	*runtimeFile
+	// firstSlot is the first slot whose signatures are all in digests, and endSlot follows the last one there.
+	firstSlot, endSlot duty.Slot
+	digests            map[signedDuty]uint64
+	// length is the number of valid bytes. It is zero while the file is deleted.
+	length int64
+}
+
+type signedDuty struct {
+	dutyType  duty.Type
+	slot      duty.Slot
+	validator duty.ValidatorIndex
+}
+
+func newSignatureLog(baseFile runtimeFile) *signatureLog {
+	l := &signatureLog{}
+	for index := range l.files {
+		l.files[index].runtimeFile = baseFile.appendExtension(fmt.Sprint(".signatures", index))
+	}
+	return l
+}
+
+func (l *signatureLog) setStore(storeID uint64, c *catalog) {
+	l.storeID = storeID
+	for _, s := range c.selectSegments(func(s *segment) bool { return !s.Slots.IsEmpty() }) {
+		l.inheritedEndSlot = max(l.inheritedEndSlot, s.Slots.Last+1)
+	}
+}
+
+// AddSignatures returns the status of each signature, and keeps the first of each duty for later processes. It never
+// syncs, and does not touch the data directory. It returns an error only if a file can be neither written nor deleted.
+//
+// The first call loads or creates the files. Call it once without signatures at a start, because the next process
+// cannot tell a missing file from a lost one.
+func (s *Store) AddSignatures(signatures []record.Signature) (statuses []record.SignatureStatus, err error) {
+	err = s.runWriter(func() error {
+		l := s.signatures
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.loadFiles()
+		for len(signatures) > 0 {
+			slot, count := signatures[0].Slot, 1
+			for count < len(signatures) && signatures[count].Slot == slot {
+				count++
+			}
+			file := &l.files[slot/slotsPerSignatureFile%signatureFileCount]
+			if statuses, err = file.addSignatures(l.storeID, statuses, signatures[:count]); err != nil {
+				return fmt.Errorf("save the signatures of slot %d: %w", slot, err)
+			}
+			signatures = signatures[count:]
+		}
+		return nil
+	})
+	return statuses, err
+}
+
+func (l *signatureLog) loadFiles() {
+	if l.isLoaded {
+		return
+	}
+	l.isLoaded = true
+	for index := range l.files {
+		if file := &l.files[index]; file.readSignatures(l.storeID) != nil {
+			file.resetFile(l.storeID, l.inheritedEndSlot)
+		}
+	}
+}
+
+func (f *signatureFile) readSignatures(storeID uint64) error {
+	content, err := f.readContent(math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	blocks := codec.NewDecoder(content)
+	readBlock := func() *codec.Decoder {
+		return codec.NewBlockDecoder(blocks.ReadSlice(int(min(blocks.ReadUint64(), uint64(len(content))))))
+	}
+	block := readBlock()
+	block.RequireCondition(string(block.ReadSlice(len(f.bootDigest))) == string(f.bootDigest[:]))
+	block.RequireCondition(block.ReadUint64() == storeID)
+	f.firstSlot = duty.Slot(block.ReadUint64())
+	f.digests = map[signedDuty]uint64{}
+	f.length = int64(len(content))
+	for block.CheckComplete() == nil && !blocks.IsAtEnd() {
+		block = readBlock()
+		slot := duty.Slot(block.ReadUvarint())
+		f.endSlot = max(f.endSlot, slot+1)
+		for block.GetError() == nil && !block.IsAtEnd() {
+			key := signedDuty{duty.Type(block.ReadUvarint()), slot, duty.ValidatorIndex(block.ReadUvarint())}
+			f.digests[key] = block.ReadUint64()
+		}
+	}
+	return block.CheckComplete()
+}
+
+// resetFile drops all signatures. If the header cannot be written, length stays zero.
+func (f *signatureFile) resetFile(storeID uint64, firstSlot duty.Slot) {
+	*f = signatureFile{runtimeFile: f.runtimeFile, firstSlot: firstSlot, digests: map[signedDuty]uint64{}}
+	if f.writeLength(0) == nil {
+		_ = f.appendBlock(codec.AppendUint64s(f.bootDigest[:], storeID, uint64(firstSlot))) // saveBlock checks length.
+	}
+}
+
+// addSignatures appends the status of each of signatures, which have one slot, to statuses.
+func (f *signatureFile) addSignatures(
+	storeID uint64, statuses []record.SignatureStatus, signatures []record.Signature,
+) ([]record.SignatureStatus, error) {
+	slot := signatures[0].Slot
+	if f.endSlot > 0 && slot/slotsPerSignatureFile > (f.endSlot-1)/slotsPerSignatureFile {
+		f.resetFile(storeID, max(f.firstSlot, f.endSlot))
+	}
+	var addedKeys []signedDuty
+	block := codec.AppendUvarints(nil, uint64(slot))
+	for _, signature := range signatures {
+		key, status := signedDuty{signature.Type, slot, signature.Validator}, record.SignatureFirst
+		switch digest, exists := f.digests[key]; {
+		case slot < f.firstSlot:
+			status = record.SignatureUnknown
+		case !exists:
+			f.digests[key] = signature.Digest
+			addedKeys = append(addedKeys, key)
+			block = codec.AppendUvarints(block, uint64(signature.Type), uint64(signature.Validator))
+			block = codec.AppendUint64s(block, signature.Digest)
+		case digest != signature.Digest:
+			status = record.SignatureConflicting
+		}
+		statuses = append(statuses, status)
+	}
+	if len(addedKeys) == 0 {
+		return statuses, nil
+	}
+	if err := f.saveBlock(block); err != nil {
+		for _, key := range addedKeys {
+			delete(f.digests, key)
+		}
+		return nil, err
+	}
+	f.endSlot = max(f.endSlot, slot+1)
+	return statuses, nil
+}
+
+// saveBlock deletes a file that cannot be appended to, which needs neither free space nor a file descriptor.
+func (f *signatureFile) saveBlock(block []byte) error {
+	if f.length > 0 && f.appendBlock(block) == nil {
+		return nil
+	}
+	if err := f.fileSystem.RemoveFile(f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f.length = 0
+	return nil
+}
+
+func (f *signatureFile) appendBlock(content []byte) error {
+	encoded := codec.AppendUint64s(nil, uint64(len(content)+codec.ChecksumSize))
+	encoded = codec.AppendChecksum(append(encoded, content...), signatureLengthSize)
+	writer, err := f.openWriter()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writer.WriteBuffers(f.length, encoded), writer.Close()); err != nil {
+		return err
+	}
+	f.length += int64(len(encoded))
+	return nil
+}
