@@ -47,6 +47,7 @@ type Gateway struct {
 	// machine belongs to the goroutine of Run, which stores the results of its steps in the fields after it.
 	machine       *replicas.Machine
 	status        atomic.Pointer[duty.NodeStatus]
+	clocks        atomic.Pointer[replicas.Clocks]
 	streamOptions atomic.Pointer[duty.SubscribeOptions]
 	// replicaRegained is closed and replaced at each replicas.Effects.HasRegainedReplica.
 	replicaRegained atomic.Pointer[chan struct{}]
@@ -110,9 +111,8 @@ func New(config Config) (*Gateway, error) {
 	}
 	g.clock = host.New(g.faults)
 	g.machine = replicas.New(machineConfig)
-	g.log = eventlog.NewPerValidator(func() clock.Reading {
-		return replicas.ReadClock(g.clock.Now().Wall, config.MaxDrift)
-	})
+	g.clocks.Store(new(g.machine.GetClocks()))
+	g.log = eventlog.NewPerValidator(g.readClock)
 	g.log.SetClusterReader(g.rebuildClusters)
 	g.lists = newBulkQueue[[]duty.ValidatorStatus](g, "validator lists", maxWaitingLargeListCount)
 	g.summaries = newBulkQueue[duty.Upcoming](g, "summaries", 1)
@@ -126,9 +126,11 @@ func New(config Config) (*Gateway, error) {
 	g.logQueue, g.config.Logger = telemetry.NewLogQueue(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
 	g.telemetry = telemetry.NewGateway(g.config.Logger, g.GetStatus)
 	g.lifetime, g.stop = context.WithCancel(context.Background())
-	g.status.Store(new(g.machine.GetStatus(g.clock.Now().Wall)))
+	g.status.Store(new(g.machine.GetStatus(g.clock.Now())))
 	return g, nil
 }
+
+func (g *Gateway) readClock() clock.Reading { return g.clocks.Load().Read(g.clock.Now()) }
 
 // SetReplicaTokens replaces Config.ReplicaTokens for later requests.
 func (g *Gateway) SetReplicaTokens(tokens []string) error {
@@ -155,7 +157,7 @@ func (g *Gateway) ReloadFaults() error {
 // GetStatus describes the gateway and its replicas. It sends no request. The result's slices must not be modified.
 func (g *Gateway) GetStatus() duty.NodeStatus {
 	status := *g.status.Load()
-	replicas.SetTime(&status, g.clock.Now().Wall, g.config.MaxDrift)
+	replicas.SetTime(&status, g.readClock())
 	status.FaultInjection = g.faults != nil
 	status.Subscribers = g.log.GetSubscribers()
 	if status.Chain != nil {

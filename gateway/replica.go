@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -34,6 +33,8 @@ type replica struct {
 	// omitsTags is true if its last large set had no ETag, as behind a proxy that removes it. Each request is then a
 	// transfer.
 	omitsTags atomic.Bool
+	// statusID holds the replica ID of the last status that the machine has received.
+	statusID atomic.Value
 	// stream is nil until the first event stream has opened.
 	stream atomic.Pointer[openStream]
 }
@@ -89,30 +90,46 @@ func (g *Gateway) pollStatus(target *replica) {
 	var closeSuspectStream func()
 	for g.lifetime.Err() == nil {
 		closeIfSilent := target.watchStream()
-		ctx, cancel := context.WithCancelCause(g.lifetime)
-		timer := startResponseTimer(cancel)
-		sentAt := time.Now()
-		status, err := target.voteClient.Load().GetStatus(ctx)
-		timer.Stop()
-		cancel(nil)
-		if err == nil && status.ReplicaID == "" {
-			err = errNoReplicaID
-		}
-		report := replicas.StatusReport{Index: target.index, ID: status.ReplicaID, Status: &status}
-		report.Duration = time.Since(sentAt)
+		report, err := g.fetchStatus(target)
 		if err != nil {
-			report = replicas.StatusReport{Index: target.index, Error: err.Error()}
 			closeSuspectStream = closeIfSilent
 		} else if closeSuspectStream != nil {
 			closeSuspectStream()
 			closeSuspectStream = nil
 		}
-		g.sendInput(report)
-		if err == nil && status.Ready {
+		g.sendStatus(target, report)
+		if err == nil && report.Status.Ready {
 			g.sleep(replicas.PollInterval)
 		} else {
 			g.sleep(replicas.RetryDelay)
 		}
+	}
+}
+
+// fetchStatus returns a report also with an error.
+func (g *Gateway) fetchStatus(target *replica) (replicas.StatusReport, error) {
+	ctx, cancel := context.WithCancelCause(g.lifetime)
+	defer cancel(nil)
+	defer startResponseTimer(cancel).Stop()
+	report := replicas.StatusReport{Index: target.index, SentAt: g.clock.Now()}
+	status, err := target.voteClient.Load().GetStatus(ctx)
+	if err == nil && status.ReplicaID == "" {
+		err = errNoReplicaID
+	}
+	if err != nil {
+		report.Error = err.Error()
+		return report, err
+	}
+	report.ID = status.ReplicaID
+	report.Status = &status
+	report.Duration = g.clock.Now().Counter.Sub(report.SentAt.Counter)
+	return report, nil
+}
+
+func (g *Gateway) sendStatus(target *replica, report replicas.StatusReport) {
+	g.sendInput(report)
+	if report.Status != nil {
+		target.statusID.Store(report.ID)
 	}
 }
 
@@ -145,6 +162,13 @@ func (g *Gateway) forwardEvents(target *replica) error {
 	defer connection.Close()
 	if connection.GetReplicaID() == "" {
 		return errNoReplicaID
+	}
+	if target.statusID.Load() != connection.GetReplicaID() { // The count of its votes needs this store's clock.
+		report, err := g.fetchStatus(target)
+		if err != nil {
+			return err
+		}
+		g.sendStatus(target, report)
 	}
 	stream := &openStream{cancel: cancel}
 	target.stream.Store(stream)

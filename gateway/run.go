@@ -52,12 +52,13 @@ func (g *Gateway) Run(ctx context.Context) error {
 }
 
 func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
-	wall := g.clock.Now().Wall
+	now := g.clock.Now()
 	_, wasChainKnown := g.machine.GetStreamOptions()
-	effects := g.machine.Step(wall, input)
+	effects := g.machine.Step(now, input)
+	g.clocks.Store(new(g.machine.GetClocks()))
 	g.publishLiveSlot(g.machine.GetLiveSlot()) // A subscriber that Apply wakes can start a rebuild.
 	effects.Apply(g.log, g.rebuildSlot)
-	status := g.machine.GetStatus(wall)
+	status := g.machine.GetStatus(now)
 	g.status.Store(&status)
 	options, _ := g.machine.GetStreamOptions()
 	g.streamOptions.Store(&options)
@@ -75,7 +76,7 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 			published.Header.Status = duty.Missed
 			published.Header.Reason = duty.ReasonDeadline
 		case duty.Fired:
-			published.Lag = wall.Sub(published.Header.DueAt)
+			published.Lag = now.Wall.Sub(published.Header.DueAt)
 		}
 		g.telemetry.ObserveEvent(published)
 	}

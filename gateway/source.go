@@ -23,7 +23,7 @@ func (g *Gateway) OpenSubscription(ctx context.Context, options duty.SubscribeOp
 	switch cursor, err := g.log.Subscribe(options); {
 	case err == nil:
 		return cursor, nil
-	case errors.Is(err, eventlog.ErrStopped):
+	case errors.Is(err, duty.ErrUnavailable):
 		return nil, err
 	default:
 		return nil, fmt.Errorf("%w: %w", duty.ErrRejected, err)

@@ -30,7 +30,7 @@ func (g *Gateway) fetchUpcoming(ctx context.Context, policy bodyPolicy, clusterI
 	if status.Chain == nil {
 		return duty.Upcoming{}, fmt.Errorf("%w: the chain is not known yet", duty.ErrUnavailable)
 	}
-	replicas.SetTime(&status, g.clock.Now().Wall, g.config.MaxDrift)
+	replicas.SetTime(&status, g.readClock())
 	var summaries replicas.UpcomingAnswers
 	_, err := mergeAnswers(ctx, g, upcomingTimeout,
 		func(ctx context.Context, replica *client.Client) (duty.Upcoming, error) {

@@ -163,6 +163,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Simulation speed](simulation-speed.md) | Where a seed spends its CPU time, and what reduced it |
 | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
 | [A gateway without a store](stateless-gateway.md) | The attempts at five repeats and lost reports, and why a part of each remains |
+| [A gateway uses its replicas' clocks](gateway-clocks.md) | The deadline with short slots, and the votes of a replica with a wrong clock |
 | [Simulating replicas](replica-simulation.md) | A gateway is judged by a node's rules and by its replicas' votes, and what its seeds found |
 | [Convergence](convergence.md) | After its faults end, a node must answer as a new one does |
 | [Seeds that broke P1 or P2](unexplained-seeds.md) | The cause of each in 10,000 seeds: two product faults, wrong clocks and two errors of the checker |

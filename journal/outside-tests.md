@@ -38,7 +38,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 - The pipeline matches responses by order, so a proxy that drops a request could give one validator's answer to another.
 - The Go client has no short dial timeout, so after a silent outage it reconnects by TCP's backoff.
 - `writeEnd` sends `close_notify` with a deadline of 5 s, which a paused reader can miss.
-- `host.AttestOnBlock` waits a third of the slot also from Gloas on, where the offset is a quarter.
 
 **Beacon API**
 
@@ -51,7 +50,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 Nine further models each tried one area's fixes for about 30 minutes. The fixes that they wrote had a shorter trial or none.
 
 - A gateway's `explain` said `unknown` for 1,267 of 35,324 delivered duties.
-- A gateway that starts on a fast clock before two replicas' clocks are confirmed probably takes the wrong slot.
 - `released_validators` has no alert. A damaged `.released` file fails `dutyd backup` until the next handover.
 - A publication that the best upstream refuses with 400 never reaches a lagging one. Three random histories of the Beacon
   API had stale or missing heads.

@@ -108,7 +108,7 @@ So the loss without a fault is not inherent. With one replica down it is, for a 
 > The gateway and replica A are 500 ms fast, replica B is 500 ms slow, and B's vote comes 1,833 ms into the slot. The gateway has the same input if it and A are 500 ms
 > slow, B is 1,500 ms slow, and the vote comes at 2,833 ms, after the slot's end.
 
-I kept the deadline. The other rule gains nothing with slots over 6 s, still loses with the fault that replicas exist for, and would let a time server that two replicas
+I kept the deadline, and [changed it later](gateway-clocks.md). The other rule gains nothing with slots over 6 s, still loses with the fault that replicas exist for, and would let a time server that two replicas
 share make a gateway with a right clock late. I had expected it to lose beside one wrong clock too, and the model shows that it does not.
 
 ## Queries

@@ -14,7 +14,7 @@ Replica 1 attests under root X together with replica 2. It is wiped, its wrong c
 | It blocks a validator with one earlier vote | That is also the input when replica 2 alone has attested on a fork, a fault that must cost nothing. It is the rule "first writer wins", which [lost 19,428 of 40,000 attestations](replicas.md#options). |
 | It ignores a replica whose ID is younger than the epoch | An ID's time is from the same wrong clock. It would also silence three new replicas after `init`. |
 
-So a restarted gateway needs a store for this. It takes two faults of one replica, a split of the other two, and the restart, all in one epoch.
+I concluded that a restarted gateway needs a store. That was wrong: [the replicas' clocks](gateway-clocks.md#a-replica-that-votes-twice) show the fault.
 
 ## A signer switches between a node and a gateway
 
@@ -24,6 +24,10 @@ attestation that a reorg has moved.
 The gateway could recognise a node's cursor, and send the rest of that epoch as `expired`. But the signer's cursor is a gateway's after its first event. At the
 next reconnection it is the same request as that of a signer that has never read a node, for which the slot in progress must repeat as `fired`. A signer
 that starts without a cursor is never recognised. So the rule would cost each switch an epoch of attestations, and still not make it safe. I did not build it.
+
+The [review](#review) showed that a refusal keeps the cursor, and [that is built](bugs/signer-switches-to-a-gateway.md). Two pairs of equal requests remain. One without a cursor
+equals a restarted signer's, which must get the slot in progress. A node's slot event has the ID of one from a gateway of 0.4.0, whose refusal would cost an
+upgrade up to an epoch. Deduplication in the Go client would cover neither a restart nor other languages, so it is in `host.StartLog`.
 
 ## Two signers
 
@@ -44,7 +48,7 @@ are lost. I kept the timeout: the answer says that the slot is unknown, and is n
 
 ## Review
 
-The verdicts are model-labelled, and come from reading the code. The two failures are now [open defects](../docs/known-issues.md#open-defects).
+The verdicts are model-labelled, and come from reading the code. Both failures have since been fixed.
 
 | Case | Verdict |
 |-|-|

@@ -19,7 +19,7 @@ func (s *Scheduler) OpenSubscription(ctx context.Context, options SubscribeOptio
 	switch subscription, err := s.Subscribe(options); {
 	case err == nil:
 		return subscription, nil
-	case errors.Is(err, ErrStopped):
+	case errors.Is(err, duty.ErrUnavailable):
 		return nil, err
 	default:
 		return nil, fmt.Errorf("%w: %w", duty.ErrRejected, err)

@@ -273,8 +273,8 @@ func TestStartLogWritesOneRecordForTheEventsOfAGateway(t *testing.T) {
 				startCount++
 			}
 		}
-		if entries, _ := os.ReadDir(directory); startCount != expectedCount || len(entries) != 2 {
-			t.Errorf("%d starts and %d files, expected %d and 2", startCount, len(entries), expectedCount)
+		if entries, _ := os.ReadDir(directory); startCount != expectedCount || len(entries) != 3 {
+			t.Errorf("%d starts and %d files, expected %d and 3 with that of the root", startCount, len(entries), expectedCount)
 		}
 	}
 }
@@ -306,6 +306,68 @@ func TestFollowCommitteesRepeatsAQueryWithoutAQuorum(t *testing.T) {
 		}
 		if len(slots) != 64 {
 			f.t.Errorf("%d slots were subscribed to, expected the 64 of two epochs", len(slots))
+		}
+	})
+}
+
+func TestStartLogStartsNoDutyAgainUnderAnotherID(t *testing.T) {
+	directory := t.TempDir()
+	var startLog *host.StartLog
+	for index, step := range []struct {
+		name       string
+		isRestart  bool
+		dutyType   duty.Type
+		slot       duty.Slot
+		root       byte
+		validators []duty.ValidatorIndex
+		expected   bool
+	}{
+		{"a node's batch", true, duty.Attester, 1, 1, []duty.ValidatorIndex{1, 2}, true},
+		{"the same at a gateway", false, duty.Attester, 1, 1, []duty.ValidatorIndex{2}, false},
+		{"an aggregation", false, duty.Aggregator, 1, 1, []duty.ValidatorIndex{1, 2}, true},
+		{"that at a gateway", false, duty.Aggregator, 1, 1, []duty.ValidatorIndex{1}, false},
+		{"the next slot after a restart", true, duty.Attester, 2, 1, []duty.ValidatorIndex{3}, true},
+		{"a moved attestation after a restart", true, duty.Attester, 5, 2, []duty.ValidatorIndex{1}, false},
+		{"the next epoch", false, duty.Attester, 32, 3, []duty.ValidatorIndex{1}, true},
+		{"a moved attestation", false, duty.Attester, 36, 4, []duty.ValidatorIndex{1}, false},
+		{"another validator after the reorg", false, duty.Attester, 36, 4, []duty.ValidatorIndex{2}, true},
+	} {
+		var err error
+		if step.isRestart {
+			startLog, err = host.OpenStartLog(directory)
+			require.NoError(t, err)
+		}
+		mayStart, err := startLog.RecordStart(duty.Event{
+			ID: duty.EventID{Slot: step.slot, Incarnation: uint64(index) + 1, Sequence: 1}, Type: step.dutyType,
+			Slot: step.slot, Epoch: duty.Epoch(step.slot / 32), DependentRoot: duty.Root{step.root},
+			Validators: step.validators, Deadline: time.Now().Add(time.Hour),
+		})
+		if err != nil || mayStart != step.expected {
+			t.Errorf("%s: RecordStart() = %t, %v, expected %t", step.name, mayStart, err, step.expected)
+		}
+	}
+}
+
+// gloasEventList is an eventList of a chain whose Gloas fork is at genesis.
+type gloasEventList struct{ eventList }
+
+func (*gloasEventList) ReadStatus(context.Context) (duty.NodeStatus, error) {
+	return duty.NodeStatus{Chain: &duty.ChainSpec{}}, nil
+}
+
+func TestCommitteeAttestsAtAQuarterOfTheSlotFromGloasOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, source := time.Now(), &gloasEventList{}
+		end := start.Add(12 * time.Second)
+		source.events = []duty.Event{
+			{Kind: duty.SlotEvent, Slot: 1},
+			{Kind: duty.DutyEvent, Slot: 1, Status: duty.Fired, SlotStart: start, SlotEnd: end, Deadline: end},
+			{Kind: duty.BatchEndNotice},
+		}
+		var offset time.Duration
+		err := host.AttestOnBlock(t.Context(), source, "", func([]duty.Event) { offset = time.Since(start) })
+		if !errors.Is(err, io.EOF) || offset != 3*time.Second {
+			t.Errorf("the attestation is %s into the slot, with the error %v; expected 3s", offset, err)
 		}
 	})
 }

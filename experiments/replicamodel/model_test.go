@@ -20,7 +20,7 @@ func TestDesigns(t *testing.T) {
 		{"product, conflicting duties and a wipe", model{rules{}, conflicting, fencedWipe}, noViolation},
 		{"product, a wiped replica repeats its vote", model{rules{}, conflicting, repeatingWipe}, noViolation},
 		{"product, a restart invalidates votes", model{rules{}, independent, invalidatingRestart}, noViolation},
-		{"limit, a wiped replica changes its vote", model{rules{}, conflicting, conflictingWipe}, performedTwice},
+		{"a wrong clock's changed vote counts", model{rules{}, conflicting, conflictingWipe}, performedTwice},
 
 		{"one vote is enough", model{rules{firesAtFirstVote: true}, conflicting, noWipe}, performedTwice},
 		{"a vote has no cluster", model{rules{ignoresCluster: true}, conflicting, noWipe}, performedTwice},

@@ -90,6 +90,9 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 	cursor.requested = getRequestedPosition(&options)
 	cursor.position = cursor.requested
 	if current := l.snapshot.Load(); current != nil {
+		if err := cursor.checkRequestedCursor(current); err != nil {
+			return nil, err
+		}
 		if l.isPerValidator {
 			current.cache.dropInconclusiveSlots(cursor)
 		}

@@ -50,6 +50,11 @@ func (c *Cursor) readBatch(
 	if current == nil || c.position.reachedEnd == current.getEnd() {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
+	if c.position.isRequested { // Subscribe can precede the first Publish.
+		if err := c.checkRequestedCursor(current); err != nil {
+			return err
+		}
+	}
 	c.filter.clusters = c.clusters.Load()
 	b := c.log.batches.Get().(*batch)
 	defer func() {

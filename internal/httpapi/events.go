@@ -27,7 +27,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	subscription, err := s.openSubscription(request, options.SubscribeOptions)
-	if errors.Is(err, scheduler.ErrStopped) {
+	if errors.Is(err, duty.ErrUnavailable) {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	} else if err != nil {
 		return err

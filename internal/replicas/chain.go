@@ -10,7 +10,8 @@ import (
 
 func (r StatusReport) apply(m *Machine) {
 	m.effects.HasRegainedReplica = m.spec != nil && m.replicas[r.Index].status == nil && r.Status != nil
-	m.replicas[r.Index].setStatus(r, &m.now)
+	m.replicas[r.Index].setStatus(r, new(ReadClock(m.now.Wall, m.config.MaxDrift)))
+	m.clocks.setReplicaClock(&r, m.now.Sample)
 	if m.spec != nil { // A replica with a right clock sends a slot's event at most 2 × MaxDrift after its start.
 		m.replicas[r.Index].countLaggingPoll(m.spec.SlotAt(m.now.Earliest.Add(-2 * m.config.MaxDrift)))
 	}
@@ -23,16 +24,32 @@ func (r StatusReport) apply(m *Machine) {
 	}
 	if m.spec != nil {
 		m.followForks(chains)
+		m.updateClocks(m.spec)
 	} else if spec, isAgreed := findFirstSpec(chains, m.now.Latest); isAgreed {
-		m.spec = spec
-		m.effects.Chain = spec
-		m.processGeneration = uint64(m.now.Wall.UnixNano())
-		m.firstSlot = spec.SlotAt(m.now.Latest)
-		if latest, isAhead := m.isAheadOfReplicas(m.firstSlot); isAhead {
-			m.firstSlot = spec.SlotAt(latest)
-		}
-		m.nextSlot = m.firstSlot
+		m.updateClocks(spec)
+		m.startChain(spec)
 	}
+}
+
+func (m *Machine) updateClocks(spec *duty.ChainSpec) {
+	m.clocks.setWindows(spec, spec.SlotAt(m.now.Wall))
+	m.now = m.clocks.Read(m.now.Sample)
+}
+
+// startChain selects the first slot. No slot can be published twice, so it waits while two replicas' clocks are far
+// behind this one and not confirmed: either side can be the wrong one.
+func (m *Machine) startChain(spec *duty.ChainSpec) {
+	firstSlot := spec.SlotAt(m.now.Latest)
+	if latest, isAhead := m.isAheadOfReplicas(spec.SlotStart(firstSlot), isConfirmedClock); isAhead {
+		firstSlot = spec.SlotAt(latest)
+	} else if _, mayBeAhead := m.isAheadOfReplicas(spec.SlotStart(firstSlot), isKnownClock); mayBeAhead {
+		return
+	}
+	m.spec = spec
+	m.effects.Chain = spec
+	m.startedAt = m.now.Wall
+	m.firstSlot = firstSlot
+	m.nextSlot = firstSlot
 }
 
 // findFirstSpec returns a spec on which two replicas agree. If they differ only in a future fork, it is the one whose

@@ -48,7 +48,7 @@ type fixture struct {
 func startFixture(t testing.TB, firstSlot duty.Slot) *fixture {
 	f := &fixture{t: t, now: spec.SlotStart(firstSlot).Add(2 * time.Second)}
 	f.machine = replicas.New(replicas.Config{Names: [...]string{"url0", "url1", "url2"}, MaxDrift: maxDrift})
-	f.log = eventlog.NewPerValidator(func() clock.Reading { return replicas.ReadClock(f.now, maxDrift) })
+	f.log = eventlog.NewPerValidator(func() clock.Reading { return new(f.machine.GetClocks()).Read(newSample(f.now)) })
 	f.cursor = f.subscribe(duty.SubscribeOptions{})
 	for index := range replicas.Count {
 		f.reportStatus(index, fmt.Sprint("id", index), spec)
@@ -72,6 +72,11 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+// newSample returns a sample of a clock whose counter follows wall.
+func newSample(wall time.Time) clock.Sample {
+	return clock.Sample{Wall: wall, Counter: clock.Counter(wall.UnixNano())}
+}
+
 func (f *fixture) subscribe(options duty.SubscribeOptions) *eventlog.Cursor {
 	cursor, err := f.log.Subscribe(options)
 	require.NoError(f.t, err)
@@ -80,7 +85,7 @@ func (f *fixture) subscribe(options duty.SubscribeOptions) *eventlog.Cursor {
 }
 
 func (f *fixture) step(input replicas.Input) {
-	effects := f.machine.Step(f.now, input)
+	effects := f.machine.Step(newSample(f.now), input)
 	f.wakeAt = effects.WakeAt
 	effects.Apply(f.log, func(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
 		return replicas.RebuildSlot(spec, slot, f.histories)

@@ -52,7 +52,7 @@ func (f *forkFixture) openCursor(notices []duty.EventKind) {
 }
 
 func (f *forkFixture) applyInput(input replicas.Input) {
-	effects := f.machine.Step(time.Now(), input)
+	effects := f.machine.Step(newSample(time.Now()), input)
 	effects.Apply(f.log, func(*duty.ChainSpec, duty.Slot) ([]record.Record, error) { return nil, nil })
 }
 
@@ -146,7 +146,7 @@ func TestRunningGatewayFollowsTheSlotScheduleOfTwoReplicas(t *testing.T) {
 			{SlotDuration: 12 * time.Second}, {Epoch: 2, SlotDuration: 10 * time.Second},
 		}
 		f.reportSpec(0)
-		if schedule := f.machine.GetStatus(time.Now()).Chain.SlotSchedule; schedule != (duty.SlotSchedule{}) {
+		if schedule := f.machine.GetStatus(newSample(time.Now())).Chain.SlotSchedule; schedule != (duty.SlotSchedule{}) {
 			t.Errorf("the schedule is %v after one replica's report, expected none", schedule)
 		}
 		f.reportSpec(1)
@@ -168,13 +168,16 @@ func TestStartingGatewayTakesNoSlotFromOneReplicasSchedule(t *testing.T) {
 			{SlotDuration: spec.SlotDuration}, {Epoch: forkEpoch, SlotDuration: time.Second},
 		}
 		for index, chain := range []*duty.ChainSpec{&forked, spec} {
-			machine.Step(now, replicas.StatusReport{Index: index, ID: fmt.Sprint(index), Status: &duty.NodeStatus{Chain: chain}})
+			machine.Step(
+				newSample(now),
+				replicas.StatusReport{Index: index, ID: fmt.Sprint(index), Status: &duty.NodeStatus{Chain: chain}},
+			)
 		}
 		var expected *duty.ChainSpec
 		if forkEpoch > spec.EpochOf(slot) {
 			expected = spec
 		}
-		if actual := machine.GetStatus(now).Chain; actual != expected {
+		if actual := machine.GetStatus(newSample(now)).Chain; actual != expected {
 			t.Errorf("beside %s the chain is %+v, expected %+v", name, actual, expected)
 		}
 	}
@@ -185,7 +188,7 @@ func TestRunningGatewayFollowsTheDutyOffsetsOfTwoReplicas(t *testing.T) {
 		f.spec.Offsets[duty.Attester] = time.Second
 		for index, expected := range []time.Duration{0, time.Second} {
 			f.reportSpec(index + 1)
-			if offset := f.machine.GetStatus(time.Now()).Chain.Offsets[duty.Attester]; offset != expected {
+			if offset := f.machine.GetStatus(newSample(time.Now())).Chain.Offsets[duty.Attester]; offset != expected {
 				t.Errorf("the offset is %s after %d reports, expected %s", offset, index+1, expected)
 			}
 		}

@@ -21,6 +21,8 @@ type StatusReport struct {
 	Error  string
 	// Duration is that of the request, and bounds the age of the clock in Status.
 	Duration time.Duration
+	// SentAt is the gateway's clock before the request. It also bounds that age across a pause.
+	SentAt clock.Sample
 }
 
 // Connected says that the replica at Index has opened a stream with the options of Machine.GetStreamOptions.

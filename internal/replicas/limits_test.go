@@ -1,6 +1,7 @@
 package replicas_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -50,21 +51,49 @@ func TestProcessFiresOneAttestationPerEpochThoughAReplicaVotesTwice(t *testing.T
 }
 
 func TestRestartedGatewayFiresNoSecondAttestationThoughAReplicaVotesTwice(t *testing.T) {
-	knownbug.ExpectFailure(t, "replica-votes-twice", "as fired 2 times")
 	first, second := newFixture(t), startFixture(t, slot+1)
 	first.receive(0, newVote(1))
 	first.receive(1, newVote(1))
 	second.step(replicas.Replayed{Index: 1, Event: newVote(1)})
+	second.reportClocks(-6*time.Second, 0, 0)
 	voteAgainAfterAWipe(second)
 	expectOneFiring(t, countFirings(t, first.cursor, second.cursor))
+	second.advanceTo(slot+2, 0)
+	second.reportClocks(-6*time.Second, 0, 0)
+	second.advanceTo(slot+2, slotEventOffset)
+	if event, _, _ := second.cursor.Poll(); describeEvent(&event) != "attester expired [1]" {
+		t.Errorf("the slot ends with the event %q, expected the attestation as expired", describeEvent(&event))
+	}
 }
 
 func TestSignerOfANodeGetsNoSecondIDAtAGateway(t *testing.T) {
-	knownbug.ExpectFailure(t, "signer-switches-to-a-gateway", "as fired 2 times")
 	f, performed := newFixture(t), newVote(1)
+	performed.ID.Incarnation = uint64(f.now.UnixNano())
 	f.receive(0, performed)
 	f.receive(1, performed)
-	expectOneFiring(t, 1+countFirings(t, f.subscribe(duty.SubscribeOptions{Cursor: performed.ID})))
+	options := duty.SubscribeOptions{Cursor: performed.ID, ToSlot: new(spec.FirstSlot(spec.EpochOf(slot) + 1))}
+	for _, current := range []duty.Slot{slot, *options.ToSlot - 1} {
+		f.advanceTo(current, 5*time.Second)
+		if _, err := f.log.Subscribe(options); !errors.Is(err, duty.ErrUnavailable) {
+			t.Fatalf("in slot %d, a node's cursor has the error %v, expected %v", current, err, duty.ErrUnavailable)
+		}
+	}
+	f.advanceTo(*options.ToSlot, time.Second)
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, performed), newHistory(1, duty.ReasonDeadline, newVote(1)),
+	}
+	if event, _, err := f.subscribe(options).Poll(); describeEvent(&event) != "attester expired [1]" {
+		t.Errorf("the first event is %q with the error %v, expected the attestation as expired", describeEvent(&event), err)
+	}
+}
+
+// A signer that skips only known IDs has restarted, and so has no cursor.
+func TestRestartedSignerOfANodeGetsNoSecondIDAtAGateway(t *testing.T) {
+	knownbug.ExpectFailure(t, "signer-switches-to-a-gateway", "as fired 2 times")
+	f := newFixture(t)
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	expectOneFiring(t, 1+countFirings(t, f.subscribe(duty.SubscribeOptions{})))
 }
 
 func TestOnlyOneOfTwoSignersGetsADuty(t *testing.T) {

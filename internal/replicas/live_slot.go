@@ -26,7 +26,7 @@ type LiveSlot struct {
 func (m *Machine) GetLiveSlot() LiveSlot {
 	live := LiveSlot{slot: m.getCurrentSlot()}
 	if state := m.slots[live.slot]; state != nil && len(state.published) > 0 {
-		live.deadline = m.spec.SlotStart(live.slot + 1).Add(-m.config.MaxDrift)
+		live.deadline = m.now.GetDeadline(m.spec.SlotStart(live.slot + 1)).Truncate(time.Millisecond)
 	}
 	for index := range m.replicas {
 		sender := &m.replicas[index]
@@ -37,7 +37,7 @@ func (m *Machine) GetLiveSlot() LiveSlot {
 		if sender.statusError == "" {
 			live.reachable.add(index)
 		}
-		if sender.status == nil && m.now.Wall.Sub(time.Unix(0, int64(m.processGeneration))) > shortHistoryTimeout {
+		if sender.status == nil && m.now.Wall.Sub(m.startedAt) > shortHistoryTimeout {
 			live.silent.add(index)
 		}
 		if 2*sender.roundTrip >= LastHistoryTimeout {

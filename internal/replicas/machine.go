@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -22,10 +23,11 @@ type Config struct {
 type Machine struct {
 	config   Config
 	replicas [Count]replica
+	clocks   Clocks
 	// spec is nil until two replicas have agreed on it.
 	spec *duty.ChainSpec
-	// processGeneration identifies this process in the IDs of slot events.
-	processGeneration uint64
+	// startedAt is the wall clock time at which spec was set. It identifies this process in the IDs of slot events.
+	startedAt time.Time
 	// firstSlot is the first slot whose window this process can see open. nextSlot is the first that is not published.
 	firstSlot, nextSlot duty.Slot
 	// overdue is the newest slot that has started on this clock or on two replicas, and when a step has first seen
@@ -63,6 +65,7 @@ type slotState struct {
 // New returns a machine that knows no replica's status yet.
 func New(config Config) *Machine {
 	m := &Machine{config: config, slots: map[duty.Slot]*slotState{}, attesters: map[slotRoot]replicaSet{}}
+	m.clocks.maxDrift = config.MaxDrift
 	m.firedAttestations = map[epochRoot]validatorBitset{}
 	for index := range m.replicas {
 		m.replicas[index].Index = index
@@ -70,9 +73,9 @@ func New(config Config) *Machine {
 	return m
 }
 
-// Step processes input, which can be nil, at the wall clock time wall.
-func (m *Machine) Step(wall time.Time, input Input) Effects {
-	m.now = ReadClock(wall, m.config.MaxDrift)
+// Step processes input, which can be nil, at the time of sample.
+func (m *Machine) Step(sample clock.Sample, input Input) Effects {
+	m.now = m.clocks.Read(sample)
 	m.effects = Effects{}
 	m.hasChangedNotices = false
 	if input != nil {
@@ -165,6 +168,7 @@ func (m *Machine) addReport(sender *replica, added *report) {
 	}
 	if added.Type == duty.Attester && added.isVote() {
 		m.markSpentAttestations(counted, added)
+		added.conflictingClocks = m.clocks.listConflictingClocks(added.Index, m.now.Sample)
 	}
 	fired, lag := counted.addReport(added)
 	m.recordFiredAttestations(fired)
@@ -199,7 +203,7 @@ func (m *Machine) removeUnusedSlots() {
 }
 
 func (m *Machine) startSlot(slot duty.Slot) {
-	header := record.NewHeader(m.spec, duty.SlotEvent, duty.EventID{Slot: slot, Incarnation: m.processGeneration})
+	header := record.NewHeader(m.spec, duty.SlotEvent, eventlog.NewGatewaySlotID(slot, m.startedAt))
 	slotEvent := record.Record{Header: header}
 	if m.hasPublishedSlot() {
 		m.endSlot(m.getCurrentSlot())

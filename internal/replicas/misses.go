@@ -16,9 +16,10 @@ type replicaSet uint8
 
 const allReplicas replicaSet = 1<<Count - 1
 
-func (s *replicaSet) add(index int)  { *s |= 1 << index }
-func (s replicaSet) count() int      { return bits.OnesCount8(uint8(s)) }
-func (s replicaSet) hasQuorum() bool { return s.count() >= QuorumSize }
+func (s *replicaSet) add(index int)     { *s |= 1 << index }
+func (s replicaSet) has(index int) bool { return s&(1<<index) != 0 }
+func (s replicaSet) count() int         { return bits.OnesCount8(uint8(s)) }
+func (s replicaSet) hasQuorum() bool    { return s.count() >= QuorumSize }
 
 // coverage says what the reports of one type and slot prove.
 type coverage struct {

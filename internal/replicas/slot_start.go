@@ -66,16 +66,21 @@ func (m *Machine) findStartedSlot() (slot duty.Slot, hasStarted bool) {
 // maxStatusAge exceeds the time from one status to the next, or to its request's failure.
 const maxStatusAge = PollInterval + 2*ResponseTimeout
 
-// isAheadOfReplicas reports whether the last statuses of two replicas show that slot has not started. One of them has
-// a right clock. latest is the later of their clocks.
-func (m *Machine) isAheadOfReplicas(slot duty.Slot) (latest time.Time, isAhead bool) {
+func isConfirmedClock(status *duty.ClockStatus) bool { return status.Confirmed }
+func isKnownClock(status *duty.ClockStatus) bool     { return !status.Latest.IsZero() }
+
+// isAheadOfReplicas reports whether the last statuses of two replicas, for whose clocks isUsable is true, show that
+// slotStart is in the future. One of them has a right clock. latest is the later of their clocks.
+func (m *Machine) isAheadOfReplicas(
+	slotStart time.Time, isUsable func(*duty.ClockStatus) bool,
+) (latest time.Time, isAhead bool) {
 	var behind []Answer[bool]
 	for index := range m.replicas {
 		polled := &m.replicas[index]
-		if polled.status == nil || !polled.status.Clock.Confirmed {
+		if polled.status == nil || !isUsable(&polled.status.Clock) {
 			continue
 		}
-		if polled.status.Clock.Latest.Add(maxStatusAge).Before(m.spec.SlotStart(slot)) {
+		if polled.status.Clock.Latest.Add(maxStatusAge).Before(slotStart) {
 			behind = append(behind, Answer[bool]{Voter: Voter{index, polled.statusID}})
 			if polled.status.Clock.Latest.After(latest) {
 				latest = polled.status.Clock.Latest
@@ -88,7 +93,7 @@ func (m *Machine) isAheadOfReplicas(slot duty.Slot) (latest time.Time, isAhead b
 
 // isClockContradicted is also true after a long pause, until the replicas' next statuses or events arrive.
 func (m *Machine) isClockContradicted() bool {
-	_, isAhead := m.isAheadOfReplicas(m.spec.SlotAt(m.now.Earliest))
+	_, isAhead := m.isAheadOfReplicas(m.spec.SlotStart(m.spec.SlotAt(m.now.Earliest)), isConfirmedClock)
 	return isAhead && !m.isAnnounced(m.spec.SlotAt(m.now.Earliest))
 }
 
@@ -119,7 +124,7 @@ func (m *Machine) getWakeTime() time.Time {
 	case !m.now.Earliest.Before(start), !m.now.Latest.Before(start) && m.isAnnounced(m.spec.SlotAt(m.now.Latest)):
 		return m.overdue.seenAt.Add(reportTimeout)
 	case m.now.Latest.Before(start) && m.isAnnounced(m.nextSlot):
-		return start.Add(-m.config.MaxDrift)
+		return m.now.GetDeadline(start)
 	default:
 		return start.Add(m.config.MaxDrift)
 	}

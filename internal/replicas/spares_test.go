@@ -28,7 +28,7 @@ func TestReplicaVotesOnlyIfItFiresWhatTheOthersDo(t *testing.T) {
 			f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
 		}
 		var states []duty.ReplicaState
-		for _, replica := range f.machine.GetStatus(f.now).Replicas {
+		for _, replica := range f.machine.GetStatus(newSample(f.now)).Replicas {
 			states = append(states, replica.State)
 		}
 		if fmt.Sprint(states) != test.expected {
@@ -44,7 +44,7 @@ func TestGatewayShowsEachReplicasNextEpochAndAnnouncements(t *testing.T) {
 		{Epoch: 1, Type: duty.Attester, Resolved: true}, {Epoch: 1, Type: duty.Proposer, Resolved: true},
 	}
 	f.step(replicas.StatusReport{ID: "id0", Status: status})
-	described := f.machine.GetStatus(f.now).Replicas
+	described := f.machine.GetStatus(newSample(f.now)).Replicas
 	if described[0].LacksNextEpoch || !described[1].LacksNextEpoch ||
 		fmt.Sprint(described[0].Announcements) != "["+name+"]" {
 		t.Errorf("the replicas are %+v, expected only the first to have the next epoch and an announcement", described)
@@ -95,7 +95,10 @@ func TestListEditInProgressKeepsTheGatewaysTypesReady(t *testing.T) {
 			}
 			f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
 		}
-		if status := f.machine.GetStatus(f.now); status.Ready != test.isReady || (status.ReadyTypes != nil) != test.hasTypes {
+		if status := f.machine.GetStatus(
+			newSample(f.now),
+		); status.Ready != test.isReady ||
+			(status.ReadyTypes != nil) != test.hasTypes {
 			t.Errorf("%+v: Ready is %t, and ReadyTypes is %v", test, status.Ready, status.ReadyTypes)
 		}
 	}

@@ -9,18 +9,19 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/capacity"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
-// GetStatus describes the gateway at the wall clock time wall, without its subscribers. The validators, upstreams and
+// GetStatus describes the gateway at the time of sample, without its subscribers. The validators, upstreams and
 // epochs are those of the first voting replica, or of the first that answers.
-func (m *Machine) GetStatus(wall time.Time) duty.NodeStatus {
+func (m *Machine) GetStatus(sample clock.Sample) duty.NodeStatus {
 	status := duty.NodeStatus{Chain: m.spec, Head: m.head}
 	status.Upstreams = []duty.UpstreamStatus{}
 	status.Epochs = []duty.EpochStatus{}
 	status.Clock.UncertaintySeconds = m.config.MaxDrift.Seconds()
 	status.Clock.MarginSeconds = m.config.MaxDrift.Seconds()
-	SetTime(&status, wall, m.config.MaxDrift)
+	SetTime(&status, m.clocks.Read(sample))
 	var voting, answering *duty.NodeStatus
 	for index := range m.replicas {
 		described := m.describeReplica(&m.replicas[index])
@@ -42,16 +43,16 @@ func (m *Machine) GetStatus(wall time.Time) duty.NodeStatus {
 	return status
 }
 
-// SetTime sets the fields of a gateway's status that follow from the wall clock.
-func SetTime(status *duty.NodeStatus, wall time.Time, maxDrift time.Duration) {
-	now := ReadClock(wall, maxDrift)
-	status.Clock.Wall = wall
-	status.Clock.Estimate = wall
+// SetTime sets the fields of a gateway's status that follow from the time.
+func SetTime(status *duty.NodeStatus, now clock.Reading) {
+	status.Clock.Wall = now.Wall
+	status.Clock.Estimate = now.Estimate
+	status.Clock.OffsetSeconds = now.Estimate.Sub(now.Wall).Seconds()
 	status.Clock.Earliest = now.Earliest
 	status.Clock.Latest = now.Latest
 	status.Clock.Confirmed = true
 	if status.Chain != nil {
-		status.Slot = status.Chain.SlotAt(wall)
+		status.Slot = status.Chain.SlotAt(now.Estimate)
 		status.Epoch = status.Chain.EpochOf(status.Slot)
 	}
 }

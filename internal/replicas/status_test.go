@@ -30,7 +30,7 @@ func TestReplicaStatesAndReadiness(t *testing.T) {
 		"[voting wrong_clock wrong_clock] not ready": func(f *fixture) {
 			for index, offset := range []time.Duration{-2 * maxDrift, -3 * maxDrift, 3 * maxDrift} {
 				status := &duty.NodeStatus{Ready: true}
-				replicas.SetTime(status, f.now.Add(offset), maxDrift)
+				replicas.SetTime(status, replicas.ReadClock(f.now.Add(offset), maxDrift))
 				f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
 			}
 		},
@@ -49,7 +49,7 @@ func TestReplicaStatesAndReadiness(t *testing.T) {
 	} {
 		f := newFixture(t)
 		applyFault(f)
-		status, readiness := f.machine.GetStatus(f.now), "ready"
+		status, readiness := f.machine.GetStatus(newSample(f.now)), "ready"
 		if !status.Ready {
 			readiness = "not ready"
 		} else if len(status.Warnings) > 0 {
@@ -79,7 +79,7 @@ func TestReplicaVotesBesideFencedAdditionsAndFromTheEpochAfterAFork(t *testing.T
 		f.receive(index, newEvent(duty.SlotEvent, nextEpochSlot), notice)
 		f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: fenced})
 	}
-	if status := f.machine.GetStatus(f.now); status.CountVotingReplicas() != replicas.Count {
+	if status := f.machine.GetStatus(newSample(f.now)); status.CountVotingReplicas() != replicas.Count {
 		t.Errorf("replicas are %+v, expected all to be voting", status.Replicas)
 	}
 }
@@ -88,12 +88,12 @@ func TestMaxDriftThatClosesAWindowIsReported(t *testing.T) {
 	machine, now := replicas.New(replicas.Config{MaxDrift: 5 * time.Second}), spec.SlotStart(slot)
 	for index := range replicas.Count {
 		status := &duty.NodeStatus{Ready: true, Chain: spec, ReadyTypes: []duty.Type{duty.Attester, duty.Aggregator}}
-		machine.Step(now, replicas.StatusReport{Index: index, ID: fmt.Sprint(index), Status: status})
+		machine.Step(newSample(now), replicas.StatusReport{Index: index, ID: fmt.Sprint(index), Status: status})
 	}
 	for index := range replicas.Count {
-		machine.Step(now, replicas.Connected{Index: index, ID: fmt.Sprint(index)})
+		machine.Step(newSample(now), replicas.Connected{Index: index, ID: fmt.Sprint(index)})
 	}
-	status := machine.GetStatus(now)
+	status := machine.GetStatus(newSample(now))
 	actual := fmt.Sprintf("%d %t %v %v", status.CountVotingReplicas(), status.Ready,
 		status.ReadyTypes, status.DisabledTypes)
 	if expected := "3 false [attester] [aggregator]"; actual != expected {
@@ -110,7 +110,7 @@ func TestChainNeedsTwoDistinctReplicas(t *testing.T) {
 		{Index: 2, ID: "b", Status: &duty.NodeStatus{Chain: &otherChain}},
 		{Index: 2, ID: "b", Status: &duty.NodeStatus{Chain: spec}},
 	} {
-		effects := machine.Step(spec.SlotStart(slot), report)
+		effects := machine.Step(newSample(spec.SlotStart(slot)), report)
 		if (effects.Chain != nil) != (step == 3) {
 			t.Errorf("chain is %v after report %d", effects.Chain, step)
 		}
@@ -125,7 +125,7 @@ func TestStatusCountsVotesDisagreementsAndAbsences(t *testing.T) {
 	f.receive(2, withRoot(newVote(4), 2))
 	f.advanceTo(slot+1, slotEventOffset)
 	var actual []string
-	for _, r := range f.machine.GetStatus(f.now).Replicas {
+	for _, r := range f.machine.GetStatus(newSample(f.now)).Replicas {
 		actual = append(actual, fmt.Sprint(r.VoteCount, r.DisagreementCount, r.AbsenceCount, r.VoteLagSeconds))
 	}
 	if expected := []string{"3 1 0 0", "2 0 0 0.25", "1 1 2 0"}; !slices.Equal(actual, expected) {
@@ -137,11 +137,11 @@ func TestRequestsSkipReplicasThatCannotAnswer(t *testing.T) {
 	f := newFixture(t)
 	f.step(replicas.StatusReport{Index: 1, Error: "timeout"})
 	expected := []replicas.Voter{{Index: 0, ID: "id0"}, {Index: 2, ID: "id2"}}
-	if actual := replicas.ListVoters(new(f.machine.GetStatus(f.now))); !slices.Equal(actual, expected) {
+	if actual := replicas.ListVoters(new(f.machine.GetStatus(newSample(f.now)))); !slices.Equal(actual, expected) {
 		t.Errorf("voters are %v, expected %v", actual, expected)
 	}
 	f.step(replicas.StatusReport{Index: 2, Error: "timeout"})
-	if actual := replicas.ListVoters(new(f.machine.GetStatus(f.now))); len(actual) != replicas.Count {
+	if actual := replicas.ListVoters(new(f.machine.GetStatus(newSample(f.now)))); len(actual) != replicas.Count {
 		t.Errorf("voters are %v after two timeouts, expected all", actual)
 	}
 }

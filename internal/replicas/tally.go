@@ -20,9 +20,17 @@ type report struct {
 	// isOutdated is true in an upcoming notice if the replica's validator list has changed since. No notice replaces one
 	// whose slot has begun, so it can name removed validators.
 	isOutdated bool
+	// conflictingClocks holds, in a vote for attestations, the result of Clocks.listConflictingClocks at its receipt.
+	conflictingClocks replicaSet
 }
 
 func (r *report) isVote() bool { return r.Status == duty.Fired || r.Status == duty.Expired }
+
+// canFire reports whether the common duties of two votes fire. Otherwise they are expired at the slot's end.
+func canFire(first, second *report) bool {
+	hasConflictingClocks := first.conflictingClocks.has(second.Index) || second.conflictingClocks.has(first.Index)
+	return first.Status == duty.Fired && second.Status == duty.Fired && !hasConflictingClocks
+}
 
 // tally counts the votes for the duties of one type and slot.
 type tally struct {
@@ -53,7 +61,7 @@ func (t *tally) addReport(added *report) (fired []record.Record, lag time.Durati
 		if len(rowIndices) > 0 {
 			lag = max(lag, added.receivedAt.Sub(earlier.receivedAt))
 		}
-		if earlier.Status == duty.Fired && added.Status == duty.Fired {
+		if canFire(earlier, added) {
 			fired = t.appendAgreed(fired, earlier, added, rowIndices)
 		}
 	}
@@ -61,8 +69,8 @@ func (t *tally) addReport(added *report) (fired []record.Record, lag time.Durati
 	return fired, lag
 }
 
-// appendAgreed appends a record of the rowIndices of second that no earlier record has had. It is expired unless both
-// votes are fired.
+// appendAgreed appends a record of the rowIndices of second that no earlier record has had. It is expired unless the
+// votes can fire.
 func (t *tally) appendAgreed(records []record.Record, first, second *report, rowIndices []int) []record.Record {
 	agreed, spent := sortedCursor(t.agreed), sortedCursor(t.spent)
 	rowIndices = slices.DeleteFunc(rowIndices, func(rowIndex int) bool {
@@ -78,7 +86,7 @@ func (t *tally) appendAgreed(records []record.Record, first, second *report, row
 		t.agreedVoters = map[duty.Root]replicaSet{}
 	}
 	t.agreedVoters[second.DependentRoot] |= 1<<first.Index | 1<<second.Index
-	if first.Status != duty.Fired || second.Status != duty.Fired {
+	if !canFire(first, second) {
 		status = duty.Expired
 	}
 	header := duty.Event{
@@ -90,12 +98,11 @@ func (t *tally) appendAgreed(records []record.Record, first, second *report, row
 	return append(records, record.Record{Header: header, Rows: rows})
 }
 
-// listExpired returns the duties that have two votes only if expired events count.
+// listExpired returns the duties that have two votes only if those count that cannot fire.
 func (t *tally) listExpired() (expired []record.Record) {
 	for index, second := range t.reports {
 		for _, first := range t.reports[:index] {
-			hasExpiredVote := first.Status == duty.Expired || second.Status == duty.Expired
-			if hasExpiredVote && first.isVote() && second.isVote() {
+			if first.isVote() && second.isVote() && !canFire(first, second) {
 				expired = t.appendAgreed(expired, first, second, findCommonRows(first, second))
 			}
 		}

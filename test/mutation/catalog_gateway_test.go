@@ -7,7 +7,7 @@ func listGatewayMutants() []mutant {
 		tally, log       = "internal/replicas/tally.go", "internal/eventlog/per_validator.go"
 		rows             = "internal/replicas/rows.go"
 		mergeResults     = "func MergeResults(answers []Answer[duty.Result]) (result duty.Result, isAgreed bool) {"
-		hasTwoFirings    = "earlier.Status == duty.Fired && added.Status == duty.Fired"
+		hasTwoFirings    = "canFire(earlier, added)"
 	)
 	newMutant := func(name, failure string, replacements ...replacement) mutant {
 		return mutant{
@@ -35,12 +35,12 @@ func listGatewayMutants() []mutant {
 			replacement{log, "Sequence: uint32(dutyType) + 1", "Sequence: uint32(dutyType)/2 + 1"}),
 		newMutant("only new votes count", "P5/not_delivered",
 			replacement{machine, "counted.hasReport(added)",
-				"counted.hasReport(added) || added.isVote() && added.FiredAt.UnixNano() < int64(m.processGeneration)"}),
+				"counted.hasReport(added) || added.isVote() && added.FiredAt.Before(m.startedAt)"}),
 		newMutant("a duty needs the third replica", "P5/not_delivered",
 			replacement{tally, hasTwoFirings, hasTwoFirings + " && earlier.Index+added.Index > 1"}),
 		newMutant("the deadline ignores the drift", "P2/fired_after_deadline",
 			replacement{"internal/replicas/inputs.go", "Latest: wall.Add(maxDrift)", "Latest: wall"},
-			replacement{"internal/replicas/slot_start.go", "return start.Add(-m.config.MaxDrift)", "return start"}),
+			replacement{"internal/replicas/slot_start.go", "return m.now.GetDeadline(start)", "return start"}),
 		newMutant("the clock is read 2 s ahead", "P1/slot_early",
 			replacement{"internal/replicas/inputs.go", "reading := clock.Reading{",
 				"wall = wall.Add(2 * time.Second)\nreading := clock.Reading{"}),
@@ -49,7 +49,7 @@ func listGatewayMutants() []mutant {
 		newMutant("misses are dropped", "P1/miss_not_reported",
 			replacement{machine, "append(m.effects.Publish, remaining...)", "append(m.effects.Publish, remaining[:0]...)"}),
 		newMutant("a rebuilt slot ignores expired votes", "P1/stored_not_delivered",
-			replacement{tally, "hasExpiredVote && first.isVote()", "false && hasExpiredVote && first.isVote()"}),
+			replacement{tally, "if first.isVote() && ", "if false && first.isVote() && "}),
 		newMutant("one replica makes it ready", "P1/ready_without_quorum",
 			replacement{"internal/replicas/status.go", "status.Ready = votingCount+fencedCount >= QuorumSize",
 				"status.Ready = votingCount+fencedCount > 0"}),

@@ -111,7 +111,7 @@ func (g *gateway) superviseProcess() {
 		p.scheduleAction(g.now, p.links[index].pollStatus)
 	}
 	p.machine = replicas.New(config)
-	p.log = eventlog.NewPerValidator(func() clock.Reading { return replicas.ReadClock(g.readWallClock(), maxDrift) })
+	p.log = eventlog.NewPerValidator(func() clock.Reading { return new(p.machine.GetClocks()).Read(g.readSample()) })
 	g.process = p
 	g.recordAction(history.ProcessStarted, 0)
 	p.scheduleAction(g.now, p.readLog)
@@ -120,6 +120,10 @@ func (g *gateway) superviseProcess() {
 
 func (g *gateway) readWallClock() time.Time {
 	return g.genesisTime.Add(g.now + g.plan.GetClockError(g.index, g.now))
+}
+
+func (g *gateway) readSample() clock.Sample {
+	return clock.Sample{Wall: g.readWallClock(), Monotonic: g.now, Counter: clock.Counter(g.now)}
 }
 
 // exitProcess takes no time: what a gateway does after SIGTERM belongs to its goroutines.
@@ -157,7 +161,7 @@ func (p *gatewayProcess) scheduleAction(at time.Duration, action func()) {
 }
 
 func (p *gatewayProcess) stepMachine(input replicas.Input) {
-	effects := p.machine.Step(p.readWallClock(), input)
+	effects := p.machine.Step(p.readSample(), input)
 	effects.Apply(p.log, p.readHistory)
 	if effects.Chain != nil {
 		for _, l := range p.links {
@@ -203,14 +207,14 @@ func (p *gatewayProcess) readLog() {
 }
 
 func (p *gatewayProcess) pollReadiness() {
-	isReady := p.machine.GetStatus(p.readWallClock()).Ready
+	isReady := p.machine.GetStatus(p.readSample()).Ready
 	p.history.Append(&history.Readiness{Operator: p.index, SentAt: p.now, ReceivedAt: p.now, IsReady: isReady})
 	p.scheduleAction(p.now+p.drawDuration(0, p.plan.Scenario.Chain.SlotDuration), p.pollReadiness)
 }
 
 // readHistory rebuilds an ended slot. It polls the requests for as long as replicas.Rebuild waits.
 func (p *gatewayProcess) readHistory(spec *duty.ChainSpec, slot duty.Slot) ([]record.Record, error) {
-	status, read := p.machine.GetStatus(p.readWallClock()), p.currentRead
+	status, read := p.machine.GetStatus(p.readSample()), p.currentRead
 	defer func() { p.currentRead = read }()
 	rebuild := replicas.NewRebuild(spec, slot, p.plan.Scenario.Daemon.MaxDrift, p.log)
 	var failed []replicas.Voter
@@ -289,7 +293,7 @@ func (p *gatewayProcess) shuffleVoters(voters []replicas.Voter) []replicas.Voter
 
 // collectAnswers returns the answers of the voters that are reachable.
 func collectAnswers[T any](p *gatewayProcess, ask func(queryTarget) T) (answers []replicas.Answer[T]) {
-	for _, voter := range p.shuffleVoters(replicas.ListVoters(new(p.machine.GetStatus(p.readWallClock())))) {
+	for _, voter := range p.shuffleVoters(replicas.ListVoters(new(p.machine.GetStatus(p.readSample())))) {
 		if server := p.links[voter.Index].findServer(); server != nil {
 			answers = append(answers, replicas.Answer[T]{Voter: server.getVoter(), Value: ask(server.actor)})
 		}

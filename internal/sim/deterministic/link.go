@@ -85,8 +85,12 @@ func (l *link) pollStatus() {
 		l.lastReceivedAt = l.now
 		server.updateNotices()
 		status, delay := server.getStatus(), replicas.RetryDelay
+		sentAt := l.readSample()
+		sentAt.Wall = sentAt.Wall.Add(-l.getRoundTrip())
+		sentAt.Monotonic -= l.getRoundTrip()
+		sentAt.Counter = sentAt.Counter.Add(-l.getRoundTrip())
 		l.stepMachine(replicas.StatusReport{
-			Index: server.index, ID: server.getVoter().ID, Status: status, Duration: l.getRoundTrip(),
+			Index: server.index, ID: server.getVoter().ID, Status: status, Duration: l.getRoundTrip(), SentAt: sentAt,
 		})
 		if status.Ready {
 			delay = replicas.PollInterval
@@ -212,7 +216,10 @@ func (p *process) getVoter() replicas.Voter {
 // getStatus returns the part of /v1/status that a gateway uses.
 func (p *process) getStatus() *duty.NodeStatus {
 	status := p.actor.GetStatus()
-	status.Clock.Estimate = p.actor.ReadClock().Estimate
+	reading := p.actor.ReadClock()
+	status.Clock.Estimate = reading.Estimate
+	status.Clock.Earliest = reading.Earliest
+	status.Clock.Latest = reading.Latest
 	if status.Chain != nil {
 		status.Slot = status.Chain.SlotAt(status.Clock.Estimate)
 	}

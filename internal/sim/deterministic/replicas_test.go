@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -35,6 +36,36 @@ func TestSignerLosesDutiesOnlyWhileTwoReplicasAreDown(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Each case has the clock errors of the three replicas, and that of the gateway.
+func TestGatewayLosesNoDutyWithShortSlotsAndExtremeClocks(t *testing.T) {
+	for seed, c := range [][2]string{
+		{"-500ms, -500ms, -500ms", "500ms"}, {"-500ms, 500ms, -500ms", "500ms"}, {"-500ms, 0s, 500ms", "500ms"},
+		{"500ms, 500ms, 500ms", "-500ms"}, {"-500ms, -300ms, -100ms", "0s"}, {"-500ms, -500ms, 500ms", "200ms"},
+	} {
+		scenario, err := plan.Load("testdata/replicas/short-slots-with-a-fast-gateway.yaml", fmt.Sprint("seed=", seed),
+			"clocks.operator_errors=["+c[0]+"]", "replicas.gateway_errors=["+c[1]+"]")
+		require.NoError(t, err)
+		result, err := Run(scenario, Options{})
+		require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
+		if gateway := result.Gateway; gateway.LostDutyCount > 0 || gateway.PerformedDutyCount == 0 {
+			t.Errorf("with the clock errors %q, the signer has lost %d duties and performed %d, expected no loss",
+				c, gateway.LostDutyCount, gateway.PerformedDutyCount)
+		}
+	}
+}
+
+func TestGatewayLosesNoDutyWithShortSlotsBesideAStoppedReplica(t *testing.T) {
+	knownbug.ExpectFailure(t, "short-slots-beside-a-stopped-replica", "the signer has lost")
+	scenario, err := plan.Load("testdata/replicas/short-slots-with-a-fast-gateway.yaml",
+		"clocks.operator_errors=[-500ms, 500ms, -500ms]", "faults=[{kind: kill, slot: 8000170, duration: 40s, targets: [0]}]")
+	require.NoError(t, err)
+	result, err := Run(scenario, Options{})
+	require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
+	if lostCount := result.Gateway.LostDutyCount; lostCount > 0 {
+		t.Errorf("the signer has lost %d duties, expected none", lostCount)
 	}
 }
 

@@ -1,0 +1,41 @@
+# A gateway uses its replicas' clocks
+
+Two faults had one cause: each status has the replica's clock, and the gateway used it only for a label. `internal/replicas/clocks.go`
+now extrapolates those readings. Both rules were modelled first, in [`experiments/replicamodel`](../experiments/replicamodel/README.md).
+
+A reading counts from before its request, by the larger increment of the wall clock and the counter, and for 5 s. An offset to the wall
+clock would be simpler, but a legal backward step of the gateway would then move a deadline 1 s past the slot's end.
+
+## The deadline with short slots
+
+[The first design](replicas.md#the-deadline-with-short-slots) kept the gateway's own clock, and so lost duties under the plain conditions of
+2 s slots and ±500 ms. The model tries all errors in steps of 100 ms.
+
+| Bound of true time | Lost, three up (of 14,641) | Lost, one down (of 1,331) | One wrong replica | Two wrong replicas |
+|-|-|-|-|-|
+| The gateway's clock | 5,355 | 705 | Never late | Never late |
+| Also the second slowest replica's | 0 | 570 | Never late | Late without a limit, with any slots |
+| **The same, inside the gateway's own interval, and only with short slots** | 0 | 570 | Never late | Up to 1 s late; never with slots over 6.4 s |
+
+A clock that is far too slow must stay among the three, as the slowest. Without it the bound is the faster right clock, although the second
+vote comes from the slower one.
+
+The loss with one replica down [is inherent](replicas.md#the-deadline-with-short-slots).
+
+The second lowest of all four clocks would also protect against a slow gateway. I did not build it: it ends a right gateway's window up to 1 s
+early beside fast replicas, which loses the duties of a restart. A gateway's own clock therefore still has to be within `max-drift`.
+
+## A replica that votes twice
+
+| Rule | Result |
+|-|-|
+| None | 99,216 of 1,915,812 cases in the model repeat an attestation. |
+| Refuse a replica in the state `wrong_clock` | That is all three if the gateway's clock is the wrong one. |
+| Refuse a validator that the third has attested, if a voter lacks that slot's records | A slow replica lives through that slot after its wipe, and has records of it. The third can also be down. |
+| Refuse a young replica ID for such a validator | It costs attestations when a fork follows a correct replacement within two epochs. |
+| **Two votes count only if their clocks' intervals overlap** | No case repeats, and two right clocks lose none. |
+
+The model has the default offset of 4 s. With an offset of 0, an error that the partner's interval still overlaps can fence the wrong epoch, as at
+[a single node](indistinguishable-clock-cases.md). A replica whose clock is corrected later moves its own fence.
+
+The simulator's statuses had no interval, so its gateways had always taken their own clocks for contradicted. They now have one.
