@@ -400,7 +400,8 @@ components:
         slot: {$ref: "#/components/schemas/Decimal"}
         slot_start: {$ref: "#/components/schemas/Time"}
         head: {$ref: "#/components/schemas/Block"}
-        incomplete: {type: string, enum: [no_record, store_error], description: Why duties can be missing.}
+        incomplete: {type: string, enum: [no_record, store_error, no_quorum], description: Why duties can be missing.}
+        omitted_replica_count: {type: integer, description: "At a gateway, the replicas that have not answered in time."}
         duties: {type: array, items: {$ref: "#/components/schemas/DutyOutcome"}}
     DutyOutcome:
       type: object

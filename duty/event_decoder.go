@@ -38,7 +38,8 @@ func (d *EventDecoder) Decode(data []byte, event *Event) error {
 	}
 	header, rows := data[:rowsStart], data[rowsStart:]
 	d.object = append(append(d.object[:0], header...), '}')
-	if event.UnmarshalJSON(d.object) != nil { // The key is in a nested object, or data is invalid.
+	// A header without a member would be valid without its comma.
+	if !bytes.Contains(header, []byte(":")) || event.UnmarshalJSON(d.object) != nil { // A nested key, or invalid data
 		return event.UnmarshalJSON(data)
 	}
 	beforeID, rest, hasID := bytes.Cut(header, []byte(idKey))

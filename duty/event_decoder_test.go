@@ -25,6 +25,7 @@ func FuzzEventDecoderMatchesUnmarshalJSON(f *testing.F) {
 	lines := listStreamLines()
 	f.Add(lines[0], lines[1])
 	f.Add(lines[2], lines[3])
+	f.Add([]byte(`{,"validators":["0"]}`), []byte(` { ,"cluster_keys":[]}`))
 	for _, replacement := range [][2]string{
 		{`"fired"`, `"expired"`}, {`"id":"`, `"id":"x`}, {`]}`, `],"status":"missed"}`}, {`]}`, `]`},
 		{`"1234567"`, `"7654321"`}, {`,"late"`, `,"nested":{"a":1,"validators":["9"]},"late"`},

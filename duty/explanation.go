@@ -18,8 +18,10 @@ type Explanation struct {
 	SlotStart time.Time `json:"slot_start"`
 	// Head is the head of the chain that was read. It is zero if none was.
 	Head Block `json:"head,omitzero"`
-	// Incomplete is ReasonNoRecord or ReasonStoreError if Duties can lack duties.
+	// Incomplete is ReasonNoRecord, ReasonStoreError or a gateway's ReasonNoQuorum if Duties can lack duties.
 	Incomplete Reason `json:"incomplete,omitempty"`
+	// OmittedReplicaCount is set only by a gateway, and counts the replicas that have not answered in time.
+	OmittedReplicaCount int `json:"omitted_replica_count,omitempty"`
 	// Duties is sorted by type and validator.
 	Duties []Outcome `json:"duties"`
 }

@@ -5,6 +5,9 @@ import "strings"
 // ReplicaIDHeader is the response header in which a node sends the random ID of its data directory.
 const ReplicaIDHeader = "Dutyd-Replica-ID"
 
+// RequestIDHeader is a request header that a node repeats in its response. A gateway matches pipelined responses by it.
+const RequestIDHeader = "Dutyd-Request-Id"
+
 // NameClusterHeader is the request header whose value "true" adds the key "cluster" to a node's result for a validator.
 const NameClusterHeader = "Dutyd-Name-Cluster"
 

@@ -18,12 +18,8 @@ import (
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
-const (
-	// maxQueryConnectionCount bounds the connections for queries to one replica, which a hung one would multiply.
-	maxQueryConnectionCount = 256
-	// dialTimeout ends a dial, which outlives its request, before TCP's backoff can delay it past a replica's return.
-	dialTimeout = time.Second
-)
+// maxQueryConnectionCount bounds the connections for queries to one replica, which a hung one would multiply.
+const maxQueryConnectionCount = 256
 
 // Config configures a Gateway. Only Replicas is required; a zero field takes its default.
 type Config struct {
@@ -81,15 +77,18 @@ func parseURL(text string) *url.URL {
 // no limit.
 func (g *Gateway) newHTTPClient(maxConnectionCount int) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, DialTLSContext: g.dialTLS,
+		DialContext: dialTCP, DialTLSContext: g.dialTLS,
 		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount, IdleConnTimeout: time.Minute,
 		DisableCompression: true,
 	}}
 }
 
-func (g *Gateway) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: &tls.Config{RootCAs: g.rootCAs.Load()}}
-	return dialer.DialContext(ctx, network, address)
+func dialTCP(ctx context.Context, _, address string) (net.Conn, error) {
+	return dialReplica(ctx, address, nil)
+}
+
+func (g *Gateway) dialTLS(ctx context.Context, _, address string) (net.Conn, error) {
+	return dialReplica(ctx, address, &tls.Config{RootCAs: g.rootCAs.Load()})
 }
 
 // SetRootCAs replaces Config.RootCAs for later connections.

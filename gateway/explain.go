@@ -32,7 +32,7 @@ const (
 
 // Explain is Scheduler.Explain for a gateway. The firings and deliveries are the gateway's own. Each duty also has its
 // firing on each replica, and the chain's outcome on which most replicas agree. The error wraps
-// [duty.ErrUnavailable] if too many other explanations are waiting.
+// [duty.ErrUnavailable] if too many other explanations are waiting, or if the request to every replica times out.
 func (g *Gateway) Explain(ctx context.Context, slot duty.Slot, options duty.ExplainOptions) (duty.Explanation, error) {
 	options.Clusters = slices.Clone(options.Clusters)
 	unsharedKey, selectsAll := &options, options.Validator == nil && len(options.Clusters) == 0
@@ -67,10 +67,15 @@ func (g *Gateway) buildExplanation(
 	head := builder.MergeReplicas(answers)
 	explanation := builder.Build(slot)
 	explanation.Head = head
+	explanation.OmittedReplicaCount = replicas.Count - len(answers)
+	if len(answers) < replicas.QuorumSize {
+		explanation.Incomplete = cmp.Or(explanation.Incomplete, duty.ReasonNoQuorum)
+	}
 	return explanation, nil
 }
 
-// collectExplanations returns the answers in the order of the replicas. It fails if the only responses refuse options.
+// collectExplanations returns the answers in the order of the replicas. It fails if the only responses refuse options,
+// or if there is none.
 func (g *Gateway) collectExplanations(
 	ctx context.Context, policy bodyPolicy, slot duty.Slot, options duty.ExplainOptions,
 ) ([]explain.ReplicaAnswer, error) {
@@ -79,7 +84,7 @@ func (g *Gateway) collectExplanations(
 		err error
 	}
 	var responses []replicas.Answer[response]
-	timeout := explainTimeout
+	start, timeout := time.Now(), explainTimeout
 	if policy.maxBytes == 0 {
 		timeout = largeExplainTimeout
 	}
@@ -115,6 +120,8 @@ func (g *Gateway) collectExplanations(
 	}
 	if len(answers) > 0 {
 		refusal = nil
+	} else if refusal == nil && time.Since(start) >= timeout {
+		refusal = fmt.Errorf("%w: no replica's explanation has been read within %s", duty.ErrUnavailable, timeout)
 	}
 	return answers, cmp.Or(g.checkAvailable(ctx), refusal)
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,41 @@ func TestLargeExplanationKeepsTheReplicasAnswersAfterASlowTransfer(t *testing.T)
 		require.NoError(t, err)
 		if len(explanation.Duties) != 1 || len(explanation.Duties[0].Replicas) != 3 {
 			t.Errorf("the duties are %+v, expected one with 3 replicas", explanation.Duties)
+		}
+	})
+}
+
+func TestExplanationCountsTheReplicasThatItOmits(t *testing.T) {
+	for slowHosts, expected := range map[string]string{"": "0 ", "c": "1 ", "bc": "2 no_quorum"} {
+		synctest.Test(t, func(t *testing.T) {
+			g := startLargeExplainGateway(t, func(request *http.Request) any {
+				if strings.Contains(slowHosts, request.URL.Host) {
+					time.Sleep(time.Minute)
+				}
+				return duty.Explanation{}
+			})
+			explanation, err := g.Explain(t.Context(), slot, duty.ExplainOptions{})
+			time.Sleep(time.Minute) // The fake's delay ignores cancellation.
+			require.NoError(t, err)
+			if actual := fmt.Sprint(explanation.OmittedReplicaCount, " ", explanation.Incomplete); actual != expected {
+				t.Errorf("with the slow replicas %q, the count and the reason are %q, expected %q", slowHosts, actual, expected)
+			}
+		})
+	}
+}
+
+func TestExplanationOfTheSlotInProgressHasItsDeliveries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &bulkReplicas{path: "/v1/explain", getBody: func(*http.Request) any { return duty.Explanation{} }}
+		g, _ := startGatewayWithTransport(t, &f.fakeReplicas, f)
+		subscription := subscribe(t, g)
+		f.sendVote("a")
+		f.sendVote("b")
+		readEvent(t, subscription)
+		explanation, err := g.Explain(t.Context(), slot, duty.ExplainOptions{})
+		require.NoError(t, err)
+		if len(explanation.Duties) != 1 || explanation.Duties[0].Delivery.Status != duty.InTime {
+			t.Errorf("the duties are %+v, expected one that was delivered in time", explanation.Duties)
 		}
 	})
 }

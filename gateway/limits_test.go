@@ -28,7 +28,6 @@ func startLargeExplainGateway(t *testing.T, getBody func(*http.Request) any) *ga
 
 // The replicas' delay represents the time in which a saturated gateway reads and decodes their answers.
 func TestSlowExplanationIsCompleteOrFails(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-explanation-omits-replicas", "delay of 26s, the explanation has 0 duties and no error")
 	for _, delay := range []time.Duration{20 * time.Second, 26 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			g := startLargeExplainGateway(t, func(*http.Request) any {

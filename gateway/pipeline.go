@@ -35,9 +35,7 @@ func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipeline
 		}
 	}
 	address := net.JoinHostPort(baseURL.Hostname(), cmp.Or(baseURL.Port(), defaultPort))
-	config.Dial = func(ctx context.Context) (net.Conn, error) {
-		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
-	}
+	config.Dial = func(ctx context.Context) (net.Conn, error) { return dialReplica(ctx, address, nil) }
 	for kind := range pipelineCount {
 		config.BatchPath = pipeline.DutiesPath
 		config.InitialWindowSize = 256

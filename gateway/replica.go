@@ -112,7 +112,7 @@ func (g *Gateway) fetchStatus(target *replica) (replicas.StatusReport, error) {
 	defer cancel(nil)
 	defer startResponseTimer(cancel).Stop()
 	report := replicas.StatusReport{Index: target.index, SentAt: g.clock.Now()}
-	status, err := target.voteClient.Load().GetStatus(ctx)
+	status, err := target.voteClient.Load().GetStatus(withCertificateCheck(ctx))
 	if err == nil && status.ReplicaID == "" {
 		err = errNoReplicaID
 	}

@@ -47,6 +47,8 @@ const (
 	maxSmallSetBytes = 64 << 10
 	// anyTag is the value of If-None-Match that prevents the transfer of any large set.
 	anyTag = "*"
+	// noTag matches no set. A node sends no ETag without If-None-Match.
+	noTag = `""`
 	// maxSetBytes is the limit of package client.
 	maxSetBytes = 256 << 20
 )
@@ -85,11 +87,11 @@ type setCopies struct {
 	copies []*setCopy
 }
 
-// formatKnownTags returns a value of If-None-Match. A node sends no ETag if that is empty.
+// formatKnownTags returns a value of If-None-Match.
 func (c *setCopies) formatKnownTags() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	tags := []string{`""`}
+	tags := []string{noTag}
 	for _, known := range c.copies {
 		tags = append(tags, known.entityTag)
 	}
@@ -239,8 +241,11 @@ func (g *Gateway) requestSet(
 		return nil, "", err
 	}
 	defer response.Body.Close()
-	entityTag = response.Header.Get("ETag")
+	entityTag = strings.TrimPrefix(response.Header.Get("ETag"), "W/") // A compressing proxy weakens that of a body.
 	if response.StatusCode == http.StatusNotModified {
+		if entityTag == "" && knownTags != anyTag && knownTags != noTag { // A proxy has removed it.
+			return g.requestSet(ctx, target, query, noTag)
+		}
 		target.omitsTags.Store(false)
 		return g.sets.findCopy(entityTag, nil), entityTag, nil
 	}

@@ -348,3 +348,32 @@ func TestUnansweredRequestsForLargeSelectionsAreBounded(t *testing.T) {
 		time.Sleep(2 * time.Second) // The fake's delays ignore cancellation.
 	})
 }
+
+func TestSetResolvesBehindAProxyThatChangesTags(t *testing.T) {
+	for name, changeTag := range map[string]func(*http.Response){
+		"weakened in 200": func(response *http.Response) {
+			if response.StatusCode == http.StatusOK {
+				response.Header.Set("ETag", "W/"+response.Header.Get("ETag"))
+			}
+		},
+		"removed from 304": func(response *http.Response) {
+			if response.StatusCode == http.StatusNotModified {
+				response.Header.Del("ETag")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				servers := &setServers{transferCounts: map[duty.Slot]int{}}
+				g, _ := startGateway(t, &fakeReplicas{serveSet: func(request *http.Request, response *http.Response) {
+					servers.serveSet(request, response)
+					changeTag(response)
+				}})
+				for range 3 {
+					assertSet(t, g, slot, &setServer{})
+					synctest.Wait()
+				}
+			})
+		})
+	}
+}

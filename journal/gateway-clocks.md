@@ -35,6 +35,9 @@ early beside fast replicas, which loses the duties of a restart. A gateway's own
 | Refuse a young replica ID for such a validator | It costs attestations when a fork follows a correct replacement within two epochs. |
 | **Two votes count only if their clocks' intervals overlap** | No case repeats, and two right clocks lose none. |
 
+At first that applied to every attestation. Seed 143000239 then lost one: a replica's clock stepped back by 1.2 s while another was down. A replica whose
+stream has been open since before the epoch cannot have been wiped in it, so the rule now needs a newer stream, or a vote that precedes its epoch.
+
 The model has the default offset of 4 s. With an offset of 0, an error that the partner's interval still overlaps can fence the wrong epoch, as at
 [a single node](indistinguishable-clock-cases.md). A replica whose clock is corrected later moves its own fence.
 

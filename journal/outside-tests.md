@@ -33,9 +33,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 
 **Gateway and clients**
 
-- A gateway's dial timeout of 1 s includes DNS and TLS, so a dead first name server can make all replicas unreachable.
-- A replica with an expired certificate stays `voting` while replays fail.
-- The pipeline matches responses by order, so a proxy that drops a request could give one validator's answer to another.
 - The Go client has no short dial timeout, so after a silent outage it reconnects by TCP's backoff.
 - `writeEnd` sends `close_notify` with a deadline of 5 s, which a paused reader can miss.
 
@@ -49,7 +46,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 
 Nine further models each tried one area's fixes for about 30 minutes. The fixes that they wrote had a shorter trial or none.
 
-- A gateway's `explain` said `unknown` for 1,267 of 35,324 delivered duties.
 - `released_validators` has no alert. A damaged `.released` file fails `dutyd backup` until the next handover.
 - A publication that the best upstream refuses with 400 never reaches a lagging one. Three random histories of the Beacon
   API had stale or missing heads.
@@ -92,8 +88,7 @@ Seven models each tried one area's changes for about 30 minutes, and then fixed 
 - The window in which SIGKILL loses a reorg is probably longer since a large list's write gives way to firings.
 - Two random histories differed between a long-running and a fresh gateway. The tester suspected its own checker, and did not repeat them.
 - Beside replicas of 0.4.0, or a lasting disagreement, a gateway fetches each filtered slot twice. Disk faults during such replays were not tried, and neither the model nor the simulator covers them.
-- A proxy that strips `ETag` from two replicas' responses 304 should leave large sets `unresolved`.
-- Each unfiltered compact stream with notices keeps about 4 MB at the server with 1,000,000 validators. The event decoder accepts `{,"validators":["0"]}`.
+- Each unfiltered compact stream with notices keeps about 4 MB at the server with 1,000,000 validators.
 - Unused TLS connections can fill the Beacon API's table for 30 s. With 1,024 open files, block production and publication share two connections.
 - With other jitter, seed 110000346 lost 8,072 firings, also before these changes.
 - `TestFailingEndpointDoesNotHoldUpOtherTypes` fails about once in a hundred runs. [Its fix](start-and-reorg-time.md#a-paired-backoff-reverted) fails two fleet tests, which have almost no margin.

@@ -3,6 +3,7 @@ package deliveries
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -11,6 +12,9 @@ import (
 
 // maxListedSubscribers bounds the subscribers that one duty names, because 10,000 can receive each of 2,500 duties.
 const maxListedSubscribers = 8
+
+// unknownRank precedes every rank of an Order.
+const unknownRank = -1
 
 // statusOrder ranks the deliveries of one duty, from the best.
 var statusOrder = []duty.Status{duty.InTime, duty.Released, duty.Unknown, duty.Late}
@@ -22,6 +26,14 @@ type Process struct {
 	Incarnation uint64
 	// HasUnorderedIDs is true in a gateway, where the IDs of a slot's duty events do not give their order.
 	HasUnorderedIDs bool
+	// Order is nil, or the order in which every subscriber of that gateway has received the slot's firings.
+	Order Order
+}
+
+// Order ranks the firings of one slot.
+type Order interface {
+	FindEventRank(duty.EventID) (rank int64, found bool)
+	FindRowRank(fired *record.Record, rowIndex int) (rank int64, found bool)
 }
 
 // Slot holds a copy of the deliveries of one slot.
@@ -38,6 +50,8 @@ type Slot struct {
 	// unfilteredRuns holds the runs without a cluster filter, and clusterRuns the others.
 	unfilteredRuns []run
 	clusterRuns    map[record.ClusterKey][]run
+	// boundaries holds the sorted ranks at which one of unfilteredRuns starts or stops covering the slot's firings.
+	boundaries []int64
 	// unfiltered caches the result of listDeliveries for unfilteredRuns.
 	unfiltered map[eventClass][]duty.SubscriberOutcome
 }
@@ -46,6 +60,8 @@ type Slot struct {
 type eventClass struct {
 	dutyType duty.Type
 	id       duty.EventID
+	// boundaryCount is the number of Slot.boundaries up to the event's rank.
+	boundaryCount int
 }
 
 // ReadSlot returns the deliveries of slot so far.
@@ -63,13 +79,44 @@ func (h *History) ReadSlot(slot duty.Slot, process Process) *Slot {
 	for _, r := range runs {
 		if r.subscriber.clusters == nil {
 			s.unfilteredRuns = append(s.unfilteredRuns, r)
+			first, last := s.findRanks(&r, slot)
+			s.boundaries = append(s.boundaries, first, last+1)
 			continue
 		}
 		for _, cluster := range r.subscriber.clusters.GetKeys() {
 			s.clusterRuns[cluster] = append(s.clusterRuns[cluster], r)
 		}
 	}
+	slices.Sort(s.boundaries)
+	s.boundaries = slices.Compact(s.boundaries)
 	return s
+}
+
+func isDutyEventOf(id duty.EventID, slot duty.Slot) bool { return id.Slot == slot && id.Sequence > 0 }
+
+// findRanks returns the ranks of the first and the last firing of slot that r certainly has, if it ends among those.
+func (s *Slot) findRanks(r *run, slot duty.Slot) (first, last int64) {
+	last = math.MaxInt64 - 1
+	hasFirst, hasLast := s.process.Order != nil, s.process.Order != nil
+	if hasFirst && isDutyEventOf(r.first, slot) {
+		first, hasFirst = s.process.Order.FindEventRank(r.first)
+	}
+	if hasLast && r.last.Slot <= slot {
+		last, hasLast = s.process.Order.FindEventRank(r.last)
+	}
+	if !hasFirst || !hasLast {
+		return 0, unknownRank
+	}
+	return first, last
+}
+
+func (s *Slot) getRank(fired *record.Record, rowIndex int) int64 {
+	if s.process.Order != nil {
+		if rank, found := s.process.Order.FindRowRank(fired, rowIndex); found {
+			return rank
+		}
+	}
+	return unknownRank
 }
 
 // RenameSubscribers applies duty.ExplainOptions.RenameSubscriber. It must precede GetOutcome.
@@ -87,17 +134,18 @@ func (s *Slot) GetOutcome(fired *record.Record, rowIndex int) duty.DeliveryOutco
 		}
 		return duty.DeliveryOutcome{Status: duty.NotDelivered}
 	}
-	class := eventClass{dutyType: event.Type, id: event.ID}
+	class, rank := eventClass{dutyType: event.Type, id: event.ID}, s.getRank(fired, rowIndex)
 	if s.process.HasUnorderedIDs {
 		class.id = duty.EventID{}
+		class.boundaryCount, _ = slices.BinarySearch(s.boundaries, rank+1)
 	}
 	shared, isCached := s.unfiltered[class]
 	if !isCached {
-		shared = s.listDeliveries(s.unfilteredRuns, event)
+		shared = s.listDeliveries(s.unfilteredRuns, event, rank)
 		s.unfiltered[class] = shared
 	}
 	cluster := fired.Rows.Clusters[rowIndex]
-	own := s.listDeliveries(s.clusterRuns[cluster], event)
+	own := s.listDeliveries(s.clusterRuns[cluster], event, rank)
 	if status := s.gate.getStatus(event.Type, fired.Rows.Validators[rowIndex], cluster); status != "" {
 		own = append(own, duty.SubscriberOutcome{Name: GateName, Status: status})
 	}
@@ -131,9 +179,9 @@ func (s *Slot) getIncompleteReason(event *duty.Event) duty.Reason {
 	return ""
 }
 
-func (s *Slot) listDeliveries(runs []run, event *duty.Event) (deliveries []duty.SubscriberOutcome) {
+func (s *Slot) listDeliveries(runs []run, event *duty.Event, rank int64) (deliveries []duty.SubscriberOutcome) {
 	for index := range runs {
-		if status := s.getRunStatus(&runs[index], event); status != "" {
+		if status := s.getRunStatus(&runs[index], event, rank); status != "" {
 			deliveries = append(deliveries, duty.SubscriberOutcome{Name: s.getName(runs[index].subscriber), Status: status})
 		}
 	}
@@ -151,8 +199,7 @@ func (s *Slot) getName(receiver *subscriber) string {
 }
 
 // getRunStatus returns the empty status if r, which overlaps the slot of event, does not have event.
-func (s *Slot) getRunStatus(r *run, event *duty.Event) duty.Status {
-	isAmongEvents := func(id duty.EventID) bool { return id.Slot == event.Slot && id.Sequence > 0 }
+func (s *Slot) getRunStatus(r *run, event *duty.Event, rank int64) duty.Status {
 	id := event.ID
 	if s.process.HasUnorderedIDs { // Only the slot counts, and that a duty event follows its slot event.
 		id = duty.EventID{Slot: event.Slot, Sequence: 1}
@@ -160,11 +207,14 @@ func (s *Slot) getRunStatus(r *run, event *duty.Event) duty.Status {
 	switch types := r.subscriber.types; {
 	case len(types) > 0 && !slices.Contains(types, event.Type):
 		return ""
-	case s.process.HasUnorderedIDs && (isAmongEvents(r.first) || isAmongEvents(r.last)):
-		return duty.Unknown
+	case s.process.HasUnorderedIDs && (isDutyEventOf(r.first, event.Slot) || isDutyEventOf(r.last, event.Slot)):
+		if first, last := s.findRanks(r, event.Slot); rank < first || rank > last {
+			return duty.Unknown
+		}
 	case id.Compare(r.first) < 0, id.Compare(r.last) > 0:
 		return ""
-	case r.isLate:
+	}
+	if r.isLate {
 		return duty.Late
 	}
 	return duty.InTime

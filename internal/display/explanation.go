@@ -30,7 +30,7 @@ var (
 	deliveryNotes = map[duty.Reason]string{
 		duty.ReasonRestart:      "deliveries are kept in memory, and this process started later",
 		duty.ReasonPruned:       "newer deliveries have replaced some of this slot's",
-		duty.ReasonDisconnected: "a stream began or ended among this slot's events, or the slot is in progress",
+		duty.ReasonDisconnected: "a stream began or ended among this slot's events, or has not reached the duty",
 	}
 )
 
@@ -39,6 +39,9 @@ func FormatExplanation(explanation duty.Explanation) string {
 	text := fmt.Sprintf("Slot %d began at %s.", explanation.Slot, formatTime(explanation.SlotStart))
 	if !explanation.Head.Root.IsZero() {
 		text += fmt.Sprintf(" The chain's head is at slot %d.", explanation.Head.Slot)
+	}
+	if count := explanation.OmittedReplicaCount; count > 0 {
+		text += fmt.Sprintf("\nThe answers of %d of the replicas are missing.", count)
 	}
 	switch {
 	case explanation.Incomplete != "":

@@ -43,16 +43,33 @@ func (l *Log) ReadSlot(ctx context.Context, slot duty.Slot) (report SlotReport, 
 	}
 	defer cursor.Close()
 	report = SlotReport{Spec: current.spec, IsInProgress: slot == current.headSlot}
+	process := deliveries.Process{
+		FirstSlot: current.firstSlot, Incarnation: current.processGeneration, HasUnorderedIDs: l.isPerValidator,
+	}
 	// The first delivery is the slot event, which has loaded all records.
 	err = cursor.NextBatch(ctx, func(delivery *Delivery) bool {
 		report.Records = delivery.slotRecords
+		isOrderUnknown := delivery.IsReplayed && len(report.Records) > 0 && report.Records[0].IsOrderUnknown
+		if l.isPerValidator && !isOrderUnknown {
+			process.Order = rowOrder(report.Records)
+		}
 		if reason := delivery.Event.Reason; reason != duty.ReasonDeadline {
 			report.Incomplete = reason
 		}
 		return false
 	})
-	report.Deliveries = l.deliveries.ReadSlot(slot, deliveries.Process{
-		FirstSlot: current.firstSlot, Incarnation: current.processGeneration, HasUnorderedIDs: l.isPerValidator,
-	})
+	report.Deliveries = l.deliveries.ReadSlot(slot, process)
 	return report, err
+}
+
+// rowOrder implements deliveries.Order for the records of a per-validator log's slot.
+type rowOrder []record.Record
+
+func (o rowOrder) FindEventRank(id duty.EventID) (rank int64, found bool) {
+	located, found := locateEvent(o, id)
+	return int64(located.recordIndex)<<32 + int64(located.rowIndex), found
+}
+
+func (o rowOrder) FindRowRank(fired *record.Record, rowIndex int) (rank int64, found bool) {
+	return o.FindEventRank(NewDutyID(fired.Header.Slot, fired.Header.Type, fired.Rows.Validators[rowIndex]))
 }

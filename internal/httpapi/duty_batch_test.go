@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
 )
 
@@ -55,6 +56,17 @@ func TestBatchIsBounded(t *testing.T) {
 	for _, body := range []string{strings.Repeat(line, maxBatchSize+1), strings.Repeat("x", maxBatchBytes+1)} {
 		if code := f.sendBatch("reader", body).Code; code != http.StatusRequestEntityTooLarge {
 			t.Errorf("a body of %d bytes has status %d, expected 413", len(body), code)
+		}
+	}
+}
+
+func TestNodeRepeatsTheRequestID(t *testing.T) {
+	f := newFixture(t)
+	f.startServer()
+	for _, target := range []string{"/v1/duties/attester/5/1", "/v1/unknown"} {
+		response := f.sendRequest(http.MethodGet, target, duty.RequestIDHeader, "a7")
+		if actual := response.Header.Get(duty.RequestIDHeader); actual != "a7" {
+			t.Errorf("the response to %s has the request ID %q, expected a7", target, actual)
 		}
 	}
 }

@@ -93,6 +93,9 @@ func (s *server) newHandler() http.Handler {
 		if s.ReplicaID != "" {
 			writer.Header()[name] = values // Header.Set would allocate for each query.
 		}
+		if requestID := request.Header[duty.RequestIDHeader]; requestID != nil {
+			writer.Header()[duty.RequestIDHeader] = requestID
+		}
 		mux.ServeHTTP(writer, request)
 	})
 }

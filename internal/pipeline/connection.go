@@ -8,7 +8,10 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"strconv"
 	"time"
+
+	"bifrost.internal/dutyd/duty"
 )
 
 const (
@@ -113,6 +116,8 @@ func (c *Client) takeRequests(text []byte) []byte {
 	}
 	for taken := c.unanswered[firstIndex:]; len(taken) > 0; taken = taken[taken[0].batchSize:] {
 		taken[0].batchSize = c.selectBatchSize(taken, now)
+		c.lastRequestID++
+		taken[0].requestID = c.lastRequestID
 		text = c.appendRequest(text, taken[:taken[0].batchSize])
 	}
 	c.wakeWriter()
@@ -122,6 +127,7 @@ func (c *Client) takeRequests(text []byte) []byte {
 func (c *Client) appendRequest(text []byte, batch []call) []byte {
 	const postFormat = "POST %s%s HTTP/1.1\r\n%sContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
 	prefix, header, request := c.config.BaseURL.EscapedPath(), *c.header.Load(), batch[0].request
+	header += duty.RequestIDHeader + ": " + formatRequestID(batch[0].requestID) + "\r\n"
 	switch {
 	case len(batch) > 1:
 		text = fmt.Appendf(text, postFormat, prefix, c.config.BatchPath, header, "text/plain", getBatchLength(batch))
@@ -153,8 +159,10 @@ func (c *Client) readResponses(
 		if err != nil {
 			return hasResponse, err
 		}
+		if err := c.deliverResponse(response, socket.isLate()); err != nil {
+			return hasResponse, err
+		}
 		hasResponse = true
-		c.deliverResponse(response, socket.isLate())
 		if isLast {
 			return true, net.ErrClosed
 		}
@@ -176,10 +184,16 @@ func (c *Client) inspectOldestCall() (lateAt time.Time, needsBody bool) {
 	return oldest.sentAt.Add(timeout), oldest.batchSize > 1 || oldest.isPending()
 }
 
-func (c *Client) deliverResponse(response Response, isLate bool) {
+func formatRequestID(id uint64) string { return strconv.FormatUint(id, 36) }
+
+// deliverResponse fails if response is another request's, as after a proxy has dropped one.
+func (c *Client) deliverResponse(response Response, isLate bool) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	oldest := c.unanswered[0]
+	if expected := formatRequestID(oldest.requestID); response.requestID != "" && response.requestID != expected {
+		return fmt.Errorf("the response has %s %.20q, expected %s", duty.RequestIDHeader, response.requestID, expected)
+	}
 	answered, latency := c.unanswered[:oldest.batchSize], time.Since(oldest.sentAt)
 	isFull := len(c.unanswered)+len(c.unsent) > c.window.getSize()
 	for range answered {
@@ -197,4 +211,5 @@ func (c *Client) deliverResponse(response Response, isLate bool) {
 	c.unanswered = c.unanswered[len(answered):]
 	c.setLate(isLate)
 	c.wakeWriter()
+	return nil
 }

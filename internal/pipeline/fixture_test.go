@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/pipeline"
 )
 
@@ -22,6 +24,9 @@ const timeout = 30 * time.Millisecond
 // responder returns the bytes that answer a connection's request, and whether the server then closes the connection.
 // target is the path, and the query or the form.
 type responder func(connectionIndex, requestIndex int, target string) (text string, closes bool)
+
+// requestIDPlaceholder is replaced in a response by the ID of its request.
+const requestIDPlaceholder = "REQUEST-ID"
 
 func formatResponse(header, body string) string {
 	return fmt.Sprintf("HTTP/1.1 200 OK\r\n%sContent-Length: %d\r\n\r\n%s", header, len(body), body)
@@ -90,8 +95,8 @@ func (f *fixture) dial(context.Context) (net.Conn, error) {
 func (f *fixture) serveConnection(connection net.Conn, connectionIndex int) {
 	defer connection.Close()
 	type message struct {
-		target string
-		dueAt  time.Time
+		target, requestID string
+		dueAt             time.Time
 	}
 	messages := make(chan message, 1<<14)
 	go func() {
@@ -105,13 +110,17 @@ func (f *fixture) serveConnection(connection net.Conn, connectionIndex int) {
 			form, _ := io.ReadAll(request.Body) // A truncated form gives a wrong response.
 			f.receivedCount.Add(1)
 			idleAt = time.Now().Add(max(0, time.Until(idleAt)) + time.Duration(f.serviceTime.Load()))
-			messages <- message{request.RequestURI + string(form), idleAt.Add(time.Duration(f.roundTrip.Load()))}
+			messages <- message{
+				request.RequestURI + string(form), request.Header.Get(duty.RequestIDHeader),
+				idleAt.Add(time.Duration(f.roundTrip.Load())),
+			}
 		}
 	}()
 	requestIndex := 0
 	for next := range messages {
 		time.Sleep(time.Until(next.dueAt))
 		text, closes := f.respond(connectionIndex, requestIndex, next.target)
+		text = strings.Replace(text, requestIDPlaceholder, next.requestID, 1)
 		if text != "" {
 			_, _ = connection.Write([]byte(text)) // The client can have closed the connection.
 		}

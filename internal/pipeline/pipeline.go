@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -101,6 +102,8 @@ type Response struct {
 	IsDeferred bool
 	Body       []byte
 	length     int
+	// requestID is empty in a proxy's own response, and in that of a node of release 0.4.0.
+	requestID string
 }
 
 // call is a request in one client.
@@ -114,6 +117,8 @@ type call struct {
 	position int
 	// batchSize is the number of calls, from this one on, that share its HTTP request. It is 0 for the others of those.
 	batchSize int
+	// requestID is that of the HTTP request, in the first call of a batch.
+	requestID uint64
 	// recordLength is that of request.
 	recordLength func(int)
 }
@@ -135,11 +140,13 @@ type Client struct {
 	isLate, isTimerRunning bool
 	// nextBatchAt is the time before which no batch is sent, because the server has refused one.
 	nextBatchAt time.Time
+	// lastRequestID starts at a random value, so that no cache has a response with the next one.
+	lastRequestID uint64
 }
 
 // NewClient opens no connection.
 func NewClient(config Config) *Client {
-	c := &Client{config: config, canSend: make(chan struct{}, 1), isLate: true}
+	c := &Client{config: config, canSend: make(chan struct{}, 1), isLate: true, lastRequestID: rand.Uint64()}
 	c.window = newWindow(&config)
 	c.SetToken("")
 	return c

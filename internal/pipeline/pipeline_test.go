@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/pipeline"
 )
 
@@ -199,6 +200,21 @@ func TestLengthOfALateResponseIsRecorded(t *testing.T) {
 		f.client.SendRequest(request)
 		if response, length := <-request.GetResponses(), <-lengths; response.Err == nil || length != len("/path") {
 			t.Errorf("the response is %+v with length %d, expected a timeout with the body's length", response, length)
+		}
+	})
+}
+
+// sendRequests requires each response to have the path of its own request.
+func TestResponseAfterADroppedRequestReachesNoOtherRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, func(connectionIndex, requestIndex int, target string) (string, bool) {
+			if connectionIndex == 0 && requestIndex == 1 {
+				return "", false
+			}
+			return formatResponse(duty.RequestIDHeader+": "+requestIDPlaceholder+"\r\n", target), false
+		})
+		if result := f.sendRequests(5, time.Millisecond, 1); result.answerCount != 5 {
+			t.Errorf("the outcome is %+v, expected 5 answers", result)
 		}
 	})
 }

@@ -24,7 +24,7 @@ func readResponse(reader *bufio.Reader, maxBodyBytes int, needsBody bool) (_ Res
 	}
 	response := Response{
 		StatusCode: parsed.StatusCode, ReplicaID: parsed.Header.Get(duty.ReplicaIDHeader),
-		IsRedirect: parsed.Header.Get("Location") != "",
+		requestID: parsed.Header.Get(duty.RequestIDHeader), IsRedirect: parsed.Header.Get("Location") != "",
 	}
 	if length := parsed.ContentLength; length >= 0 && length <= int64(maxBodyBytes) {
 		response.length = int(length)

@@ -71,6 +71,22 @@ func (m *Machine) markSpentAttestations(counted *tally, vote *report) {
 	slices.Sort(counted.spent)
 }
 
+// listConflictingVoters returns the replicas with which an attestation's vote is no quorum, because their clocks
+// conflict and one of the two can have fenced the wrong epoch. That takes a start in about the vote's epoch, or a vote
+// before that epoch, which a wipe can still precede.
+func (m *Machine) listConflictingVoters(vote *report) (voters replicaSet) {
+	firstSlot := m.spec.FirstSlot(m.spec.EpochOf(vote.Slot))
+	for index := range m.replicas {
+		if m.replicas[index].requestedSlot+1 >= firstSlot {
+			voters.add(index)
+		}
+	}
+	if voters.has(vote.Index) || m.now.Earliest.Before(m.spec.SlotStart(firstSlot)) {
+		voters = allReplicas
+	}
+	return voters & m.clocks.listConflictingClocks(vote.Index, m.now.Sample)
+}
+
 // hasAttestedOnFork reports whether r alone has attested in a slot of this epoch, under a root that it has since left.
 func (m *Machine) hasAttestedOnFork(r *replica) bool {
 	for key, attesters := range m.attesters {

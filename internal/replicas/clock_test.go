@@ -104,6 +104,15 @@ func TestReplicaWithAWrongClockCostsNoAttestation(t *testing.T) {
 	f.expectEvents("attester fired [1]")
 }
 
+func TestReplicaWithAWrongClockVotesIfItHasRunSinceBeforeTheEpoch(t *testing.T) {
+	f := startFixture(t, slot-32)
+	f.advanceTo(slot, 4*time.Second)
+	f.reportClocks(-2*time.Second, 0)
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	expectOneFiring(t, countFirings(t, f.cursor))
+}
+
 func TestAttestationFiresAtAGatewayWhoseOwnClockIsWrong(t *testing.T) {
 	f := newFixture(t)
 	f.reportClocks(-3*time.Second, -3*time.Second)

@@ -168,7 +168,7 @@ func (m *Machine) addReport(sender *replica, added *report) {
 	}
 	if added.Type == duty.Attester && added.isVote() {
 		m.markSpentAttestations(counted, added)
-		added.conflictingClocks = m.clocks.listConflictingClocks(added.Index, m.now.Sample)
+		added.conflictingClocks = m.listConflictingVoters(added)
 	}
 	fired, lag := counted.addReport(added)
 	m.recordFiredAttestations(fired)

@@ -56,6 +56,8 @@ func getOutcome(status duty.Status, reason duty.Reason, root duty.Root) outcome 
 type evidence struct {
 	named, possibleVotes replicaSet
 	reasons              []Answer[duty.Reason]
+	// isAnnounced is true if an upcoming notice has named the duty, which is then assigned to this slot.
+	isAnnounced bool
 }
 
 // isHistoryLoss reports whether the replica cannot tell if it has voted for the event's duties.
@@ -65,6 +67,7 @@ func isHistoryLoss(event duty.Event) bool {
 
 func (e *evidence) addReport(added *report) {
 	e.named.add(added.Index)
+	e.isAnnounced = e.isAnnounced || added.Kind == duty.UpcomingNotice
 	if added.isVote() || added.Status == duty.Unconfirmed || isHistoryLoss(added.Event) {
 		e.possibleVotes.add(added.Index)
 	}
@@ -76,7 +79,7 @@ func (e *evidence) addReport(added *report) {
 // isReorgOfOneReplica reports whether the duty is only one replica's miss after a reorg. That can stand for an
 // attestation that has moved to another slot, and which the other two have fired there.
 func (e *evidence) isReorgOfOneReplica() bool {
-	return e.named.count() == 1 && len(e.reasons) > 0 && e.reasons[0].Value == duty.ReasonReorg
+	return e.named.count() == 1 && !e.isAnnounced && len(e.reasons) > 0 && e.reasons[0].Value == duty.ReasonReorg
 }
 
 func (e *evidence) getOutcome(known coverage, root duty.Root) outcome {

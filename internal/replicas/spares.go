@@ -24,8 +24,7 @@ func (m *Machine) hasAdditionalFence(r *replica) bool {
 	return lessFencedCount >= QuorumSize
 }
 
-// hasConflictingList reports whether the list of each other replica that answers differs from that of r. A replica of
-// release 0.4.0 sends no digest.
+// hasConflictingList reports whether the list of each other replica that answers differs from that of r.
 func (m *Machine) hasConflictingList(r *replica) bool {
 	hasOtherList := false
 	for index := range m.replicas {
@@ -33,24 +32,56 @@ func (m *Machine) hasConflictingList(r *replica) bool {
 		if other == r || other.status == nil {
 			continue
 		}
-		if other.status.ListDigest == r.status.ListDigest || other.status.ListDigest == "" {
+		if !haveOtherLists(r.status, other.status) {
 			return false
 		}
 		hasOtherList = true
 	}
-	return hasOtherList && r.status.ListDigest != ""
+	return hasOtherList
+}
+
+// haveOtherLists compares only the lengths if a status has no digest, as that of release 0.4.0.
+func haveOtherLists(a, b *duty.NodeStatus) bool {
+	if a.ListDigest == "" || b.ListDigest == "" {
+		return a.Validators.Total != b.Validators.Total
+	}
+	return a.ListDigest != b.ListDigest
+}
+
+// findRoot returns the dependent root of the replica's set. An unverified notice has none, but the status has it.
+func (r *replica) findRoot(key epochKey) (root duty.Root, isKnown bool) {
+	notice := r.epochs[key]
+	if notice.reason != duty.ReasonUnverified {
+		return notice.root, true
+	}
+	for _, set := range r.status.Epochs {
+		if set.Epoch == key.epoch && set.Type == key.dutyType && set.Reason == duty.ReasonUnverified {
+			return set.DependentRoot, true
+		}
+	}
+	return root, false
+}
+
+// hasSameSet reports whether both replicas have one epoch notice and one dependent root. Both must have a status.
+func (r *replica) hasSameSet(other *replica, key epochKey) bool {
+	root, isKnown := r.findRoot(key)
+	otherRoot, isOtherKnown := other.findRoot(key)
+	return r.epochs[key] == other.epochs[key] && isKnown && isOtherKnown && root == otherRoot
 }
 
 // differsOnlyInList reports whether the other two replicas share a list that r does not have, and one of them has ended
-// slot with the same epoch notice of dutyType as r, which rules out a visible fork.
+// slot with the same set of dutyType as r, which rules out a fork.
 func (m *Machine) differsOnlyInList(r *replica, slot duty.Slot, dutyType duty.Type) bool {
-	key, hasSameNotice := epochKey{m.spec.EpochOf(slot), dutyType}, false
+	key, hasSameSet := epochKey{m.spec.EpochOf(slot), dutyType}, false
+	if r.status == nil {
+		return false
+	}
 	for index := range m.replicas {
 		other := &m.replicas[index]
 		if other.status == nil || m.hasConflictingList(other) != (other == r) {
 			return false
 		}
-		hasSameNotice = hasSameNotice || (other != r && other.slot > slot && other.epochs[key] == r.epochs[key])
+		hasSameSet = hasSameSet || (other != r && other.slot > slot && r.hasSameSet(other, key))
 	}
-	return hasSameNotice
+	return hasSameSet
 }

@@ -20,7 +20,7 @@ type report struct {
 	// isOutdated is true in an upcoming notice if the replica's validator list has changed since. No notice replaces one
 	// whose slot has begun, so it can name removed validators.
 	isOutdated bool
-	// conflictingClocks holds, in a vote for attestations, the result of Clocks.listConflictingClocks at its receipt.
+	// conflictingClocks holds, in a vote for attestations, the result of Machine.listConflictingVoters at its receipt.
 	conflictingClocks replicaSet
 }
 

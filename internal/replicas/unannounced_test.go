@@ -72,3 +72,17 @@ func TestUnannouncedReplicaOutvotesOnlyAListThatNoOtherHas(t *testing.T) {
 		})
 	}
 }
+
+// An epoch's last slot reports the attestations that a reorg has moved, and among them one of that slot itself.
+func TestAnnouncedDutyThatOneReplicaMissesAfterAReorgIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.receive(2, newUpcoming(1))
+	f.disconnect(0, 1)
+	f.receive(2, newEvent(duty.SlotEvent, slot+1))
+	f.advanceTo(slot+1, slotEventOffset)
+	readEvents(t, f.cursor)
+	f.receive(2, withStatus(withSlot(newVote(1, 2), slot+1), duty.Missed, duty.ReasonReorg))
+	f.advanceTo(slot+2, slotEventOffset)
+	f.expectEvents("attester missed no_quorum [1]", "proposer missed no_quorum []", "attester missed no_quorum []",
+		"aggregator missed no_quorum []", "103 on_time")
+}

@@ -6,18 +6,19 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/replicas"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // expectEventsOfSoleVote lets replica 1 vote, and replica 2 end the slot without a duty. Both have sent notice. Replica
 // 0 is slow and unverified.
-func expectEventsOfSoleVote(t *testing.T, notice duty.Event, listDigests [3]string, expected ...string) {
+func expectEventsOfSoleVote(t *testing.T, notice duty.Event, statuses [3]duty.NodeStatus, expected ...string) {
 	f := newFixture(t)
 	f.receive(0, newEpochNotice(duty.Unresolved, duty.ReasonUnverified, 0))
 	f.receive(1, notice)
 	f.receive(2, notice)
-	for index, digest := range listDigests {
-		status := &duty.NodeStatus{Ready: true, Chain: spec, ListDigest: digest}
+	for index := range statuses {
+		status := &statuses[index]
+		status.Ready = true
+		status.Chain = spec
 		f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
 		f.receive(index, newEvent(duty.SlotEvent, slot+1))
 	}
@@ -31,14 +32,32 @@ func expectEventsOfSoleVote(t *testing.T, notice duty.Event, listDigests [3]stri
 
 // Replicas 0 and 2 have removed validator 1. Release 0.4.0 sends no digest of its list.
 func TestRemovedValidatorIsNotMissedWithoutListDigests(t *testing.T) {
-	knownbug.ExpectFailure(t, "false-miss-without-list-digests", `events are \["attester missed no_quorum \[1\]"`)
-	expectEventsOfSoleVote(t, newEpochNotice(duty.Resolved, "", 1), [3]string{}, "103 on_time")
+	var statuses [3]duty.NodeStatus
+	for index, total := range []int{7, 8, 7} {
+		statuses[index].Validators.Total = total
+	}
+	expectEventsOfSoleVote(t, newEpochNotice(duty.Resolved, "", 1), statuses, "103 on_time")
 }
 
 // All lists have validator 1, and that of replica 1 differs in another one. Replica 2 lacks the duty because it is on a
 // fork, which its unverified notice does not show.
 func TestUnverifiedForkHidesNoMissOfAReplicaWithAnotherList(t *testing.T) {
-	knownbug.ExpectFailure(t, "unverified-fork-hides-a-miss", `events are \["103 on_time"\], expected \["attester missed`)
 	notice := newEpochNotice(duty.Unresolved, duty.ReasonUnverified, 0)
-	expectEventsOfSoleVote(t, notice, [3]string{"a", "b", "a"}, "attester missed no_quorum [1]", "103 on_time")
+	expectEventsOfSoleVote(t, notice, newUnverifiedStatuses(2), "attester missed no_quorum [1]", "103 on_time")
+}
+
+func TestRemovedValidatorIsNotMissedWhileAllReplicasAreUnverified(t *testing.T) {
+	notice := newEpochNotice(duty.Unresolved, duty.ReasonUnverified, 0)
+	expectEventsOfSoleVote(t, notice, newUnverifiedStatuses(1), "103 on_time")
+}
+
+// newUnverifiedStatuses gives replica 1 another list, replicas 0 and 1 the root 1, and replica 2 lastRoot.
+func newUnverifiedStatuses(lastRoot byte) (statuses [3]duty.NodeStatus) {
+	for index, root := range []byte{1, 1, lastRoot} {
+		statuses[index].ListDigest = fmt.Sprint("digest", index%2)
+		statuses[index].Epochs = []duty.EpochStatus{
+			{Epoch: spec.EpochOf(slot), Type: duty.Attester, Reason: duty.ReasonUnverified, DependentRoot: duty.Root{root}},
+		}
+	}
+	return statuses
 }
