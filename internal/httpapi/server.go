@@ -177,8 +177,10 @@ func newServer(options Options, limits limits) *server {
 }
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {
-	if err := s.streams.startWatcher(); err != nil {
-		return fmt.Errorf("watch event streams: %w", err)
+	if _, isTCP := listener.Addr().(*net.TCPAddr); isTCP {
+		if err := s.streams.startWatcher(); err != nil {
+			return fmt.Errorf("watch event streams: %w", err)
+		}
 	}
 	s.Guard.SetChangeFunc(s.applyPolicyToStreams)
 	s.tlsConfig = s.Guard.NewTLSConfig()

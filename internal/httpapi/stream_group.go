@@ -19,7 +19,7 @@ var errDisconnected = errors.New("the subscriber closed the connection")
 
 // streamGroup limits and closes the event streams, which net/http does not track after a hijack.
 type streamGroup struct {
-	// disconnects is nil if the platform has none.
+	// disconnects is nil if the platform has none, or the listener has no TCP sockets.
 	disconnects *disconnectPoller
 	watcher     sync.WaitGroup
 
