@@ -19,9 +19,12 @@ var _ duty.HandoverNode = (*Scheduler)(nil)
 var errUnknownTicket = errors.New("this process has not issued the receipt's ticket")
 
 // CheckAcceptance implements [duty.HandoverNode].
-func (s *Scheduler) CheckAcceptance(_ context.Context, draft duty.HandoverReceipt) error {
+func (s *Scheduler) CheckAcceptance(ctx context.Context, draft duty.HandoverReceipt) error {
 	spec, err := s.checkHandoverTicket(draft.Ticket)
 	if err != nil {
+		return err
+	}
+	if err := s.probeUpstreams(ctx, spec, draft.Validators); err != nil {
 		return err
 	}
 	s.mutex.Lock()

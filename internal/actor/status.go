@@ -66,7 +66,7 @@ func describeStoreError(status *firing.Status) string {
 	case status.OperationAge >= stalledOperationThreshold:
 		return fmt.Sprintf("a write or sync has been stalled for more than %s", stalledOperationThreshold)
 	case status.HasMissedDeadline:
-		return "a slow sync has missed the deadline of the previous slot"
+		return "a slow sync has missed a deadline, and no fast one has followed"
 	}
 	return ""
 }

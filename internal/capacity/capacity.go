@@ -30,6 +30,11 @@ func CanFireEnabledTypes(status *duty.NodeStatus, lastEpoch duty.Epoch) bool {
 	return len(ListTypes(status, lastEpoch))+len(status.DisabledTypes) == int(duty.TypeCount)
 }
 
+// CanServeDuties is true for a frozen upstream too, because a halted chain freezes those of every node.
+func CanServeDuties(upstream duty.UpstreamStatus) bool {
+	return upstream.State == duty.UpstreamVoting || upstream.State == duty.UpstreamFrozen
+}
+
 // hasNextEpoch reports whether an upstream confirms the next epoch's attestations and proposals, as far as the chain has
 // decided them. That is also the only evidence that later duties will be fetched.
 func hasNextEpoch(status *duty.NodeStatus) bool {

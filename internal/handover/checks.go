@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
 	"bifrost.internal/dutyd/internal/inspect"
 )
 
@@ -61,7 +62,7 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 		}
 	}
 	// A node without validators is ready whatever its upstreams do.
-	if !slices.ContainsFunc(to.Upstreams, canServeDuties) {
+	if !slices.ContainsFunc(to.Upstreams, capacity.CanServeDuties) {
 		return errors.New("none of its beacon nodes can serve the duties")
 	}
 	if oldRoot, newRoot := getAttesterRoot(from, from.Epoch), getAttesterRoot(
@@ -73,11 +74,6 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 			from.Epoch, newRoot, oldRoot)
 	}
 	return checkUpstreamRoots(from, to)
-}
-
-// canServeDuties is true for a frozen upstream too, because a halted chain freezes those of both nodes.
-func canServeDuties(upstream duty.UpstreamStatus) bool {
-	return upstream.State == duty.UpstreamVoting || upstream.State == duty.UpstreamFrozen
 }
 
 // checkUpstreamRoots covers a new node without validators, which has no duties whose root could be compared. Around an
@@ -142,7 +138,7 @@ func (t *transfer) checkTransfer(ctx context.Context, from *nodeState, selected 
 	duration, limit := max(time.Since(start), download), from.status.Chain.SlotDuration/transferSlotDivisor
 	if len(selected) >= minTimedCount && duration > limit {
 		return fmt.Errorf("the transfer of %d validators takes %s, and would lose duties beyond %s: "+
-			"move at most %d at a time, or run this command nearer to the nodes",
+			"move at most %d at a time, run this command nearer to the nodes, or give the new one a faster beacon node",
 			len(selected), duration.Round(time.Millisecond), limit,
 			max(int(float64(len(selected))*limit.Seconds()/duration.Seconds()/2), minTimedCount-1))
 	}

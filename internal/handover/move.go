@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/capacity"
 	"bifrost.internal/dutyd/internal/handover/selection"
 )
 
@@ -144,7 +145,7 @@ func (m *Move) readNodes(ctx context.Context) (from, to nodeState, err error) {
 }
 
 func isFetching(status *duty.NodeStatus) bool {
-	return !slices.ContainsFunc(status.Upstreams, canServeDuties) ||
+	return !slices.ContainsFunc(status.Upstreams, capacity.CanServeDuties) ||
 		slices.ContainsFunc(status.NotReadyReasons, func(reason string) bool {
 			return strings.HasPrefix(reason, "unresolved:") || strings.HasPrefix(reason, "validators:")
 		})

@@ -42,6 +42,24 @@ func TestNewNodeWithAFenceOfTheValidatorsIsRefused(t *testing.T) {
 	})
 }
 
+func TestNewNodeWhoseUpstreamSendsOnlyEventsIsRefused(t *testing.T) {
+	for _, kind := range []beacontest.FaultKind{beacontest.FaultError, beacontest.FaultHang} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+				a, b := f.nodes[0], f.nodes[1]
+				fault := beacontest.Fault{Kind: kind, Start: f.beacon.Now(), Endpoint: beacontest.EndpointAttester}
+				require.NoError(t, f.beacon.AddFault(fault))
+				f.sleepUntil(startSlot+6, 0)
+				a.removeFromSource("cluster-1")
+				_, err := runCommand(a, b, "cluster-1")
+				assertErrorContains(t, err, "none of its beacon nodes has served a duty")
+				f.sleepUntil(startSlot+10, 0)
+				f.assertComplete(startSlot + 3)
+			})
+		})
+	}
+}
+
 func TestResultCountsAFenceThatArisesAfterTheCheck(t *testing.T) {
 	for name, addFence := range map[string]func(*fleet){
 		"addition": func(f *fleet) { f.nodes[1].addAndRemove("cluster-1") },
@@ -175,7 +193,7 @@ func TestPollReleasesTheValidatorsOfAKilledCommand(t *testing.T) {
 func TestMoveWhoseReceiptWouldBeLateOrRefusedChangesNothing(t *testing.T) {
 	const largeCount = 1024
 	for expected, intercept := range map[string]func(step string) error{
-		"the transfer of 1024 validators takes 16s": func(step string) error {
+		"the transfer of 1024 validators takes 16.02s": func(step string) error {
 			if step == "before check" || step == "before accept" {
 				time.Sleep(16 * time.Second)
 			}

@@ -33,9 +33,10 @@ func (f *fleet) injectFault() {
 		}
 		n.startProcess()
 	case 2:
-		f.logStep("the disk of %s is full", n.host)
-		n.setDiskFull(true)
-		f.repairs = append(f.repairs, func() { n.setDiskFull(false) })
+		fault := chooseValue(f.random, fullDisk, slowDisk)
+		f.logStep("%s has the fault %s", n.host, fault)
+		n.setDiskFault(fault)
+		f.repairs = append(f.repairs, func() { n.setDiskFault(noDiskFault) })
 	case 3:
 		s := chooseValue(f.random, f.signers...)
 		f.logStep("the signer of %s goes down", s.source.host)

@@ -95,7 +95,9 @@ func (f *fleet) getSpec() *duty.ChainSpec { return f.reference.GetChain().GetSpe
 
 func (f *fleet) getSlot() duty.Slot { return f.getSpec().SlotAt(time.Now()) }
 
-func (f *fleet) getEpochEnd(slot duty.Slot) duty.Slot { return (slot/slotsPerEpoch + 1) * slotsPerEpoch }
+func (f *fleet) getEpochEnd(slot duty.Slot) duty.Slot {
+	return (slot/slotsPerEpoch + 1) * slotsPerEpoch
+}
 
 func (f *fleet) sleepUntil(slot duty.Slot) { time.Sleep(time.Until(f.getSpec().SlotStart(slot))) }
 

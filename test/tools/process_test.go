@@ -83,7 +83,6 @@ type node struct {
 	config        scheduler.Config
 	beacons       []*beacontest.Node
 	clockOffsetMS int
-	isDiskFull    bool
 	current       *scheduler.Scheduler
 
 	listMutex sync.Mutex
@@ -105,7 +104,7 @@ func (f *fleet) newNode(host string, clusters []string) *node {
 		n.beacons = append(n.beacons, beacon)
 		n.config.BeaconNodes = append(n.config.BeaconNodes, "http://"+name)
 	}
-	n.setDiskFull(false)
+	n.setDiskFault(noDiskFault)
 	require.NoError(f.t, scheduler.InitStore(n.config))
 	n.startProcess()
 	f.nodes = append(f.nodes, n)
@@ -144,9 +143,15 @@ func (n *node) reloadList() {
 	}
 }
 
-func (n *node) setDiskFull(isFull bool) {
-	n.isDiskFull = isFull
-	content := fmt.Sprintf(`{"clock_offset_ms": %d, "disk_full": %t}`, n.clockOffsetMS, isFull)
+// These are members of a fault file.
+const (
+	noDiskFault = `"disk_full": false`
+	fullDisk    = `"disk_full": true`
+	slowDisk    = `"sync_latency_ms": 9000`
+)
+
+func (n *node) setDiskFault(member string) {
+	content := fmt.Sprintf(`{"clock_offset_ms": %d, %s}`, n.clockOffsetMS, member)
 	require.NoError(n.t, os.WriteFile(n.config.FaultFile, []byte(content), 0o600))
 	if n.stop != nil {
 		require.NoError(n.t, n.current.ReloadFaults())

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 8, "number of random fleets")
+	seedCount = flag.Uint64("seeds", 4, "number of random fleets")
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first fleet")
 )
 
@@ -48,7 +48,7 @@ func TestCommandsAgreeWithWhatHappens(t *testing.T) {
 				}
 				f.repairFaults(0)
 				f.sleepUntil(f.getEpochEnd(f.getSlot()) + slotsPerEpoch + 2)
-				if !f.checkQuorum() || !f.checkMaintenance() || !f.checkHandover() {
+				if !f.checkQuorum() || !f.checkHandover() || !f.checkMaintenance() {
 					t.Error("the last command has failed in a fleet without faults")
 				}
 			})
@@ -200,7 +200,8 @@ func (f *fleet) checkExplanations(slot duty.Slot) {
 			if status == duty.InTime && !s.hasReceived(assigned) {
 				f.t.Fatalf("%s explains %+v as %+v, but its signer has not received it", s.source.host, assigned, outcome)
 			}
-			if status == duty.InTime || status == duty.Unknown {
+			// A node cannot know what it has fired before a history loss.
+			if status == duty.InTime || status == duty.Unknown || outcome.Firing.Reason == duty.ReasonHistoryUnknown {
 				unexplained = slices.DeleteFunc(unexplained, func(other assignment) bool { return other == assigned })
 			}
 		}

@@ -75,6 +75,24 @@ func TestLateDutiesShowASlowStoreOnlyIfSyncsTakeHalfAWindow(t *testing.T) {
 	}
 }
 
+func TestSlowStoreIsReportedInSlotsWithoutDutiesUntilItRecovers(t *testing.T) {
+	f := newFixture(t, 0, 0)
+	f.startProcess(f.newStart(f.now), 0)
+	f.runUntil(3900 * millisecond)
+	f.syncDuration = 9 * second
+	for slotCount := range time.Duration(6) {
+		f.runUntil((slotCount + 1) * slotDuration)
+		if !f.firer.GetStatus().HasMissedDeadline {
+			t.Fatalf("HasMissedDeadline is false after %d slots with slow syncs", slotCount+1)
+		}
+	}
+	f.syncDuration = millisecond
+	f.runUntil(8 * slotDuration)
+	if f.firer.GetStatus().HasMissedDeadline {
+		t.Error("HasMissedDeadline is true two slots after the disk has recovered")
+	}
+}
+
 func TestCancellationAbortsARecordInFlight(t *testing.T) {
 	f := newFixture(t, 0, 0)
 	f.syncDuration = 300 * millisecond

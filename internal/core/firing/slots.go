@@ -137,7 +137,7 @@ func (f *Firer) closeSlot() {
 	if f.storage.lastError != nil {
 		reason = duty.ReasonStoreError
 	}
-	f.storage.hasMissedDeadline = f.waitsForSlowSync()
+	f.updateMissedDeadline()
 	f.storage.outcomes.isBounded = f.hasDiskFault()
 	publishedCount := len(f.effects.Publish)
 	f.abortRecordsAtDeadline(reason)

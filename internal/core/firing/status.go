@@ -32,7 +32,7 @@ type Status struct {
 	// BlocksMovedAttestations is true while a remaining attestation is fenced because another root put it in a
 	// downtime.
 	BlocksMovedAttestations bool
-	// HasMissedDeadline is true if a slow sync has cost duties of the previous slot.
+	// HasMissedDeadline is true if a slow sync has cost duties, and no fast one has followed.
 	HasMissedDeadline bool
 	// HasRecordInFlight is true from the submission of a record as fired until its publication, while a clock is in
 	// use.

@@ -46,7 +46,7 @@ type storageState struct {
 	pauseEndedAt clock.Instant
 	// hasBlockedWrite is true if due duties have waited for the operation in flight.
 	hasBlockedWrite bool
-	// hasMissedDeadline is true if a slow sync has cost duties of the slot before the cursor's.
+	// hasMissedDeadline is true from a slot whose duties a slow sync has cost until the end of one with fast syncs.
 	hasMissedDeadline bool
 	// needsRebind is true from ReplaceChain until a commit has bound the store to the new chain.
 	needsRebind bool
@@ -59,16 +59,34 @@ type storageState struct {
 // slow one.
 func (f *Firer) waitsForSlowSync() bool {
 	s := &f.storage
-	if s.inFlight == nil || s.submittedAt < s.pauseEndedAt {
-		return false
-	}
-	// A duty waits for at most two commits, so with faster ones it is lost only if it became known late.
-	if 2*max(f.now.Elapsed.Sub(s.submittedAt), s.lastDuration) < f.getNarrowestWindow() {
+	if s.inFlight == nil || s.submittedAt < s.pauseEndedAt || !f.hasSlowSyncs() {
 		return false
 	}
 	isUnsaved := func(p pendingRecord) bool { return p.Header.Slot == f.cursor.slot && !f.isDurable(p.commit) }
 	// With a lead, the blocked write can be of the next slot.
 	return slices.ContainsFunc(f.pending, isUnsaved) || s.hasBlockedWrite && f.hasUnreservedDuties()
+}
+
+// hasSlowSyncs reports whether the last commit or the one in flight can cost a duty. That waits for at most two
+// commits, so with faster ones it is lost only if it became known late.
+func (f *Firer) hasSlowSyncs() bool {
+	s := &f.storage
+	duration := s.lastDuration
+	if s.inFlight != nil {
+		duration = max(duration, f.now.Elapsed.Sub(max(s.submittedAt, s.pauseEndedAt)))
+	}
+	return 2*duration >= f.getNarrowestWindow()
+}
+
+// updateMissedDeadline runs at a slot's deadline. A slot without duties does not show that the disk has recovered, so a
+// commit tests it.
+func (f *Firer) updateMissedDeadline() {
+	s := &f.storage
+	isStillSlow := s.hasMissedDeadline && f.hasSlowSyncs()
+	s.hasMissedDeadline = isStillSlow || f.waitsForSlowSync()
+	if isStillSlow && s.inFlight == nil {
+		f.commits.requestCommit()
+	}
 }
 
 // getNarrowestWindow returns the shortest time from a due time in the cursor's slot to its deadline.
