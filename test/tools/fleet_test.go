@@ -66,13 +66,13 @@ func newFleet(t *testing.T, seed uint64) *fleet {
 	f.newNode("single-0", clusterIDs)
 	f.newNode("single-1", clusterIDs)
 	for _, n := range f.nodes {
-		f.newSigner(&n.endpoint)
+		f.addSigner(&n.endpoint)
 	}
 	for index := range 3 {
 		f.replicas = append(f.replicas, f.newNode(fmt.Sprint("replica-", index), clusterIDs))
 	}
 	f.gateway = f.newGateway(f.replicas)
-	f.newSigner(f.gateway)
+	f.addSigner(f.gateway)
 	t.Cleanup(f.stopProcesses)
 	return f
 }

@@ -27,11 +27,10 @@ type signer struct {
 	received map[assignment]bool
 }
 
-func (f *fleet) newSigner(source *endpoint) *signer {
+func (f *fleet) addSigner(source *endpoint) {
 	s := &signer{source: source, received: map[assignment]bool{}}
 	s.startProcess()
 	f.signers = append(f.signers, s)
-	return s
 }
 
 // startProcess does nothing if the signer is up.
