@@ -817,6 +817,7 @@ components:
         error: {type: string}
         fenced_until: {$ref: "#/components/schemas/Time"}
         lacks_records: {type: boolean, description: The data directory has changed and lacks records of this epoch.}
+        unsaved_list: {type: boolean, description: The last change of the validators in use is not stored yet.}
         commit_lead_seconds: {type: number}
         reboot_cost: {type: string, description: Why a reboot would cost the rest of this epoch's attestations.}
         reboot_safe_until: {$ref: "#/components/schemas/Time"}

@@ -173,6 +173,9 @@ type StoreStatus struct {
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
 	// LacksRecords is true if a change of the data directory has lost records of this epoch. Any start is then fenced.
 	LacksRecords bool `json:"lacks_records,omitempty"`
+	// HasUnsavedList is true from a change of the validators in use until that is stored. A start would take those
+	// that a handover has brought for added ones.
+	HasUnsavedList bool `json:"unsaved_list,omitempty"`
 	// CommitLeadSeconds is the setting commit-lead.
 	CommitLeadSeconds float64 `json:"commit_lead_seconds,omitempty"`
 	// RebootCost says why a reboot would cost the rest of this epoch's attestations. It is empty if it would not.

@@ -46,7 +46,7 @@ These come from reading, unless a run is named. None has been rechecked since th
 
 Nine further models each tried one area's fixes for about 30 minutes. The fixes that they wrote had a shorter trial or none.
 
-- `released_validators` has no alert. A damaged `.released` file fails `dutyd backup` until the next handover.
+- A damaged `.released` file fails `dutyd backup` until the next handover.
 - A publication that the best upstream refuses with 400 never reaches a lagging one. Three random histories of the Beacon
   API had stale or missing heads.
 - Seed 92100243 (`--replicas --wrong-clocks --slots 100`) has `unresolved_without_cause`, and passes in 0.4.0. Seed 92100168

@@ -165,6 +165,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "A reload or a restart would remove validators of a handover.", runbook_url: "docs/alerts.md#dutydunlistedvalidators"}
+      - alert: DutydReleasedValidators
+        expr: dutyd_warning{kind="released_validators"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The node does not fire listed validators that a handover has moved away.", runbook_url: "docs/alerts.md#dutydreleasedvalidators"}
       - alert: DutydReloadFailed
         expr: dutyd_reload_failed == 1
         labels: {severity: warning}

@@ -248,6 +248,16 @@ tests:
             exp_annotations: {summary: "A reload or a restart would remove validators of a handover.", runbook_url: "docs/alerts.md#dutydunlistedvalidators"}
   - interval: 1m
     input_series:
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="released_validators"}', values: "1x4"}
+      - {series: 'dutyd_warning{job="dutyd",instance="recent",kind="released_validators"}', values: "0x3 1"}
+    alert_rule_test:
+      - alertname: DutydReleasedValidators
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, kind: released_validators, severity: warning}
+            exp_annotations: {summary: "The node does not fire listed validators that a handover has moved away.", runbook_url: "docs/alerts.md#dutydreleasedvalidators"}
+  - interval: 1m
+    input_series:
       - {series: 'dutyd_reload_failed{job="dutyd",instance="bad"}', values: "0x9 1"}
       - {series: 'dutyd_reload_failed{job="dutyd",instance="corrected"}', values: "1x9 0"}
     alert_rule_test:

@@ -67,8 +67,8 @@ func (n releasedNames) removeInUse(registry *dutyset.Registry, accepted []duty.V
 	return releasedNames{&remaining}
 }
 
-// replaceReleased stores names, which are a subset of a.released. If the write is lost, a later start still finds the
-// omitted ones in use.
+// replaceReleased stores names, which are a subset of a.released. If the write is lost, a start that has the next list
+// still finds the omitted ones in use.
 func (a *Actor) replaceReleased(names releasedNames) {
 	if names == a.released {
 		return

@@ -57,7 +57,8 @@ type Reload struct {
 	// Accepted has both names of the validators that a handover adds, of which Added has only one. Neither counts
 	// as released any more.
 	Accepted []duty.Validator
-	// Done is called by a later Step, once the machine uses the list and a removal is stored.
+	// Done is called by a later Step, once the machine uses the list and a removal or the return of a released
+	// validator is stored.
 	// After an error the old list stays in use. It must not block, and is not called after Stop.
 	Done func(duty.ValidatorChanges, error)
 
@@ -192,7 +193,7 @@ func (a *Actor) buildListChange() {
 				return nil
 			}
 			now, wait := a.ReadClock().Elapsed, &uncommittedReload{changes: change.changes, generation: generation}
-			if removed != nil {
+			if removed != nil || released != a.released { // A start would omit the validators that have returned.
 				validatorCount := time.Duration(change.registry.GetValidatorCount())
 				wait.deadline = now.Add(removalTimeout + validatorCount*removalTimeoutPerValidator)
 			}

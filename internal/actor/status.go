@@ -22,6 +22,7 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 	if err := a.stateWriter.lastError; err != nil { // The node stays ready, because duties still fire.
 		status.Store.Error = cmp.Or(status.Store.Error, err.Error())
 	}
+	status.Store.HasUnsavedList = a.committedGeneration < a.stateWriter.generation
 	for index := range status.Epochs {
 		status.Epochs[index].IsStored = a.stateWriter.isStored(&status.Epochs[index])
 	}

@@ -120,6 +120,25 @@ func TestStartWithoutAnyListAnswersUnresolved(t *testing.T) {
 	})
 }
 
+func TestRestartOnceTheStatusShowsAStoredListKeepsMovedValidators(t *testing.T) {
+	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+		a, b := f.nodes[0], f.nodes[1]
+		for _, pair := range [][2]*node{{a, b}, {b, a}} {
+			from, to := pair[0], pair[1]
+			to.setFaults(`{"sync_latency_ms": 300}`)
+			f.moveCluster(from, to, "cluster-1")
+			for to.getScheduler().GetStatus().Store.HasUnsavedList {
+				time.Sleep(10 * time.Millisecond)
+			}
+			to.restartProcess(crash, "")
+			to.setFaults(`{}`)
+			firstSlot := f.getSlot() + 2
+			f.sleepUntil(firstSlot+4, 0)
+			f.assertComplete(firstSlot)
+		}
+	})
+}
+
 func TestReleasedValidatorsReturnOnlyByAReloadOrAHandover(t *testing.T) {
 	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]

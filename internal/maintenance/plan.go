@@ -76,6 +76,9 @@ func newNodePlan(node *nodeState, options *Options) Plan {
 	} else if status.Store.Error != "" { // A node that cannot save its duty sets stays ready.
 		plan.addObstacles("the next start can lack duty sets: " + status.Store.Error)
 	}
+	if status.Store.HasUnsavedList {
+		plan.addObstacles("the next start can fence or lack validators: the last change of the list is not stored yet")
+	}
 	if status.Clock.Suspect != "" {
 		plan.addObstacles("the next start can reject this node's clock: " + status.Clock.Suspect)
 	}

@@ -191,6 +191,8 @@ func TestStatusThatEndangersTheNextStartIsAnObstacle(t *testing.T) {
 		node.status.Store.Error = "disk is full"
 		node.status.Clock.Suspect = "clock is slow"
 		assertObstacle(t, newNodePlan(node, &Options{Duration: second}), "can lack duty sets: disk is full", "clock is slow")
+		node.status.Store.HasUnsavedList = true
+		assertObstacle(t, newNodePlan(node, &Options{Duration: second}), "the list is not stored yet")
 		for _, kind := range []duty.WarningKind{"unlisted_validators", "poll_failed", "reload_failed"} {
 			node := f.readNodeState()
 			node.status.Warnings = []duty.Warning{{Kind: kind}}
