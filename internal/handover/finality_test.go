@@ -121,7 +121,7 @@ func TestStartWithoutAnyListAnswersUnresolved(t *testing.T) {
 }
 
 func TestRestartOnceTheStatusShowsAStoredListKeepsMovedValidators(t *testing.T) {
-	runWithFleet(t, fleetOptions{}, func(t *testing.T, f *fleet) {
+	runWithFleet(t, fleetOptions{}, func(_ *testing.T, f *fleet) {
 		a, b := f.nodes[0], f.nodes[1]
 		for _, pair := range [][2]*node{{a, b}, {b, a}} {
 			from, to := pair[0], pair[1]
