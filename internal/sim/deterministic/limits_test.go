@@ -33,7 +33,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"fast_standby_beside_an_upstream_without_dates": {
 		bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice",
 	},
-	"validator_returns_after_reboots": {bugName: "added-validator-reads-as-unlisted", ruleNames: "P3/wrong_answer"},
 	"slow_standby_starts_in_empty_slots": {
 		bugName: "empty-slots-outlast-the-date-lead", ruleNames: "P2/fired_twice",
 	},

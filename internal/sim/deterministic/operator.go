@@ -68,7 +68,7 @@ func (o *operator) scheduleFault(fault plan.Fault) {
 		o.stopProcessFor(fault.Kind)
 		o.activeFaults = append(o.activeFaults, fault)
 		o.changeHost(fault.Kind, backup)
-		o.notifyProcess(fault.Kind)
+		o.notifyProcess(fault.Kind, func() {})
 	})
 	o.scheduleAt(fault.End, func() {
 		o.removeFault(fault)
@@ -76,7 +76,7 @@ func (o *operator) scheduleFault(fault plan.Fault) {
 			o.stopProcessFor(plan.FaultStandby)
 			o.host = o.primaryHost
 		}
-		o.notifyProcess(fault.Kind)
+		o.notifyProcess(fault.Kind, func() { o.recordFaultEnd(fault) })
 	})
 }
 
@@ -116,14 +116,25 @@ func (o *operator) changeHost(kind plan.FaultKind, backup memfs.Snapshot) {
 	}
 }
 
-// notifyProcess is called after the start or end of a fault of kind.
-func (o *operator) notifyProcess(kind plan.FaultKind) {
+// recordFaultEnd tells the checker that the reload which returns the validators of fault has returned, as a driver in
+// real time does. Queries can use the previous list until then.
+func (o *operator) recordFaultEnd(fault plan.Fault) {
+	for index, planned := range o.plan.Faults {
+		hasSamePeriod := planned.Start == fault.Start && planned.End == fault.End
+		if planned.Kind == fault.Kind && hasSamePeriod {
+			o.history.Append(&history.Fault{Index: index, Target: o.index, At: o.now, IsEnd: true})
+		}
+	}
+}
+
+// notifyProcess is called after the start or end of a fault of kind. onReloaded follows the reload that this causes.
+func (o *operator) notifyProcess(kind plan.FaultKind, onReloaded func()) {
 	o.host.updateSuspension()
 	if p := o.process; p != nil {
 		p.resumeActions()
 		switch kind {
 		case plan.FaultRemoveValidators:
-			p.scheduleAction(o.now, p.reloadValidators)
+			p.scheduleAction(o.now, func() { p.reloadValidators(onReloaded) })
 		case plan.FaultClockStep, plan.FaultClockSlew, plan.FaultSuspend:
 			p.sendInput(o.now, core.Wakeup{})
 		}
@@ -131,11 +142,12 @@ func (o *operator) notifyProcess(kind plan.FaultKind) {
 	o.scheduleAt(o.now, o.superviseProcess) // This follows the other faults of the same instant.
 }
 
-func (p *process) reloadValidators() {
+func (p *process) reloadValidators(onReloaded func()) {
 	p.stepActor(actor.Reload{Validators: p.listValidators(), Done: func(_ duty.ValidatorChanges, err error) {
 		if err != nil {
 			p.failRun("reload", err)
 		}
+		onReloaded()
 	}})
 }
 
