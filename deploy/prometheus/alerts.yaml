@@ -82,6 +82,19 @@ groups:
           or dutyd_proposer_unknown_slots_total > 0 and on (instance) dutyd:process:recent
         labels: {severity: warning}
         annotations: {summary: "A slot ended with an unknown proposer, so a proposal can be lost.", runbook_url: "docs/alerts.md#dutydunknownproposer"}
+      # A gateway counts nothing for its downtime. The median is the second replica. The term 0.5 covers the
+      # extrapolation of increase(), and "for" the time between the scrapes of a gateway and a replica.
+      - alert: DutydProposalInGatewayDowntime
+        expr: |
+          quantile by (job, namespace) (0.5, increase(dutyd_duties_fired_total{type="proposer"}[3m])
+            unless on (instance) last_over_time(dutyd_gateway_voting_replicas[3m]))
+          > max by (job, namespace) (increase(dutyd_duties_fired_total{type="proposer"}[3m])
+            and on (instance) dutyd_gateway_voting_replicas) + 0.5
+          and on (job, namespace) (changes(process_start_time_seconds[3m]) > 0 and on (instance) dutyd_gateway_voting_replicas)
+        for: 30s
+        keep_firing_for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Replicas fired a proposal that a restarted gateway has not counted.", runbook_url: "docs/alerts.md#dutydproposalingatewaydowntime"}
       - alert: DutydMissedDuty
         expr: |
           sum without (type) (

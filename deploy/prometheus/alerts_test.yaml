@@ -438,3 +438,24 @@ tests:
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
             exp_annotations: {summary: "Fewer than two replicas of the gateway are voting.", runbook_url: "docs/alerts.md#dutydnoreplicaquorum"}
+  # Each gateway is down at the 21st sample. The replicas of "bad" fire a proposal then, and the others before and after it.
+  - interval: 15s
+    input_series:
+      - {series: 'dutyd_duties_fired_total{job="bad",instance="bad-0",type="proposer"}', values: "7x19 8x30"}
+      - {series: 'dutyd_duties_fired_total{job="bad",instance="bad-1",type="proposer"}', values: "7x19 8x30"}
+      - {series: 'dutyd_duties_fired_total{job="bad",instance="bad-2",type="proposer"}', values: "7x19 8x30"}
+      - {series: 'dutyd_duties_fired_total{job="bad",instance="bad",type="proposer"}', values: "5x19 _ 0x29"}
+      - {series: 'dutyd_gateway_voting_replicas{job="bad",instance="bad"}', values: "3x19 _ 3x29"}
+      - {series: 'process_start_time_seconds{job="bad",instance="bad"}', values: "1x19 _ 310x29"}
+      - {series: 'dutyd_duties_fired_total{job="restarted",instance="restarted-0",type="proposer"}', values: "7x16 8x5 9x27"}
+      - {series: 'dutyd_duties_fired_total{job="restarted",instance="restarted-1",type="proposer"}', values: "7x16 8x5 9x27"}
+      - {series: 'dutyd_duties_fired_total{job="restarted",instance="restarted-2",type="proposer"}', values: "7x16 8x5 9x27"}
+      - {series: 'dutyd_duties_fired_total{job="restarted",instance="restarted",type="proposer"}', values: "5x16 6x2 _ 0x1 1x27"}
+      - {series: 'dutyd_gateway_voting_replicas{job="restarted",instance="restarted"}', values: "3x19 _ 3x29"}
+      - {series: 'process_start_time_seconds{job="restarted",instance="restarted"}', values: "1x19 _ 310x29"}
+    alert_rule_test:
+      - alertname: DutydProposalInGatewayDowntime
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: bad, severity: warning}
+            exp_annotations: {summary: "Replicas fired a proposal that a restarted gateway has not counted.", runbook_url: "docs/alerts.md#dutydproposalingatewaydowntime"}

@@ -8,13 +8,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestProposalThatAGatewayMissesWhileDownRaisesAnAlert(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "no-alert-after-gateway-downtime", `firing alerts .* after the restart: \[\]`)
 	runScript(t, "operations/no_alert_after_gateway_downtime.py")
 }
 

@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
-"""A proposal that is lost while the gateway is down raises no alert. It needs `prometheus` in PATH or in PROMETHEUS.
+"""A proposal that is lost while the gateway is down must raise an alert. It needs `prometheus` in PATH or in PROMETHEUS.
 
 Promise: a missed or `unconfirmed` proposal raises an alert.
 Trigger: the only gateway is killed for 20 s, which contain a proposal. Prometheus scrapes it and its three replicas. The downtime
   is shorter than the minute of DutydDown.
 Control: one node without a gateway has the same downtime.
-Cause: a gateway counts nothing for the slots before its first (internal/replicas, internal/telemetry), not even
-  dutyd_proposer_unknown_slots_total, and each replica counts the proposal as fired.
 """
 
 import signal
