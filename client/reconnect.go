@@ -16,6 +16,9 @@ const (
 	maxRetryDelay = 250 * time.Millisecond
 )
 
+// reconnectTimeout ends an attempt before TCP's backoff can delay it past the end of a silent outage.
+const reconnectTimeout = time.Second
+
 func (s *Subscription) reopenStream(ctx context.Context) (*stream, error) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		select {
@@ -41,7 +44,7 @@ func (s *Subscription) resumeStream(ctx context.Context) (*stream, error) {
 		}
 		options.FromSlot = &firstSlot
 	}
-	return s.client.openStream(ctx, &s.options)
+	return s.client.openStreamWithin(ctx, &s.options, reconnectTimeout)
 }
 
 // findFirstSlot returns the slot that was in progress at subscribedAt. It counts back from the daemon's present slot.

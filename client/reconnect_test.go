@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -156,4 +157,43 @@ func TestSubscriptionResumesOnANewConnectionAfterSilence(t *testing.T) {
 			})
 		})
 	}
+}
+
+// blackholeTransport loses each dial between its first request and outageEnd, as a firewall that drops packets does.
+type blackholeTransport struct {
+	*scriptedTransport
+	outageEnd    time.Time
+	requestCount atomic.Int64
+}
+
+func (b *blackholeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if b.requestCount.Add(1) == 1 || time.Now().After(b.outageEnd) {
+		return b.scriptedTransport.RoundTrip(request)
+	}
+	if trace := httptrace.ContextClientTrace(request.Context()); trace.ConnectStart != nil {
+		trace.ConnectStart("tcp", request.Host)
+	}
+	<-request.Context().Done()
+	return nil, request.Context().Err()
+}
+
+func TestSubscriptionResumesSoonAfterASilentOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &blackholeTransport{outageEnd: time.Now().Add(3 * time.Second)}
+		transport.scriptedTransport = &scriptedTransport{responses: []scriptedResponse{
+			{chunks: []string{formatEvent(1, 1)}}, {chunks: []string{formatEvent(1, 2)}, staysOpen: true},
+		}}
+		remote, err := New("http://daemon", Options{HTTPClient: &http.Client{Transport: transport}})
+		require.NoError(t, err)
+		subscription, err := remote.Subscribe(t.Context(), duty.SubscribeOptions{})
+		require.NoError(t, err)
+		defer subscription.Close()
+		for range 2 {
+			_, err := subscription.Next(t.Context())
+			require.NoError(t, err)
+		}
+		if delay := time.Since(transport.outageEnd); delay > reconnectTimeout+maxRetryDelay {
+			t.Errorf("the subscription has resumed %s after the outage, expected at most 1.25s", delay)
+		}
+	})
 }

@@ -61,10 +61,26 @@ func buildEventsTarget(options *duty.SubscribeOptions) string {
 }
 
 func (c *Client) openStream(ctx context.Context, options *duty.SubscribeOptions) (*stream, error) {
+	return c.openStreamWithin(ctx, options, idleTimeout)
+}
+
+// openStreamWithin fails if it has no connection connectTimeout after the start of a dial. net/http keeps the connection
+// of a slower dial for a later request.
+func (c *Client) openStreamWithin(
+	ctx context.Context, options *duty.SubscribeOptions, connectTimeout time.Duration,
+) (*stream, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var connection atomic.Pointer[net.Conn]
-	ctx = httptrace.WithClientTrace(ctx,
-		&httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) },
+		ConnectStart: func(string, string) {
+			time.AfterFunc(connectTimeout, func() {
+				if connection.Load() == nil {
+					cancel(fmt.Errorf("no connection to the daemon within %s", connectTimeout))
+				}
+			})
+		},
+	})
 	idleTimer := timeout.AfterFunc(idleTimeout, func() {
 		// What silenced this connection, such as lost NAT state, can have silenced the pooled ones. With HTTP/2, cancel
 		// only resets the stream, and the next attempt would use the same connection.

@@ -11,6 +11,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/gateway"
+	"bifrost.internal/dutyd/internal/lowpriority"
 	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -47,10 +48,8 @@ func TestSlowExplanationIsCompleteOrFails(t *testing.T) {
 	}
 }
 
-// A token reaches the gateway as its clusters. Five requests of an unscoped token precede the only one of a scoped token,
-// whose response has over 1 MiB.
+// Five requests of an unscoped token precede the only one of a scoped token, whose response has over 1 MiB.
 func TestLargeExplanationsOfOneTenantDoNotRefuseAnother(t *testing.T) {
-	knownbug.ExpectFailure(t, "bulk-queue-ignores-tokens", "the second tenant's explanation is refused")
 	synctest.Test(t, func(t *testing.T) {
 		g := startLargeExplainGateway(t, func(request *http.Request) any {
 			if !request.URL.Query().Has("cluster") {
@@ -60,7 +59,11 @@ func TestLargeExplanationsOfOneTenantDoNotRefuseAnother(t *testing.T) {
 		})
 		selections := [][]string{nil, nil, nil, nil, nil, {"second"}}
 		runConcurrently(t, len(selections), func(index int) error {
-			_, err := g.Explain(t.Context(), slot, duty.ExplainOptions{Clusters: selections[index]})
+			ctx, start := lowpriority.WithFlow(t.Context(), lowpriority.Flow{Tenant: len(selections[index])}), time.Now()
+			_, err := g.Explain(ctx, slot, duty.ExplainOptions{Clusters: selections[index]})
+			if elapsed := time.Since(start); selections[index] != nil && elapsed > 3*time.Second {
+				t.Errorf("the second tenant's explanation took %s, expected it to wait for at most two others", elapsed)
+			}
 			if selections[index] != nil && errors.Is(err, duty.ErrUnavailable) {
 				t.Errorf("the second tenant's explanation is refused, expected it to wait: %v", err)
 			}

@@ -33,7 +33,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 
 **Gateway and clients**
 
-- The Go client has no short dial timeout, so after a silent outage it reconnects by TCP's backoff.
 - `writeEnd` sends `close_notify` with a deadline of 5 s, which a paused reader can miss.
 
 **Beacon API**

@@ -46,6 +46,13 @@ A slot is `no_record` if two replicas do not send it in time. I tried waiting fo
 but the checker requires no catching up without two replicas. A signer that resumes would get no slot and no miss for the whole outage, and never if two hosts
 are lost. I kept the timeout: the answer says that the slot is unknown, and is not cached for a later replay.
 
+## Two restored replicas
+
+Replicas 0 and 1 were down in a slot, as replica 2 was, and are restored from their own backups. Each then sends the miss `downtime`. They send the same
+if both have fired the duty, and are restored from a backup of replica 2. A miss is derived, and names no process. Counting such histories separately gave
+[78 false outcomes in the model](past-slots.md). Another slot's firings would show the copy, but a store does not say at which slot it has changed machines.
+No second model has reviewed this pair.
+
 ## Review
 
 The verdicts are model-labelled, and come from reading the code. Both failures have since been fixed.

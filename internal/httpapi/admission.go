@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -82,6 +83,11 @@ func (c *connection) admitNextRequest() {
 }
 
 func getFlow(request *http.Request) lowpriority.Flow { return getConnection(request).flow }
+
+// getFlowContext returns the request's context for a call that can wait in a gateway's queues.
+func getFlowContext(request *http.Request) context.Context {
+	return lowpriority.WithFlow(request.Context(), getFlow(request))
+}
 
 // flowQueue is a lowpriority.Queue or a *lowpriority.FlowLimiter.
 type flowQueue interface {

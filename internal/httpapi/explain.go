@@ -52,7 +52,7 @@ func (s *server) buildExplanation(request *http.Request, slot duty.Slot, options
 	if err := request.Context().Err(); err != nil {
 		return nil, err
 	}
-	explanation, err := s.Explain(request.Context(), slot, options)
+	explanation, err := s.Explain(getFlowContext(request), slot, options)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func (s *server) handleUpcoming(writer http.ResponseWriter, request *http.Reques
 			strings.Join(restrictReasons(status.NotReadyReasons, getGrant(request)), "; "))
 	}
 	if s.GetUpcoming != nil {
-		upcoming, err := s.GetUpcoming(request.Context(), clusterIDs)
+		upcoming, err := s.GetUpcoming(getFlowContext(request), clusterIDs)
 		if err != nil {
 			return newError(http.StatusServiceUnavailable, "%v", err)
 		}

@@ -19,7 +19,7 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	if err := checkBacklog(request, s.Budget.GetBulkQueue(), maxWaitingBulkCount); err != nil {
 		return err
 	}
-	validators, err := s.Scheduler.ListValidators(request.Context(), clusterIDs)
+	validators, err := s.Scheduler.ListValidators(getFlowContext(request), clusterIDs)
 	if err != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}

@@ -1,11 +1,26 @@
 package lowpriority
 
+import "context"
+
 // Flow identifies the tasks that share one turn of a queue. The number of distinct flows must not be up to a client.
 type Flow struct {
 	// Tenant is a comparable value that identifies a valid token.
 	Tenant any
 	// Route keeps a tenant's status requests and subscriptions from waiting behind its queries.
 	Route string
+}
+
+type flowKey struct{}
+
+// WithFlow passes flow to the queues of a callee.
+func WithFlow(ctx context.Context, flow Flow) context.Context {
+	return context.WithValue(ctx, flowKey{}, flow)
+}
+
+// GetFlow returns the flow of WithFlow, or the zero Flow.
+func GetFlow(ctx context.Context) Flow {
+	flow, _ := ctx.Value(flowKey{}).(Flow)
+	return flow
 }
 
 // waiterTable holds the tasks that wait for a worker, in round-robin order of their flows. The zero value is empty.

@@ -58,8 +58,8 @@ func (h *SlotHistory) hasOnlyDigestedVotes() bool {
 
 func haveSameVotes(a, b *SlotHistory) bool {
 	return slices.EqualFunc(a.Events[1:], b.Events[1:], func(first, second duty.Event) bool {
-		isSameSet := first.Type == second.Type && first.DependentRoot == second.DependentRoot
-		return isSameSet && slices.Equal(first.Validators, second.Validators) &&
+		hasSameSet := first.Type == second.Type && first.DependentRoot == second.DependentRoot
+		return hasSameSet && slices.Equal(first.Validators, second.Validators) &&
 			slices.Equal(first.ClusterKeys, second.ClusterKeys)
 	})
 }

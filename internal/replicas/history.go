@@ -50,6 +50,7 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 	records := tallies.listRemaining(spec, slot, func(duty.Type) coverage {
 		return coverage{complete: complete, unknown: allReplicas &^ complete}
 	})
+	records = mergeFirings(records)
 	isOrderUnknown := !isOrderKnown(histories, records)
 	for index := range records {
 		records[index].IsOrderUnknown = isOrderUnknown

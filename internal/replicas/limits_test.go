@@ -140,3 +140,16 @@ func TestAttestationOfTheNextEpochFiresUnderAnotherRoot(t *testing.T) {
 	f.advanceTo(nextEpochSlot, 4*time.Second)
 	expectOneFiring(t, countFirings(t, f.cursor))
 }
+
+// Each replica has been down in the slot, and replicas 0 and 1 have since been restored from their own backups.
+func TestSlotWithoutAFiringKeepsItsRecordAfterTwoRestores(t *testing.T) {
+	knownbug.ExpectFailure(t, "restored-replicas-count-as-one", "101 missed no_record")
+	f := startFixture(t, slot+1)
+	for index, id := range []string{"FIRST-1900000000", "SECOND-1900000000", "id2"} {
+		history := newHistory(index, duty.ReasonDeadline, withStatus(newVote(1), duty.Missed, duty.ReasonDowntime))
+		history.ID = id
+		f.histories = append(f.histories, history)
+	}
+	cursor := f.subscribe(duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)})
+	expectEvents(t, cursor, "101 missed deadline", "attester missed downtime [1]")
+}

@@ -1,8 +1,10 @@
 package replicas
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -19,8 +21,45 @@ func compareRecords(spec *duty.ChainSpec, a, b *record.Record) int {
 	return cmp.Or(
 		cmp.Compare(spec.Offset(a.Header.Type, a.Header.Epoch), spec.Offset(b.Header.Type, b.Header.Epoch)),
 		cmp.Compare(a.Header.Type, b.Header.Type),
-		a.Header.FiredAt.Compare(b.Header.FiredAt),
+		bytes.Compare(a.Header.DependentRoot[:], b.Header.DependentRoot[:]),
 	)
+}
+
+func isSameSet(a, b *record.Record) bool {
+	areFirings := a.Header.Status == duty.Expired && b.Header.Status == duty.Expired
+	return areFirings && a.Header.Type == b.Header.Type && a.Header.DependentRoot == b.Header.DependentRoot
+}
+
+// mergeFirings gives the sorted records one of each type and root, because their division depends on which replicas
+// have answered. A merged record has no time of its firing, and is late or verified if all of its parts are.
+func mergeFirings(records []record.Record) (merged []record.Record) {
+	for _, next := range records {
+		if len(merged) == 0 || !isSameSet(&merged[len(merged)-1], &next) {
+			merged = append(merged, next)
+			continue
+		}
+		last := &merged[len(merged)-1]
+		last.Rows = mergeRows(last.Rows, next.Rows)
+		last.Header.FiredAt = time.Time{}
+		last.Header.Late = last.Header.Late && next.Header.Late
+		last.Header.Verified = last.Header.Verified && next.Header.Verified
+	}
+	return merged
+}
+
+// mergeRows takes sorted rows without definitions, and without a common validator.
+func mergeRows(a, b *record.Rows) *record.Rows {
+	merged, sources := &record.Rows{}, [2]*record.Rows{a, b}
+	for next := [2]int{}; next[0] < a.Len() || next[1] < b.Len(); {
+		source := 0
+		if next[0] == a.Len() || (next[1] < b.Len() && b.Validators[next[1]] < a.Validators[next[0]]) {
+			source = 1
+		}
+		merged.Validators = append(merged.Validators, sources[source].Validators[next[source]])
+		merged.Clusters = append(merged.Clusters, sources[source].Clusters[next[source]])
+		next[source]++
+	}
+	return merged
 }
 
 // isOrderKnown reports whether any gateway has delivered the slot's firings in the order of compareRecords. That holds
@@ -33,8 +72,8 @@ func isOrderKnown(histories []SlotHistory, records []record.Record) bool {
 	for _, history := range histories {
 		votes := slices.DeleteFunc(slices.Clone(history.Events), func(event duty.Event) bool { return !isVote(event) })
 		isEqual := slices.EqualFunc(votes, firings, func(vote duty.Event, firing record.Record) bool {
-			isSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
-			return isSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
+			hasSameSet := vote.Type == firing.Header.Type && vote.DependentRoot == firing.Header.DependentRoot
+			return hasSameSet && slices.Equal(vote.Validators, firing.Rows.Validators)
 		})
 		hasAbstained := len(votes) == 0 && !history.IsPartial && !slices.ContainsFunc(history.Events, isHistoryLoss)
 		if !history.hasAllRecords() || (!isEqual && !hasAbstained) {
@@ -67,6 +106,10 @@ func (s *slotState) isOrderKnown(spec *duty.ChainSpec, senders *[Count]replica) 
 	for index := range firings {
 		firings[index].Header.Status = duty.Expired
 	}
-	isSorted := slices.IsSortedFunc(firings, func(a, b record.Record) int { return compareRecords(spec, &a, &b) })
-	return isSorted && isOrderKnown(histories, firings)
+	for index := 1; index < len(firings); index++ {
+		if compareRecords(spec, &firings[index-1], &firings[index]) >= 0 { // A rebuild merges equal ones.
+			return false
+		}
+	}
+	return isOrderKnown(histories, firings)
 }

@@ -1,7 +1,9 @@
 package replicas_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
@@ -9,7 +11,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// The tests of this file are counterexamples of experiments/replicamodel.
+// Most tests of this file are counterexamples of experiments/replicamodel.
 
 // newVotes returns a replica's votes for validator 1, with IDs in the order of dutyTypes.
 func newVotes(dutyTypes ...duty.Type) (votes []duty.Event) {
@@ -120,4 +122,18 @@ func TestSlotEndsWithItsExpiredEventsInTheOrderOfARebuild(t *testing.T) {
 	}
 	f.advanceTo(slot+1, slotEventOffset)
 	f.expectEvents("sync_message expired [1]", "aggregator expired [1]", "102 on_time")
+}
+
+func TestRebuildHasOneOrderWhicheverReplicasAnswer(t *testing.T) {
+	histories := []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, withFiredAt(newVote(3), time.Second), withFiredAt(newVote(1, 2), 2*time.Second)),
+		newHistory(1, duty.ReasonDeadline, withFiredAt(newVote(1, 2, 3), 3*time.Second)),
+		newHistory(2, duty.ReasonDeadline, withFiredAt(newVote(2), 4*time.Second), withFiredAt(newVote(1, 3), 5*time.Second)),
+	}
+	for absentIndex := range histories {
+		f := startFixture(t, slot+1)
+		f.histories = slices.Delete(slices.Clone(histories), absentIndex, absentIndex+1)
+		expectEvents(t, f.subscribe(duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)}),
+			"101 missed deadline", "attester expired [1]", "attester expired [2]", "attester expired [3]")
+	}
 }
