@@ -678,6 +678,7 @@ components:
         warnings: {$ref: "#/components/schemas/Warnings"}
         not_ready_reasons: {type: array, items: {type: string}}
         list_digest: {type: string, description: Equal at nodes whose confirmed validators have the same indices and clusters.}
+        fenced_digest: {type: string, description: Equal at nodes that have fenced the same validators. Absent if there are none.}
         snapshot_version: {$ref: "#/components/schemas/Decimal"}
         slot: {$ref: "#/components/schemas/Decimal"}
         epoch: {$ref: "#/components/schemas/Decimal"}

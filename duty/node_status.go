@@ -36,6 +36,8 @@ type NodeStatus struct {
 
 	// ListDigest is equal at two nodes whose confirmed validators have the same indices and cluster IDs.
 	ListDigest string `json:"list_digest,omitempty"`
+	// FencedDigest is equal at two nodes that have fenced the same validators, and empty if there are none.
+	FencedDigest string `json:"fenced_digest,omitempty"`
 	// ReplicaID is the header Dutyd-Replica-ID of a daemon that runs a scheduler.
 	ReplicaID string `json:"replica_id,omitempty"`
 	// Replicas is set only by a gateway.

@@ -45,10 +45,11 @@ type Gateway struct {
 	rootCAs                         atomic.Pointer[x509.CertPool]
 
 	// machine belongs to the goroutine of Run, which stores the results of its steps in the fields after it.
-	machine       *replicas.Machine
-	status        atomic.Pointer[duty.NodeStatus]
-	clocks        atomic.Pointer[replicas.Clocks]
-	streamOptions atomic.Pointer[duty.SubscribeOptions]
+	machine        *replicas.Machine
+	status         atomic.Pointer[duty.NodeStatus]
+	clocks         atomic.Pointer[replicas.Clocks]
+	unableReplicas atomic.Pointer[[]int]
+	streamOptions  atomic.Pointer[duty.SubscribeOptions]
 	// replicaRegained is closed and replaced at each replicas.Effects.HasRegainedReplica.
 	replicaRegained atomic.Pointer[chan struct{}]
 	liveSlot        atomic.Pointer[liveSlot]
@@ -112,6 +113,7 @@ func New(config Config) (*Gateway, error) {
 	g.clock = host.New(g.faults)
 	g.machine = replicas.New(machineConfig)
 	g.clocks.Store(new(g.machine.GetClocks()))
+	g.unableReplicas.Store(new([]int))
 	g.log = eventlog.NewPerValidator(g.readClock)
 	g.log.SetClusterReader(g.rebuildClusters)
 	g.lists = newBulkQueue[[]duty.ValidatorStatus](g, "validator lists", maxWaitingLargeListCount)

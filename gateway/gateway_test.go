@@ -39,7 +39,7 @@ type fakeReplicas struct {
 	// isStatusHung makes all status requests hang, and sharedID replaces the replica ID of every host.
 	isStatusHung bool
 	sharedID     string
-	// silentHost answers no status request and no query.
+	// silentHost lists the hosts that answer no status request and no query.
 	silentHost string
 	// validators holds each host's validator list.
 	validators map[string][]duty.ValidatorStatus
@@ -102,7 +102,7 @@ func (f *fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) 
 			body = validators
 		}
 	}
-	isHung = isHung || host == f.silentHost
+	isHung = isHung || strings.Contains(f.silentHost, host)
 	f.mutex.Unlock()
 	if isHung {
 		<-request.Context().Done()
@@ -371,6 +371,19 @@ func TestListDoesNotWaitForAReplicaThatBecomesUnreachable(t *testing.T) {
 		require.NoError(t, err)
 		if elapsed := time.Since(start); elapsed > 4*time.Second || len(validators) != 1 || !validators[0].Fenced {
 			t.Errorf("the list is %+v after %s, expected one fenced validator within 4 s", validators, elapsed)
+		}
+	})
+}
+
+func TestListFailsSoonBesideTwoHungReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeReplicas{validators: map[string][]duty.ValidatorStatus{"a": {}}}
+		g, _ := startGateway(t, f)
+		f.update(func() { f.silentHost = "bc" })
+		start := time.Now()
+		_, err := g.ListValidators(t.Context(), "")
+		if elapsed := time.Since(start); elapsed > 5*time.Second || !errors.Is(err, duty.ErrUnavailable) {
+			t.Errorf("the error is %v after %s, expected %v within 5 s", err, elapsed, duty.ErrUnavailable)
 		}
 	})
 }

@@ -81,6 +81,7 @@ func (g *Gateway) stepMachine(input replicas.Input) (wakeAt time.Time) {
 		g.telemetry.ObserveEvent(published)
 	}
 	if _, isPoll := input.(replicas.StatusReport); isPoll {
+		g.unableReplicas.Store(new(g.machine.ListUnableReplicas()))
 		g.telemetry.ObserveGatewayStatus(status)
 	}
 	return effects.WakeAt

@@ -66,7 +66,7 @@ func (g *Gateway) fetchValidators(
 		},
 		func(answers []replicas.Answer[[]duty.ValidatorStatus]) ([]duty.ValidatorStatus, bool) {
 			answerCount = len(answers)
-			return replicas.MergeValidators(answers)
+			return replicas.MergeValidators(answers, *g.unableReplicas.Load()...)
 		})
 	if err == nil && answerCount < replicas.QuorumSize {
 		return nil, fmt.Errorf("%w: %d replicas have sent their validators, expected %d",

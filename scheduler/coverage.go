@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +29,7 @@ type coverage struct {
 	earlier  *firing.EarlierAttestations
 	epoch    duty.Epoch
 
-	listDigest string
+	listDigest, fencedDigest string
 	// moved holds, sorted, the validators that have attested in this epoch, but now have another slot.
 	moved  []duty.ValidatorIndex
 	counts duty.ValidatorCounts
@@ -64,7 +66,9 @@ func (c *coverageCache) getCoverage(registry *dutyset.Registry, epoch duty.Epoch
 		next.moved = next.earlier.ListMoved(registry)
 	}
 	if !hasSameMoved || !slices.EqualFunc(last.fences, next.fences, hasSameNames) {
-		next.counts.Fenced = next.countFenced()
+		fenced := next.listFenced()
+		next.counts.Fenced = len(fenced)
+		next.fencedDigest = computeSetDigest(fenced)
 	}
 	return next
 }
@@ -92,13 +96,25 @@ func computeListDigest(registry *dutyset.Registry) string {
 	return hex.EncodeToString(hash.Sum(nil)[:8])
 }
 
-// countFenced searches the list for the fences' names, which are usually few, and not the fences for each validator.
-func (c *coverage) countFenced() int {
+// computeSetDigest does not depend on the order of indices, and is empty if there are none.
+func computeSetDigest(indices []duty.ValidatorIndex) string {
+	if len(indices) == 0 {
+		return ""
+	}
+	var sum uint64
+	for _, index := range indices {
+		sum += rand.NewPCG(uint64(index), 0).Uint64()
+	}
+	return strconv.FormatUint(sum, 16)
+}
+
+// listFenced searches the list for the fences' names, which are usually few, and not the fences for each validator.
+func (c *coverage) listFenced() []duty.ValidatorIndex {
 	if len(c.fences) == 0 {
-		return len(c.moved)
+		return c.moved
 	}
 	if slices.ContainsFunc(c.fences, func(fence firing.FenceStatus) bool { return fence.IsGlobal }) {
-		return len(c.registry.GetIndices())
+		return c.registry.GetIndices()
 	}
 	var fenced dutyset.IndexSet
 	fenced.AddIndices(c.moved...)
@@ -106,7 +122,7 @@ func (c *coverage) countFenced() int {
 		fenced.AddIndices(fence.Names.Indices...)
 		fenced.AddIndices(c.registry.FindSortedKeys(fence.Names.PublicKeys)...)
 	}
-	return len(fenced.SelectIndices(c.registry.GetIndices()))
+	return fenced.SelectIndices(c.registry.GetIndices())
 }
 
 func (c *coverage) isFenced(index duty.ValidatorIndex, publicKey duty.PublicKey) bool {
@@ -119,6 +135,7 @@ func (c *coverage) isFenced(index duty.ValidatorIndex, publicKey duty.PublicKey)
 func (c *coverage) fillStatus(status *duty.NodeStatus) {
 	status.Validators = c.counts
 	status.ListDigest = c.listDigest
+	status.FencedDigest = c.fencedDigest
 	if len(c.moved) > 0 && status.Chain != nil {
 		status.NotReadyReasons = slices.Clip(status.NotReadyReasons)
 		status.ReadyTypes = slices.Clone(status.ReadyTypes)

@@ -37,6 +37,7 @@ func TestCachedCoverageFollowsTheListTheEpochAndEachFence(t *testing.T) {
 	long, short := newExitingRegistry(t, 10), newExitingRegistry(t, 3)
 	first := newFence(duty.Validator{Index: 2}, duty.Validator{Index: 5})
 	var cache coverageCache
+	var digests []string
 	for number, step := range []struct {
 		registry                 *dutyset.Registry
 		epoch                    duty.Epoch
@@ -59,9 +60,15 @@ func TestCachedCoverageFollowsTheListTheEpochAndEachFence(t *testing.T) {
 			t.Errorf("step %d has the counts %+v, expected %d active and %d fenced",
 				number, counts, step.activeCount, step.fencedCount)
 		}
+		digests = append(digests, covered.fencedDigest)
 		if expected := computeListDigest(step.registry); covered.listDigest != expected {
 			t.Errorf("step %d has the digest %s, expected %s", number, covered.listDigest, expected)
 		}
+	}
+	// Steps 1 and 4 fence validators 2 and 5, and step 3 only validator 2.
+	other := computeSetDigest([]duty.ValidatorIndex{3, 4})
+	if digests[0] != "" || digests[1] != digests[4] || digests[1] == digests[3] || digests[1] == other {
+		t.Errorf("the digests of the fenced validators are %q beside %s, expected equal ones for equal sets", digests, other)
 	}
 }
 

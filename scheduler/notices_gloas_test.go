@@ -165,3 +165,24 @@ func TestUpstreamWithoutThePayloadTopicCostsNoDuty(t *testing.T) {
 		}
 	})
 }
+
+// A gateway discards a replica's proposals at each notice of their epoch.
+func TestPreferencesFollowAReloadInAStreamWithClusterKeys(t *testing.T) {
+	runWithFixture(t, 1, setGloasEpoch(0), func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		const slot = boundarySlot + 20
+		f.sleepUntil(slot, slotDuration/2)
+		subscription := f.openSubscription(duty.SubscribeOptions{
+			ClusterKeys: true, Types: []duty.Type{duty.Proposer},
+			Notices: []duty.EventKind{duty.EpochNotice, duty.ProposerPreferencesNotice},
+		})
+		f.readNotices(subscription, slot+1)
+		kept := f.listAssigned(duty.Proposer, boundarySlot+63, f.getElapsed())[0]
+		_, err := f.scheduler.SetValidators([]duty.Validator{{Index: kept}})
+		require.NoError(t, err)
+		notices := f.readNotices(subscription, slot+3)
+		if last := len(notices) - 1; last < 0 || !slices.Equal(notices[last].Validators, []duty.ValidatorIndex{kept}) {
+			t.Errorf("the %d notices after the reload do not end with the proposal of validator %d", len(notices), kept)
+		}
+	})
+}

@@ -112,6 +112,11 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 		return event, false
 	case notice.Kind == duty.EpochNotice:
 		event.Type, event.Status, event.Reason = notice.Type, notice.Status, notice.Reason
+		if notice.Type == duty.Proposer && c.filter.hasClusterKeys { // A gateway takes that notice for their retraction.
+			maps.DeleteFunc(c.proposals, func(slot duty.Slot, _ announcedProposal) bool {
+				return list.spec.EpochOf(slot) == event.Epoch
+			})
+		}
 		if notice.Status == duty.Resolved {
 			event.DependentRoot = notice.Root
 		} else if notice.Reason == duty.ReasonFetching && c.filter.clusters != nil {

@@ -146,6 +146,8 @@ type listVersion struct {
 	fenceEnd int64
 	// fencedSlot is the current slot during a fence, because fenceEnd is only that of the last of several.
 	fencedSlot duty.Slot
+	// replicaStates is set for a gateway, whose status has the other fields of only one replica.
+	replicaStates string
 }
 
 func getListVersion(status *duty.NodeStatus) listVersion {
@@ -154,6 +156,9 @@ func getListVersion(status *duty.NodeStatus) listVersion {
 	if end := status.Store.FencedUntil; !end.IsZero() {
 		version.fenceEnd = end.UnixNano()
 		version.fencedSlot = status.Slot
+	}
+	for _, replica := range status.Replicas {
+		version.replicaStates += string(replica.State) + " "
 	}
 	// Without two equal lists, a gateway's list depends on each replica, and its status is that of one.
 	if len(status.Replicas) > 0 && len(status.ReadyTypes) > 0 && status.CountVotingReplicas() <= len(status.Replicas)/2 {

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -146,15 +147,20 @@ func haveSameListings(a, b []duty.ValidatorStatus) bool {
 	return areSame
 }
 
-// MergeValidators returns the validators that two replicas list in the same cluster, in the order of their first
-// listing. One is fenced unless two replicas fire it. isComplete is true if no further answer can change the result.
-func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []duty.ValidatorStatus, isComplete bool) {
+// MergeValidators returns the validators that two replicas list in the same cluster, in a node's order. One that a replica
+// has fenced is fenced unless two fire it, which those at unableIndices do not. isComplete is true if no further answer
+// can change the result.
+func MergeValidators(
+	answers []Answer[[]duty.ValidatorStatus], unableIndices ...int,
+) (validators []duty.ValidatorStatus, isComplete bool) {
 	if len(answers) < QuorumSize {
 		return nil, false
 	}
+	isUnable := func(answer Answer[[]duty.ValidatorStatus]) bool { return slices.Contains(unableIndices, answer.Index) }
+	isComplete = len(answers) == Count || !slices.ContainsFunc(answers, isUnable)
 	// Equal lists need no map.
 	if agreed, isAgreed := findAgreement(answers, haveSameListings); isAgreed && len(answers) == QuorumSize {
-		return agreed, true
+		return agreed, isComplete
 	}
 	type listing struct {
 		Voter
@@ -184,6 +190,7 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 			switch listed := &listings[indices[name]]; {
 			case answer.Value[rowIndex].Fenced:
 				listed.hasFence = true
+			case isUnable(answer):
 			case listed.unfenced == nil:
 				listed.unfenced = &answers[answerIndex].Voter
 			default:
@@ -200,7 +207,6 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 			}
 		}
 	}
-	isComplete = true
 	for _, listed := range listings {
 		if listed.Voter == answers[0].Voter {
 			appendCommonRows(listed.rowIndex)
@@ -215,7 +221,21 @@ func MergeValidators(answers []Answer[[]duty.ValidatorStatus]) (validators []dut
 		}
 	}
 	appendCommonRows(len(answers[0].Value))
+	if !slices.IsSortedFunc(validators, compareListings) {
+		slices.SortStableFunc(validators, compareListings)
+	}
 	return validators, isComplete
+}
+
+// compareListings orders the validators that the chain knows by index, and before the others.
+func compareListings(a, b duty.ValidatorStatus) int {
+	getRank := func(status *duty.ValidatorStatus) duty.ValidatorIndex {
+		if status.Index == nil || status.State == duty.ValidatorUnknown {
+			return math.MaxUint64
+		}
+		return *status.Index
+	}
+	return cmp.Compare(getRank(&a), getRank(&b))
 }
 
 // IsSameValidatorStatus compares the values of the pointers too.

@@ -41,7 +41,7 @@ func TestListsThatDifferInFewValidatorsKeepTheirOrder(t *testing.T) {
 	}
 	lists := [][]duty.ValidatorStatus{newList(1, 3, 4, 6, 7), newList(1, 2, 3, 6, 7), newList(1, 2, 3, 4, 5, 6, 7)}
 	lists[1][3].Cluster = "b"
-	for answerCount, expected := range map[int][]duty.ValidatorStatus{2: newList(1, 3, 7), 3: newList(1, 3, 4, 6, 7, 2)} {
+	for answerCount, expected := range map[int][]duty.ValidatorStatus{2: newList(1, 3, 7), 3: newList(1, 2, 3, 4, 6, 7)} {
 		actual, isComplete := replicas.MergeValidators(newAnswers(lists[:answerCount]...))
 		if !reflect.DeepEqual(actual, expected) || isComplete {
 			t.Errorf("%d answers give %+v with isComplete %t, expected %+v and false", answerCount, actual, isComplete, expected)

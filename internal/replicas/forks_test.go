@@ -129,6 +129,21 @@ func TestPreferencesNeedTwoReplicasWithTheirRoot(t *testing.T) {
 	})
 }
 
+// A reload repeats the epoch notice, and then only the proposals that remain.
+func TestPreferencesOmitAValidatorThatTwoReplicasHaveRemoved(t *testing.T) {
+	notices := []duty.EventKind{duty.ProposerPreferencesNotice}
+	runWithForkFixture(t, notices, func(f *forkFixture) {
+		f.spec.GloasForkEpoch = 1
+		f.reportSpec(0, 1)
+		f.sendProposal(9, 'a', 7, 0, 1, 2)
+		f.assertEvents("proposer_preferences 9 a [7]")
+		f.sendProposal(10, 'a', 8, 0, 1)
+		f.cursor.Close()
+		f.openCursor(notices)
+		f.assertEvents("proposer_preferences 10 a [8]")
+	})
+}
+
 func TestPayloadNeedsTwoReplicasAndTheAgreedHead(t *testing.T) {
 	runWithForkFixture(t, []duty.EventKind{duty.PayloadNotice}, func(f *forkFixture) {
 		f.sendEvent(duty.Event{Kind: duty.HeadNotice, Slot: 5, BlockRoot: duty.Root{'a'}}, 0, 1)

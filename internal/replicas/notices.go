@@ -34,6 +34,9 @@ func (m *Machine) addEpochNotice(sender *replica, event *duty.Event) {
 	}
 	hasListChanged := sender.epochs[key] == notice || notice.reason == duty.ReasonFetching
 	sender.epochs[key] = notice
+	if event.Type == duty.Proposer { // The replica then announces the proposals that its list still has.
+		maps.DeleteFunc(sender.proposals, func(_ duty.Slot, known *report) bool { return known.Epoch == event.Epoch })
+	}
 	const maxEpochDistance = 2
 	maps.DeleteFunc(sender.epochs, func(known epochKey, _ outcome) bool {
 		return max(known.epoch, key.epoch)-min(known.epoch, key.epoch) > maxEpochDistance
@@ -112,8 +115,7 @@ func (m *Machine) addProposal(sender *replica, added *report) {
 	})
 }
 
-// updateProposals counts a replica's proposal only while its epoch notice has the same root, because no notice
-// retracts a proposal.
+// updateProposals counts a replica's proposal only while its epoch notice has the same root.
 func (m *Machine) updateProposals() {
 	proposals := map[duty.Slot]*report{}
 	for slot := m.nextSlot; slot < m.spec.FirstSlot(m.spec.EpochOf(m.nextSlot)+2); slot++ {

@@ -11,17 +11,29 @@ func (r *replica) canFireAllTypes() bool {
 	return r.status != nil && len(capacity.ListTypes(r.status, r.status.Epoch)) == int(duty.TypeCount)
 }
 
-// hasAdditionalFence reports whether r has fenced more validators than both others. A fence that two replicas share
-// blocks those duties whichever replica stops.
+// hasAdditionalFence reports whether r has fenced validators, and no other replica the same ones. A fence that two
+// replicas share blocks those duties whichever replica stops.
 func (m *Machine) hasAdditionalFence(r *replica) bool {
-	lessFencedCount := 0
 	for index := range m.replicas {
-		if other := &m.replicas[index]; other.canFireAllTypes() &&
-			other.status.Validators.Fenced < r.status.Validators.Fenced {
-			lessFencedCount++
+		if other := &m.replicas[index]; other != r && other.status != nil && haveSameFence(r.status, other.status) {
+			return false
 		}
 	}
-	return lessFencedCount >= QuorumSize
+	return r.status.Validators.Fenced > 0
+}
+
+func haveSameFence(a, b *duty.NodeStatus) bool {
+	return a.Validators.Fenced == b.Validators.Fenced && a.FencedDigest == b.FencedDigest
+}
+
+// ListUnableReplicas returns the indices of the replicas that answer, but cannot fire every duty type.
+func (m *Machine) ListUnableReplicas() (indices []int) {
+	for index := range m.replicas {
+		if r := &m.replicas[index]; r.status != nil && !capacity.CanFireEnabledTypes(r.status, r.status.Epoch) {
+			indices = append(indices, index)
+		}
+	}
+	return indices
 }
 
 // hasConflictingList reports whether the list of each other replica that answers differs from that of r.

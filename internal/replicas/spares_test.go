@@ -17,7 +17,7 @@ func TestReplicaVotesOnlyIfItFiresWhatTheOthersDo(t *testing.T) {
 	}{
 		{[...]string{"a", "a", "a"}, [...]int{0, 0, 4}, "[voting voting not_ready]"},
 		{[...]string{"a", "a", "a"}, [...]int{0, 4, 4}, "[voting voting voting]"},
-		{[...]string{"a", "a", "a"}, [...]int{8, 4, 0}, "[not_ready voting voting]"},
+		{[...]string{"a", "a", "a"}, [...]int{8, 4, 0}, "[not_ready not_ready voting]"},
 		{[...]string{"a", "b", "a"}, [...]int{0, 0, 0}, "[voting conflicting voting]"},
 		{[...]string{"a", "", ""}, [...]int{0, 0, 0}, "[voting voting voting]"},
 	} {
@@ -34,6 +34,29 @@ func TestReplicaVotesOnlyIfItFiresWhatTheOthersDo(t *testing.T) {
 		if fmt.Sprint(states) != test.expected {
 			t.Errorf("%+v: the states are %s", test, states)
 		}
+	}
+}
+
+func TestEquallyManyFencedValidatorsAreNoSharedFence(t *testing.T) {
+	f := newFixture(t)
+	for index, digest := range []string{"", "alpha", "beta"} {
+		status := &duty.NodeStatus{ReadyTypes: core.ListTypes(), FencedDigest: digest}
+		status.Validators.Fenced = min(index, 1)
+		f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
+	}
+	if status := f.machine.GetStatus(newSample(f.now)); status.CountVotingReplicas() != 1 || !status.Ready {
+		t.Errorf("Ready is %t with the replicas %+v, expected true, and only the first voting", status.Ready, status.Replicas)
+	}
+}
+
+func TestUnableReplicaFiresNoValidator(t *testing.T) {
+	unfenced := []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(1))}}
+	answers := newAnswers(unfenced, unfenced, []duty.ValidatorStatus{{Index: unfenced[0].Index, Fenced: true}})
+	if _, isComplete := replicas.MergeValidators(answers[:2], 1); isComplete {
+		t.Error("two answers are complete although replica 1 is unable, expected the third to be needed")
+	}
+	if merged, _ := replicas.MergeValidators(answers, 1); len(merged) != 1 || !merged[0].Fenced {
+		t.Errorf("the validators are %+v, expected one that is fenced", merged)
 	}
 }
 
