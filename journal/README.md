@@ -96,6 +96,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Failing seeds of the vote](vote-seeds.md) | Their causes, firings under another root, and a healthy node's requests |
 | [Wrong roots by invariant](wrong-roots.md) | Untested roots, suspensions that ended without an answer, and the budget of probes |
 | [Lower heads and empty slots](lower-heads.md) | The causes of ten wrong seeds and of the late firings, and what each rule for liveness costs in wrong firings |
+| [The vote on rows](row-votes.md) | Why a set waits for a second upstream, what that costs, and the retries of a failing route |
 | [Dissent and support](dissent-and-support.md) | Why a discounted dissent no longer elects a root, and each cause's rate in aimed plans |
 | [Indistinguishable inputs](indistinguishable-inputs.md) | The two situations of each wrong answer that remains |
 

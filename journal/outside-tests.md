@@ -27,7 +27,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 - A holdover's bounds widen by 200 ppm without limit, so a refuted step of 4 s can become accepted after four hours.
 - `canDiscardHoldover` ends `spanning` without a confirmation if the clock is provisional and all upstreams are down.
 - The same boot ID with a lower uptime, as in a time namespace, gives a negative downtime and a long takeover delay.
-- A truncated payload committee under the right root is believed. One run lost 43 duties without a `missed` event.
 - One run answered `not_assigned` for a payload duty of the Gloas epoch, in a rolling upgrade with outages.
 - A minority's deep reorg makes queries `unresolved` until the majority's next block.
 
@@ -52,7 +51,6 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
   repeats a duty in both.
 - With 1,000 slots, seeds 85000001 to 85000300 have no repeat, lost record or wrong result after the fixes. Ten fail, and are not
   traced: 85000047, -079, -090, -098, -107, -117, -136, -143, -265 and -285. Nor are 79000233 and 79000315, which fail in 0.4.0 too.
-- The wrong runs of the balancer's empty payload committee rose from 2 to 9 of 90 in one plan. That is not traced.
 - A second upstream that changes its fork in every slot causes up to 50% more requests to the healthy first.
 - A majority's correction to longer slots waits for a new block, so duties fire early in empty slots.
 - `TestStockClientLosesNoDutyWhileABeaconNodeIsKilled` fails if both beacon nodes stall for 630 ms, as in 0.4.0.
@@ -90,5 +88,4 @@ Seven models each tried one area's changes for about 30 minutes, and then fixed 
 - Each unfiltered compact stream with notices keeps about 4 MB at the server with 1,000,000 validators.
 - Unused TLS connections can fill the Beacon API's table for 30 s. With 1,024 open files, block production and publication share two connections.
 - With other jitter, seed 110000346 lost 8,072 firings, also before these changes.
-- `TestFailingEndpointDoesNotHoldUpOtherTypes` fails about once in a hundred runs. [Its fix](start-and-reorg-time.md#a-paired-backoff-reverted) fails two fleet tests, which have almost no margin.
 - Not tried: a gateway's queries with TLS, through handovers or with 1,000,000 validators; a gateway's revocations under load; a registration of 120,000 real entries.

@@ -159,6 +159,8 @@ Two other jitters of the old code gave -193 and +6. With `--replicas`, 300 seeds
 
 ## A paired backoff, reverted
 
+[A later change](row-votes.md#the-retries-of-a-failing-route) has bounded the rate in another way.
+
 `TestFailingEndpointDoesNotHoldUpOtherTypes` [can fail by chance](bugs/epoch-start-restarts-the-backoff-of-errors.md), because independent delays do not bound the retry rate. In
 `experiments/startrequests/paired_backoff.patch`, each pair of delays at the maximum adds up to it. That gave 100 to 111 requests in 500 runs, against a limit of 120, and no fault of it is known.
 

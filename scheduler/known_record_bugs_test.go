@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/store/vfs"
@@ -127,22 +126,6 @@ func TestOrphanedDutiesHaveAnEvent(t *testing.T) {
 				f.requireNamedValidators(store.Filter{Slot: new(slot), Type: new(duty.Aggregator)},
 					f.listAssigned(duty.Aggregator, slot, f.getChain().GetSlotStart(slot)))
 			})
-		})
-	}
-}
-
-// The backoff is random, and about one run in four loses the proposal.
-func TestProposalFiresInTheFirstSlotAfterAnOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "backoff-outlasts-an-outage", `proposer of slot \d+: fired \[\]`)
-	const endSlot = startSlot + 6
-	for range 100 {
-		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-			require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{
-				Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot),
-			}))
-			f.startScheduler()
-			f.sleepUntil(endSlot+1, 0)
-			f.assertFired(endSlot, endSlot, duty.Proposer)
 		})
 	}
 }

@@ -40,6 +40,8 @@ func extendsList(request *exchange.Request) bool {
 func (s *Scheduler) prepareResponse(ctx context.Context, request *exchange.Request, response *exchange.Response) {
 	snapshot, registry := s.actor.GetSnapshot(), response.Registry
 	switch {
+	case request.IsSample:
+		return
 	case response.Set != nil:
 		response.Set.Prepare(snapshot.Registry)
 		response.Set.HasKeyMismatch(snapshot.Registry)

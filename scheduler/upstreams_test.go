@@ -90,6 +90,21 @@ func TestFailingEndpointDoesNotHoldUpOtherTypes(t *testing.T) {
 	}
 }
 
+// The backoff is random, so one run could pass by chance.
+func TestProposalFiresInTheFirstSlotAfterAnOutage(t *testing.T) {
+	const endSlot = startSlot + 6
+	for range 20 {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{
+				Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot),
+			}))
+			f.startScheduler()
+			f.sleepUntil(endSlot+1, 0)
+			f.assertFired(endSlot, endSlot, duty.Proposer)
+		})
+	}
+}
+
 // An upstream that freezes in the slot of the reorg has missed no block of its own branch, so it looks like a chain
 // with empty slots until it is 8 slots behind. One that has missed a block looks like one that lags beside a fork.
 func TestFrozenUpstreamLosesItsVote(t *testing.T) {

@@ -3,22 +3,16 @@ package adapter
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/upstream"
 )
 
-const (
-	// minCommitteeRouteCount attester rows take 26 MB, and the committees of 1,000,000 active validators 9.5 MB.
-	// See journal/committees-route.md.
-	minCommitteeRouteCount = 100_000
-	// sampleCount is the number of validators whose attester duties bind the committees to a root.
-	sampleCount = 64
-)
+// minCommitteeRouteCount attester rows take 26 MB, and the committees of 1,000,000 active validators 9.5 MB.
+// See journal/committees-route.md.
+const minCommitteeRouteCount = 100_000
 
 // canReadCommittees is true only for a need's first attempt, so a route that hangs or fails costs one hedge delay at
 // most.
@@ -42,7 +36,8 @@ func (a *attempt) readCommittees(ctx context.Context) *dutyset.Set {
 	var sampling sync.WaitGroup
 	sampling.Go(func() {
 		request := a.request
-		request.Indices, request.Progress = a.selectSample(), nil
+		request.Indices = request.Registry.SelectSample(request.Registry.GetIndices(), request.Epoch)
+		request.Progress = nil
 		if sample = Execute(ctx, a.client, request, nil); sample.Err != nil {
 			cancel()
 		}
@@ -69,21 +64,4 @@ func (a *attempt) readCommittees(ctx context.Context) *dutyset.Set {
 		return nil
 	}
 	return set
-}
-
-// selectSample returns active validators in increasing index. It ends with the last one, because the keys of two
-// branches' deposits differ from some index on.
-func (a *attempt) selectSample() (sample []duty.ValidatorIndex) {
-	registry, indices := a.request.Registry, a.request.Registry.GetIndices()
-	sample = make([]duty.ValidatorIndex, 0, sampleCount)
-	for number := range sampleCount {
-		part := indices[number*len(indices)/sampleCount : (number+1)*len(indices)/sampleCount]
-		for _, index := range slices.Backward(part) {
-			if registry.IsActive(index, a.request.Epoch) {
-				sample = append(sample, index)
-				break
-			}
-		}
-	}
-	return sample
 }

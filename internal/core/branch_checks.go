@@ -98,7 +98,7 @@ func (m *Machine) receiveV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.S
 		if isKeyed {
 			set = set.ReplaceDependentRoot(link.ancestor)
 		}
-		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, !isKeyed)
+		m.schedule.AddRowVote(&attempt.Request, set, !isKeyed, m.now.Elapsed)
 	})
 }
 

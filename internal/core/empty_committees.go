@@ -15,7 +15,12 @@ import (
 
 // A server whose state lacks a committee answers with status 200 and no rows, as any does if no listed validator is a
 // member. So a committee without rows counts only from a head that must have it, and only once another upstream could
-// have supplied rows. For sync committees, the schedule's vote does the latter.
+// have supplied rows. For sync committees, the schedule's vote does the latter. The head can be that of another backend
+// of a load balancer, so a payload committee that no other upstream confirms must also be repeated.
+
+// emptyRepetitionCount is the number of those repetitions. They are sent together, so they reach every backend of a
+// round-robin load balancer with up to that many, and miss one of two random ones in 0.4% of the checks.
+const emptyRepetitionCount = 2 * checkWidth
 
 // minPredictiveSeatCount is the number of seats in one epoch's payload committees from which an empty next one is
 // requested again before its epoch. For any list, both that many seats and then none occur in under 0.5% of the epochs.
@@ -30,6 +35,9 @@ type emptyCommittee struct {
 	retryAt   clock.Instant
 	// canHaveCommittee is false if that head can lack the committee.
 	canHaveCommittee bool
+	// unanswered has a bit for each outstanding repetition. The one of bit n has the scope repeatedAt + n.
+	unanswered uint8
+	repeatedAt clock.Instant
 }
 
 func (m *Machine) getHeadEpoch(upstream int) duty.Epoch {
@@ -87,18 +95,32 @@ func (m *Machine) mayLackCommittee(attempt *dispatch.Attempt, set *dutyset.Set) 
 	return m.views.HasHead(attempt.Upstream) && !dutytable.GetDependency(m.spec, attempt.Endpoint, headEpoch).Exists
 }
 
+func isEmptyPayloadCommittee(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	return attempt.Endpoint == dutyset.PTCEndpoint && set.GetDutyCount() == 0
+}
+
 // rejectEmptyCommittee reports whether set is a payload committee without rows that is no answer yet, and records it.
-// The second plausible one for its root counts. That comes from another upstream, unless none answers in time.
+// A plausible one counts once another upstream has given it too. If none answers in time, the repetitions decide.
 func (m *Machine) rejectEmptyCommittee(attempt *dispatch.Attempt, set *dutyset.Set) bool {
-	if attempt.Endpoint != dutyset.PTCEndpoint || set.GetDutyCount() > 0 {
+	if !isEmptyPayloadCommittee(attempt, set) {
 		return false
 	}
 	added := emptyCommittee{
 		epoch: attempt.Epoch, root: set.DependentRoot, headEpoch: m.getAnsweringEpoch(attempt),
 		retryAt: m.now.Elapsed.Add(chainview.AnswerTimeout), canHaveCommittee: !m.mayLackCommittee(attempt, set),
 	}
-	if added.canHaveCommittee && (!m.hasOtherSource(attempt) || m.confirmsEmptyCommittee(attempt, &added)) {
+	previous := &m.upstreams[attempt.Upstream].emptyCommittees[attempt.Epoch%2]
+	isRepeated := previous.confirms(&added)
+	switch {
+	case !added.canHaveCommittee:
+	case m.isConfirmedByAnother(attempt.Upstream, &added):
 		return false
+	case isRepeated && previous.unanswered != 0:
+		return previous.recordRepetition(attempt, m.now.Elapsed)
+	case !m.hasOtherSource(attempt), isRepeated && attempt.SentAt >= previous.retryAt:
+		added.unanswered = 1<<emptyRepetitionCount - 1
+		added.repeatedAt = m.now.Elapsed
+		added.retryAt = clock.Never
 	}
 	if attempt.Epoch > m.getEpoch() && !added.canHaveCommittee {
 		added.retryAt = m.now.GetInstant(m.now.Earliest, m.spec.EpochStart(attempt.Epoch))
@@ -107,19 +129,44 @@ func (m *Machine) rejectEmptyCommittee(attempt *dispatch.Attempt, set *dutyset.S
 			added.retryAt = m.now.Elapsed.Add(m.views.GetLeaseDuration())
 		}
 	}
-	m.upstreams[attempt.Upstream].emptyCommittees[attempt.Epoch%2] = added
+	*previous = added
 	return true
 }
 
-func (m *Machine) confirmsEmptyCommittee(attempt *dispatch.Attempt, added *emptyCommittee) bool {
+func (c *emptyCommittee) confirms(other *emptyCommittee) bool {
+	return c.canHaveCommittee && c.epoch == other.epoch && c.root == other.root
+}
+
+// recordRepetition records a further response without rows, and reports whether any is outstanding.
+func (c *emptyCommittee) recordRepetition(attempt *dispatch.Attempt, now clock.Instant) bool {
+	if since := attempt.GetScope().Since; since >= c.repeatedAt {
+		c.unanswered &^= 1 << (since - c.repeatedAt)
+	}
+	if c.unanswered == 0 {
+		c.retryAt = now
+	}
+	return c.unanswered != 0
+}
+
+func (m *Machine) isConfirmedByAnother(source int, added *emptyCommittee) bool {
 	for upstream := range m.upstreams {
-		c := &m.upstreams[upstream].emptyCommittees[added.epoch%2]
-		isEqual := c.canHaveCommittee && c.epoch == added.epoch && c.root == added.root
-		if isEqual && (upstream != attempt.Upstream || attempt.SentAt >= c.retryAt) {
+		if upstream != source && m.upstreams[upstream].emptyCommittees[added.epoch%2].confirms(added) {
 			return true
 		}
 	}
 	return false
+}
+
+// addRepetitionTasks adds a copy of task for each outstanding repetition at upstream.
+func (m *Machine) addRepetitionTasks(task dispatch.Task, upstream int) {
+	c := &m.upstreams[upstream].emptyCommittees[task.Request.Epoch%2]
+	for repetition := range clock.Instant(emptyRepetitionCount) {
+		if c.unanswered&(1<<repetition) != 0 {
+			task.Scope = dispatch.Scope{Upstream: upstream, Since: c.repeatedAt + repetition}
+			task.Sources = []int{upstream}
+			m.addTask(task)
+		}
+	}
 }
 
 // awaitsEmptyCommittee reports whether the payload committees of epoch lack only a head that confirms a response
@@ -148,8 +195,7 @@ func (m *Machine) hasOtherSource(attempt *dispatch.Attempt) bool {
 	}
 	v := m.findVote(m.getRequestBoundary(&attempt.Request))
 	for upstream := 0; v != nil && upstream < len(m.upstreams); upstream++ {
-		isSource := m.canFetchFrom(upstream, v) && v.election.Reports[upstream].LeaseState != chainview.Unreachable
-		if upstream != attempt.Upstream && (isSource || m.isFirstRootPending(upstream, v)) {
+		if upstream != attempt.Upstream && m.mayBeSource(upstream, v) {
 			return true
 		}
 	}
@@ -163,7 +209,8 @@ func (m *Machine) listEmptyCommitteeSources(request *exchange.Request) (upstream
 	}
 	for upstream := range m.upstreams {
 		c := &m.upstreams[upstream].emptyCommittees[request.Epoch%2]
-		if c.epoch == request.Epoch && m.now.Elapsed < c.retryAt && c.headEpoch == m.getHeadEpoch(upstream) {
+		isCurrent := c.headEpoch == m.getHeadEpoch(upstream) || c.unanswered != 0
+		if c.epoch == request.Epoch && m.now.Elapsed < c.retryAt && isCurrent {
 			upstreams |= 1 << upstream
 			m.tasks.deadline = min(m.tasks.deadline, c.retryAt)
 		}

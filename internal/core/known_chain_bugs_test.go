@@ -55,13 +55,6 @@ func TestWrongSyncCommitteeOfTheFirstUpstreamIsNotUsed(t *testing.T) {
 	(&host{}).runLines("nodes 2", "set 0 other-committee", "start", "advance 4s", "expect sync_message 10 unresolved|a")
 }
 
-// The third upstream answers the hedge first, and the other requests are cancelled.
-func TestWrongRowsOfAMinorityAreNotUsedUnderTheRightRoot(t *testing.T) {
-	knownbug.ExpectFailure(t, "rows-are-not-compared", `proposer duties of branch b are used under root a287`)
-	(&host{}).runLines("nodes 3", "set 2 other-proposers", "delay 1.5s 0,1:duties", "start", "advance 4s",
-		"expect proposer 10 unresolved|a287")
-}
-
 // The pause ends before a step is 500 ms overdue, and the query precedes the event that has arrived meanwhile.
 func TestQueryAfterAShortPauseFollowsItsReorg(t *testing.T) {
 	knownbug.ExpectFailure(t, "short-pause-delays-a-reorg", `actual \[assigned  a287\]`)

@@ -24,7 +24,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"silent-return-to-older-head":              `actual \[unresolved unverified\], expected a350`,
 		"unresolved-without-headers":               `at 352\+600ms: actual \[unresolved unverified\]`,
 		"first-sync-committee-is-late":             `at 352\+10s: actual \[unresolved fetching\]`,
-		"empty-committee-of-a-lagging-backend":     `actual \[not_assigned`,
 		"forked-majority-fails":                    `at 346\+2s: actual \[\]`,
 		"optimistic-flag-elects-an-old-head":       `actual \[340=b280`,
 	}

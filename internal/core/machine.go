@@ -103,8 +103,9 @@ type Machine struct {
 	pastRoot       pastRootSearch
 	tasks          taskList
 	justification  justification
-	// syncVoteDeadline is when a vote on a sync committee next stops waiting for a response.
-	syncVoteDeadline clock.Instant
+	// syncVoteDeadline and rowVoteDeadline are when a vote on a sync committee, or on the rows of another set, next stops
+	// waiting for a response.
+	syncVoteDeadline, rowVoteDeadline clock.Instant
 	// savedState is the last State effect, or else what the store held at the start.
 	savedState stored.State
 	snapshot   *Snapshot
@@ -233,6 +234,7 @@ func (m *Machine) reconcileState() {
 		m.countVotes()
 	}
 	m.applyVoteToRootlessData()
+	m.rowVoteDeadline = m.schedule.ElectSets(m.now.Elapsed, m.listRowSources)
 	m.schedule.ApplyRootsInUse(m.now.Elapsed)
 	m.updateJustification()
 	m.searchPastRoot()
@@ -257,7 +259,7 @@ func (m *Machine) getAttesterBoundary() duty.Epoch { return dutytable.GetPreviou
 func (m *Machine) getNextDeadline() clock.Instant {
 	next := min(m.clock.NextDeadline(), m.firer.GetNextDeadline(), m.dispatcher.GetNextDeadline())
 	next = next.GetNext(m.now.Elapsed, m.identity.GetNextDeadline(), m.tasks.deadline, m.syncVoteDeadline,
-		m.getStreamDeadline())
+		m.rowVoteDeadline, m.getStreamDeadline())
 	if m.views != nil {
 		next = min(next, m.views.GetNextDeadline())
 	}

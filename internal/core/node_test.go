@@ -110,10 +110,12 @@ type node struct {
 	flagsEvents, reportsEarlierProbeRoots bool
 	// omitsAttester leaves the last active validator out of the attester duties.
 	omitsAttester bool
+	// hasOtherAttesters lets every validator attest in slot 22 of the epoch, under any root.
+	hasOtherAttesters bool
 	// swapsKeys gives validators 5 and 6 each other's public key, and swapsLookupKeys does so only in lookups.
 	swapsKeys, swapsLookupKeys bool
-	// hasOtherCommittee serves the sync committee of branch b under any head, and hasOtherProposers its proposers under
-	// any root.
+	// hasOtherCommittee serves the sync committee of branch b under any head, and hasOtherProposers its proposers and
+	// payload committees under any root.
 	hasOtherCommittee, hasOtherProposers bool
 	// rejectedSyncIndex, unless zero, is left out of sync requests. Lookups show exitedIndex, unless zero, as exited.
 	rejectedSyncIndex, exitedIndex duty.ValidatorIndex
@@ -152,7 +154,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
 		"no-state-lookup": &n.lacksStateLookup, "no-head-state": &n.lacksHeadState,
 		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
-		"other-proposers": &n.hasOtherProposers,
+		"other-proposers": &n.hasOtherProposers, "other-attesters": &n.hasOtherAttesters,
 	}
 	switch key {
 	case "head":
@@ -385,7 +387,7 @@ func (n *node) getDutyRoots(
 	switch {
 	case request.Endpoint == dutyset.SyncEndpoint && n.hasOtherCommittee:
 		return duty.Root{'b'}, duty.Root{}
-	case request.Endpoint == dutyset.ProposerEndpoint && n.hasOtherProposers:
+	case request.Endpoint != dutyset.SyncEndpoint && n.hasOtherProposers:
 		return duty.Root{'b'}, actual
 	case request.Endpoint == dutyset.SyncEndpoint:
 		return head.getRoot(), duty.Root{}
@@ -414,6 +416,9 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 	case dutyset.AttesterEndpoint:
 		if validators = registry.GetIndices(); n.omitsAttester {
 			validators = validators[:len(validators)-1]
+		}
+		if n.hasOtherAttesters {
+			firstSlot += 22
 		}
 	case dutyset.ProposerEndpoint:
 		slotCount = duty.Slot(n.spec.SlotsPerEpoch)

@@ -97,6 +97,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		return
 	}
 	m.recordRequestOutcome(attempt, response, advice)
+	m.recordMissingRows(attempt, response, advice)
 	if response.Err != nil {
 		m.applyFailure(attempt, response, advice)
 		return

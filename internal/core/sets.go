@@ -5,8 +5,10 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/blocktree"
+	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 )
@@ -73,9 +75,52 @@ func (m *Machine) receiveClaimedSet(claim *rootClaim, set *dutyset.Set, endSlot 
 
 // addSet adds a set whose DependentRoot is the root that it depends on. For v1 proposers, the schedule tests that.
 func (m *Machine) addSet(attempt *dispatch.Attempt, set *dutyset.Set) {
-	if !m.rejectEmptyCommittee(attempt, set) {
-		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, attempt.IsProposerV1())
+	switch {
+	case m.rejectEmptyCommittee(attempt, set):
+	case isEmptyPayloadCommittee(attempt, set) && m.schedule.FindSet(attempt.Endpoint, attempt.Epoch) == nil:
+		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false) // It has had its own confirmation.
+	default:
+		m.schedule.AddRowVote(&attempt.Request, set, attempt.IsProposerV1(), m.now.Elapsed)
 	}
+}
+
+// recordMissingRows tells the vote on rows not to wait for an upstream that has answered without the expected ones.
+func (m *Machine) recordMissingRows(attempt *dispatch.Attempt, response *exchange.Response, advice exchange.Advice) {
+	if attempt.Kind != exchange.FetchDuties || advice == exchange.Continue {
+		return
+	}
+	hasExpectedRoot := !attempt.Root.IsZero() && !response.ProposerV1
+	if response.Err != nil || (hasExpectedRoot && response.Set.DependentRoot != attempt.Root) {
+		m.schedule.RecordMissingRows(&attempt.Request)
+	}
+}
+
+// listRowSources returns the upstreams that can be expected to answer request, which is for a set that names its root.
+func (m *Machine) listRowSources(request *exchange.Request) (upstreams quorum.UpstreamSet) {
+	v := m.findVote(m.getRequestBoundary(request))
+	for upstream := 0; v != nil && upstream < len(m.upstreams); upstream++ {
+		isOverloaded := m.now.Elapsed < m.upstreams[upstream].overloadedUntil
+		// In a reorg, an upstream whose lease has ended is about to report the new root too.
+		mayFollow := v.election.Reports[upstream].LeaseState == chainview.Pending
+		if (m.mayBeSource(upstream, v) || mayFollow) && !m.dispatcher.IsUnresponsive(upstream) && !isOverloaded {
+			upstreams |= 1 << upstream
+		}
+	}
+	return upstreams &^ m.listEmptyCommitteeSources(request)
+}
+
+// canConfirmRows reports whether the upstream is asked for its vote on a set that is in use under the root of v. That
+// request would add to an overload.
+func (m *Machine) canConfirmRows(upstream int, v *rootVote) bool {
+	overloadedUntil := m.upstreams[upstream].overloadedUntil
+	m.tasks.deadline = m.tasks.deadline.GetNext(m.now.Elapsed, overloadedUntil)
+	return v.choice.VotesFor.Contains(upstream) && m.now.Elapsed >= overloadedUntil
+}
+
+// mayBeSource reports whether the upstream answers and holds the root of v, or has yet to report its first root.
+func (m *Machine) mayBeSource(upstream int, v *rootVote) bool {
+	isSource := m.canFetchFrom(upstream, v) && v.election.Reports[upstream].LeaseState != chainview.Unreachable
+	return isSource || m.isFirstRootPending(upstream, v)
 }
 
 // mayBePredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous

@@ -197,26 +197,37 @@ func (m *Machine) addFetchTask(fetch *schedule.Fetch) {
 			}
 			// Every validator attests in this epoch, but few propose, and their duplicates would share the queues.
 			isDueNow := request.Endpoint == dutyset.AttesterEndpoint && request.Epoch == m.getEpoch()
-			task.IsRaced = isDueNow && m.now.Elapsed < task.MayLagUntil
+			task.IsRaced = isDueNow && !fetch.IsConfirmation && m.now.Elapsed < task.MayLagUntil
 		} else {
 			task.Scope.Since = m.getAltairHeadTime()
 		}
+	}
+	if fetch.IsConfirmation {
+		task.MaxBackoff = m.views.GetLeaseDuration()
+	} else if fetch.Request.Kind == exchange.FetchDuties && fetch.Request.Epoch == m.getEpoch() {
+		task.RetryBy = m.now.GetInstant(m.now.Earliest, m.spec.SlotStart(m.spec.SlotAt(m.now.Earliest)+1))
 	}
 	// No vote can correct a response that names no root, so a later upstream must not overtake a healthy earlier one.
 	// A validator's first lookup may. receiveLookup then waits for the vote, and treats its omissions as unconfirmed.
 	isFirstLookup := fetch.Request.Kind == exchange.LookUpValidators && fetch.Request.Registry.IsLookupPending() &&
 		!m.schedule.IsRenewal(fetch.Request.Registry)
 	task.IsOrdered = isRootless && !isFirstLookup
-	fetch.Answered |= m.listEmptyCommitteeSources(&fetch.Request)
+	emptySources := m.listEmptyCommitteeSources(&fetch.Request)
 	for upstream := range m.upstreams {
 		// receiveSyncSet would drop the response of an upstream that has lost the vote.
 		isSyncSet := isRootless && fetch.Request.Kind == exchange.FetchDuties
 		if fetch.Answered.Contains(upstream) || (isSyncSet && m.hasLostVote(upstream)) {
 			continue
 		}
-		if m.canFetchFrom(upstream, v) {
+		if fetch.IsConfirmation && !m.canConfirmRows(upstream, v) {
+			continue
+		}
+		switch canFetch := m.canFetchFrom(upstream, v); {
+		case canFetch && emptySources.Contains(upstream):
+			m.addRepetitionTasks(task, upstream)
+		case canFetch:
 			task.Sources = append(task.Sources, upstream)
-		} else if isRootless && m.isFirstRootPending(upstream, v) {
+		case isRootless && m.isFirstRootPending(upstream, v):
 			task.Sources = append(task.Sources, upstream) // Its response is buffered until the vote is decided.
 		}
 	}

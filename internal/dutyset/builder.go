@@ -168,8 +168,10 @@ func (b *Builder) checkAttesters() error {
 func (s *Set) sortRows() {
 	for offset := range s.slots {
 		view := &s.slots[offset]
-		slices.SortFunc(view.rows, func(a, b row) int { return cmp.Compare(a.position, b.position) })
+		slices.SortFunc(view.rows, comparePositions)
 		view.rows = slices.Compact(view.rows)
 		s.dutyCount += len(view.rows)
 	}
 }
+
+func comparePositions(a, b row) int { return cmp.Compare(a.position, b.position) }

@@ -71,6 +71,8 @@ type Request struct {
 	// Indices restricts FetchDuties to these confirmed validators of Registry, and the set then covers only them. It is
 	// sorted. Nil selects all.
 	Indices []duty.ValidatorIndex
+	// IsSample is true if the response for Indices is only compared with another upstream's.
+	IsSample bool
 	// Base holds the duties of the validators outside Indices. A response with the same root is merged with it.
 	Base *dutyset.Set
 	// Committee is nil, or the sync committee that the response is expected to repeat. It has a member, and is one

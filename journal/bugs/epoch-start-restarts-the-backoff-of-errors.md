@@ -6,5 +6,5 @@
 - **Fix:** After errors, only the proposers' backoff starts again.
 - **Tried:** One immediate attempt for every route. That comes `max-drift` before the epoch, so an upstream that refuses the prefetch refuses it too. A model tester then found the first proposal over 0.5 s late in 43 of 64 processes, against 24 in 0.4.0.
 - **Cost:** Another route that recovers at the epoch's start waits up to 3 s, as in 0.4.0.
-- **Open:** That test counts randomly delayed retries. In 0.4.0 too, the greatest of 336 counts was 118, so it can fail about once in a hundred runs.
+- **[Since fixed](backoff-outlasts-an-outage.md):** That test counts randomly delayed retries. In 0.4.0 too, the greatest of 336 counts was 118, so it could fail about once in a hundred runs.
 - **Test:** `TestStartOfTheEpochRestartsTheBackoffAfterErrorsOnlyForProposers` in `internal/core/dispatch`.

@@ -1,10 +1,9 @@
-# Open: one upstream's wrong rows are used under the right root
+# One upstream's wrong rows were used under the right root
 
-- **Found by** a model tester, with real processes.
+- **Found by** a model tester, with real processes. Another had a truncated payload committee believed.
 - **Symptom:** Two healthy upstreams answered in 1.5 s. The third answered the hedge at once with a wrong shuffling, and its attestations fired.
-- **Cause:** The vote compares only roots. The first response under the root in use is installed, and the other requests are cancelled.
-- **Not fixed.** These options were considered, and none was built:
-  - Waiting for a majority of equal sets doubles a healthy node's largest requests, and ends the hedging against a p99 of 3 s.
-  - Replacing the set when a slower upstream disagrees gives one root two assignments. The fences and the epoch lock take a root as proof of its rows, so an attestation could then repeat after a restart.
-  - A prefetch could be compared before its first use, on a sample of validators. That is the option to try, at one more request per set.
-- **Test:** `rows-are-not-compared`, expected to fail.
+- **Cause:** The vote compared only roots. The first response under the root in use was installed, and the other requests were cancelled.
+- **Fix:** The upstreams [vote on the rows](../row-votes.md) too.
+- **Cost:** With three or more upstreams, one more request for each set, and a round trip at a first start. A reorg waits for two responses, or with two upstreams for the first's, up to 3 s.
+- **Limit:** A sole upstream, and the first of two, are trusted (`rows-are-not-compared`).
+- **Test:** `internal/core/testdata/row_votes.txt`, and `TestSetsAgreeOnTheValidatorsThatBothDetermine`.

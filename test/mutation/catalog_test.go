@@ -184,7 +184,8 @@ func listPromiseMutants() []mutant {
 					"(own.CanFire(k.DependentRoot) || k.isNew) &&",
 				},
 				{
-					"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: duties.usableSince != 0, ",
+					"internal/core/schedule/schedule.go", "set, registry := added.Set,",
+					"added.isNew = duties.usableSince != 0\nset, registry := added.Set,",
 				},
 				{"internal/core/schedule/schedule.go", "type keyedSet struct {", "type keyedSet struct {\nisNew bool"},
 				{"internal/core/sets.go", "&& m.isRootKnown(set.DependentRoot) {", "&& false {"},

@@ -16,7 +16,7 @@ func listVoteMutants() []mutant {
 	}
 	return []mutant{
 		newMutant("only the first upstream serves duties", seeds, "internal/core/tasks.go",
-			"if m.canFetchFrom(upstream, v) {", "if m.canFetchFrom(upstream, v) && upstream == 0 {"),
+			"canFetch := m.canFetchFrom(upstream, v);", "canFetch := m.canFetchFrom(upstream, v) && upstream == 0;"),
 		newMutant("response with another root ends no lease", scriptsTest, evidence, "if isLeased ||",
 			"if false && isLeased ||"),
 		newMutant("buffered response ends no lease", scriptsTest, chainData,

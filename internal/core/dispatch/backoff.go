@@ -12,6 +12,8 @@ const (
 	MinBackoff = 100 * time.Millisecond
 	// maxBackoff keeps the time in which a recovered upstream is noticed within the time that a pending vote lasts.
 	maxBackoff = 3 * time.Second
+	// lastingFailureCount failures in a row take about 6 s, which a burst of requests does not last.
+	lastingFailureCount = 8
 	// maxRetryAfter bounds the delay that an upstream can ask for.
 	maxRetryAfter = 2 * time.Minute
 )

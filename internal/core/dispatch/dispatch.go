@@ -43,6 +43,11 @@ type Task struct {
 	YieldsUntil clock.Instant
 	// MayLagUntil is zero, or until when a source can still serve the root that Root has replaced.
 	MayLagUntil clock.Instant
+	// RetryBy is zero, or the start of the next slot whose duties need the answer. The backoff after an error ends
+	// there.
+	RetryBy clock.Instant
+	// MaxBackoff replaces maxBackoff after an error if it is longer, for an answer that no duty waits for.
+	MaxBackoff time.Duration
 	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not
 	// grow.
 	IsPolled bool
@@ -101,6 +106,9 @@ type Attempt struct {
 	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row
 	// postpones that, or another upstream's response that is no faster.
 	yieldsAt clock.Instant
+	// retryBy and maxBackoff are those of the task at SentAt.
+	retryBy    clock.Instant
+	maxBackoff time.Duration
 	// partCount is the number of parts of the response that have arrived.
 	partCount               int
 	firstPartAt, lastPartAt clock.Instant
@@ -123,6 +131,9 @@ func (a *Attempt) Satisfies(task *Task) bool { return a.taskState.key == task.ge
 // GetStartTime returns when the first batch of the attempt's response was requested. It precedes SentAt if the attempt
 // resumes another.
 func (a *Attempt) GetStartTime() clock.Instant { return clock.Instant(0).Add(a.StartedAt) }
+
+// GetScope returns the Scope of the attempt's task.
+func (a *Attempt) GetScope() Scope { return a.taskState.key.scope }
 
 // GetDueTime returns the DueAt of the attempt's task.
 func (a *Attempt) GetDueTime() clock.Instant { return a.taskState.dueAt }
@@ -275,8 +286,9 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, ch
 	}
 	d.lastID++
 	attempt := &Attempt{
-		Request: task.Request, Root: task.Root, SentAt: now, taskState: j,
-		timeoutAt: now.Add(c.getTimeout(getSizeLatency(&task.Request))),
+		Request: task.Request, Root: task.Root, SentAt: now, taskState: j, retryBy: task.RetryBy,
+		maxBackoff: max(task.MaxBackoff, maxBackoff),
+		timeoutAt:  now.Add(c.getTimeout(getSizeLatency(&task.Request))),
 	}
 	attempt.yieldsAt, attempt.isUnmeasured = attempt.timeoutAt, c.successCount == 0
 	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(task, j, best) > now
@@ -308,6 +320,9 @@ func (d *Dispatcher) cancelAttempts(changes *Changes, isCancelled func(*Attempt)
 		return true
 	})
 }
+
+// IsUnresponsive reports whether a request to upstream has had no response, and none has arrived since.
+func (d *Dispatcher) IsUnresponsive(upstream int) bool { return d.controllers[upstream].isUnresponsive }
 
 // GetNextDeadline returns when the next attempt at the last Dispatch's tasks is due.
 func (d *Dispatcher) GetNextDeadline() clock.Instant { return d.deadline }

@@ -138,11 +138,29 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	default:
 		backoff.AddFailure(now, d.random, response.RetryAfter, attempt.getMaxBackoff(now, response))
 		backoff.followsSuccess = response.Err == nil
+		if response.Err != nil && attempt.Kind == exchange.FetchDuties {
+			d.paceFailingRoute(now, attempt, response)
+		}
 	}
 	if attempt.Kind == exchange.ProbeRoot && response.Err == nil {
 		attempt.Registry = nil // The caller can keep a first probe indefinitely, and its list takes 70 bytes per validator.
 	}
 	return advice
+}
+
+// paceFailingRoute adjusts the backoff after a failed duty request. After a lasting failure each delay is at least half
+// of its limit, because full jitter does not bound the retry rate. That leaves room for one retry at the start of each
+// slot, so that an upstream that has recovered by then costs none of its duties. A rate limit gets no such retry.
+func (d *Dispatcher) paceFailingRoute(now clock.Instant, attempt *Attempt, response *exchange.Response) {
+	backoff := &attempt.taskState.backoffs[attempt.Upstream]
+	if backoff.failureCount > lastingFailureCount {
+		backoff.retryAt = backoff.retryAt.Add(max(attempt.maxBackoff-backoff.retryAt.Sub(now), 0) / 2)
+	}
+	isRateLimit := response.StatusCode == exchange.StatusTooManyRequests || response.RetryAfter > 0
+	retryBy := max(attempt.retryBy, now)
+	if attempt.retryBy != 0 && !isRateLimit && retryBy.Add(MinBackoff) < backoff.retryAt {
+		backoff.retryAt = retryBy.Add(drawDelay(d.random, MinBackoff))
+	}
 }
 
 // getMaxBackoff returns the limit of the delay after response. Until Task.MayLagUntil, a valid response that leaves the
@@ -151,6 +169,9 @@ func (a *Attempt) getMaxBackoff(now clock.Instant, response *exchange.Response) 
 	pollInterval := min(max(maxPollInterval, 2*now.Sub(a.SentAt)), maxBackoff)
 	if response.Err == nil && now.Add(pollInterval) <= a.taskState.mayLagUntil {
 		return pollInterval
+	}
+	if response.Err != nil {
+		return a.maxBackoff
 	}
 	return maxBackoff
 }

@@ -37,6 +37,8 @@ type Fetch struct {
 	Upstream int
 	// Answered holds the upstreams that must not be asked, such as those whose response another is to confirm.
 	Answered quorum.UpstreamSet
+	// IsConfirmation is true if the set is in use, and only the vote on its rows is open.
+	IsConfirmation bool
 }
 
 // AppendFetches appends the requests that are needed now, and returns when that list next grows without an input.
@@ -80,7 +82,11 @@ func (s *Schedule) AppendFetches(
 		case duties.IsRootless:
 			fetches = s.appendSyncFetches(fetches, s.newFetch(duties, now), duties.syncVotes)
 		default:
-			fetches = append(fetches, s.newFetch(duties, now))
+			fetch := s.newFetch(duties, now)
+			if s.addressRowVoters(duties, &fetch); fetch.IsConfirmation {
+				fetch.DueAt = getInstant(now, s.getEpochTime(1)) // It yields to the missing sets, and is not hedged early.
+			}
+			fetches = append(fetches, fetch)
 		}
 	}
 	return fetches, nextDeadline
@@ -95,7 +101,7 @@ func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 	case duties.epoch < s.epoch || len(registry.GetIndices()) == 0 || s.sharesEarlierVote(duties):
 		return false
 	case duties.activeSet != nil:
-		return !duties.activeSet.CoversRegistry(registry) || duties.syncVotes.isOpen()
+		return !duties.activeSet.CoversRegistry(registry) || duties.syncVotes.isOpen() || s.hasUnconfirmedSet(duties)
 	case previous != nil && previous.epoch == s.epoch && previous.activeSet == nil:
 		return false // The current epoch's committee will serve this one too.
 	default:
@@ -164,13 +170,14 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	fetch.Request.MayReadCommittees = (duties.epoch == s.epoch || duties.usableSince != 0) && s.hasCheckedKeys(registry)
 	fetch.Request.Committee = s.findExpectedCommittee(duties)
 	// A vote must not inherit the rows of a committee that it is to check.
-	if duties.IsRootless &&
-		(!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
+	if duties.activeSet == nil || duties.activeSet.CoversRegistry(registry) {
+		return fetch
+	}
+	if duties.IsRootless && !duties.syncVotes.isConfirmed {
 		return fetch
 	}
 	// A proposer response covers all validators anyway. Only the whole list shows whether a payload committee is empty.
-	isMergeable := duties.endpoint == dutyset.AttesterEndpoint || duties.endpoint == dutyset.SyncEndpoint
-	if duties.activeSet != nil && isMergeable {
+	if duties.endpoint == dutyset.AttesterEndpoint || duties.endpoint == dutyset.SyncEndpoint {
 		fetch.Request.Indices, fetch.Request.Base = duties.activeSet.ListUncovered(registry), duties.activeSet.Set
 	}
 	return fetch

@@ -67,6 +67,8 @@ type epochDuties struct {
 	activeSet *keyedSet
 	// syncVotes is nil for the endpoints that name a root.
 	syncVotes *syncVotes
+	// rowVotes is empty for a sync committee.
+	rowVotes rowVotes
 	// usableSince is when a set last came into use after none was. It is zero if none has been.
 	usableSince clock.Instant
 	// missingSince is when the entry was first seen without a set in use, and with a confirmed validator to request
@@ -82,6 +84,11 @@ type keyedSet struct {
 	// descendant is zero, or the next boundary's root on the set's branch. It stands in for a vote on DependentRoot
 	// that has ended.
 	descendant duty.Root
+	// isUnconfirmed is true while the upstreams outside voters can outvote the rows. They are asked for sample, unless it
+	// is nil.
+	isUnconfirmed bool
+	voters        quorum.UpstreamSet
+	sample        []duty.ValidatorIndex
 }
 
 // New returns a schedule without duties. phase is a random number in [0, 1).
@@ -93,6 +100,10 @@ func New(chain Chain, registry *dutyset.Registry, phase float64) *Schedule {
 func (s *Schedule) ResetUpstreams(upstreamCount int) {
 	s.upstreamCount, s.validators.renewal = upstreamCount, lookupRenewal{base: s.validators.renewal.base}
 	for _, duties := range s.duties {
+		duties.rowVotes = rowVotes{}
+		for _, k := range duties.sets {
+			k.voters = 0
+		}
 		if v := duties.syncVotes; v != nil {
 			v.sets, v.votedAt = nil, 0
 			v.isUndecidable = false
@@ -133,13 +144,19 @@ func (s *Schedule) findEpochDuties(endpoint dutyset.Endpoint, epoch duty.Epoch) 
 	return nil
 }
 
-// AddSet adds the response for an endpoint and epoch. isProposerV1 says that it names the root that this endpoint does.
+// AddSet adds a set that needs no vote. isProposerV1 says that it names the root that this endpoint does.
 func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *dutyset.Set, isProposerV1 bool) {
-	duties, registry := s.findEpochDuties(endpoint, epoch), s.validators.registry
-	if duties == nil || set.HasKeyMismatch(registry) {
-		return
+	if duties := s.findEpochDuties(endpoint, epoch); duties != nil {
+		s.addKeyedSet(duties, &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < epoch})
 	}
-	added := &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < epoch}
+}
+
+// addKeyedSet returns the set that duties then has under the root of added, or nil if added has other public keys.
+func (s *Schedule) addKeyedSet(duties *epochDuties, added *keyedSet) *keyedSet {
+	set, registry := added.Set, s.validators.registry
+	if set.HasKeyMismatch(registry) {
+		return nil
+	}
 	s.keySet(duties, added)
 	s.RecheckValidators(set.ListOmitted(registry))
 	s.addRecheck(set.ListUnconfirmed(), false)
@@ -148,13 +165,14 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 		// An equal set would only make the firing path prepare its batches again.
 		existing := duties.sets[index]
 		if existing == duties.activeSet && len(existing.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
-			return
+			return existing
 		}
 		duties.sets = slices.Delete(duties.sets, index, index+1)
 	} else if len(duties.sets) == maxSetsPerEpoch {
 		duties.sets = slices.Delete(duties.sets, 0, 1)
 	}
 	duties.sets = append(duties.sets, added)
+	return added
 }
 
 // keySet keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. It names R(e), the

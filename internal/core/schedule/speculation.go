@@ -40,6 +40,9 @@ func (s *Schedule) endSpeculation() {
 func (s *Schedule) dropSetsWithOtherKeys() {
 	hasKeyMismatch := func(set *dutyset.Set) bool { return set != nil && set.HasKeyMismatch(s.validators.registry) }
 	for _, duties := range s.duties {
+		duties.rowVotes.responses = slices.DeleteFunc(duties.rowVotes.responses, func(r *rowVote) bool {
+			return !r.isSample && hasKeyMismatch(r.Set)
+		})
 		isSyncSetStale := duties.syncVotes != nil && slices.ContainsFunc(duties.syncVotes.sets, hasKeyMismatch)
 		if isSyncSetStale || slices.ContainsFunc(duties.sets, func(k *keyedSet) bool { return hasKeyMismatch(k.Set) }) {
 			duties.sets, duties.activeSet, duties.syncVotes = nil, nil, newSyncVotes(duties.endpoint)

@@ -22,7 +22,8 @@ func (s *simulation) measureMedianTime(t *testing.T, isDone func(*process) bool)
 }
 
 // This is bench/collective/main-job.yaml with half of its nodes and upstreams, and one validator per node.
-func TestMedianReorgOfTheCollectiveIsFasterThanOneUpstream(t *testing.T) {
+// The rows need two upstreams, which are asked at once. One after the other would take two median latencies.
+func TestMedianReorgOfTheCollectiveTakesOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	const latencyP50 = 150 * time.Millisecond
 	s := startSimulation(t, parseScenario(t, `{first_slot: 128, slot_count: 4, warmup: 24s, queries: {rate: 0},
@@ -38,7 +39,7 @@ func TestMedianReorgOfTheCollectiveIsFasterThanOneUpstream(t *testing.T) {
 	})
 	t.Logf("median start %s, median reorg %s", startTime, reorgTime)
 	// reorgTime includes about two thirds of maxEventDelay.
-	if reorgTime > latencyP50 {
-		t.Errorf("half of the processes have the new attesters after %s, expected at most %s", reorgTime, latencyP50)
+	if limit := latencyP50 * 3 / 2; reorgTime > limit {
+		t.Errorf("half of the processes have the new attesters after %s, expected at most %s", reorgTime, limit)
 	}
 }

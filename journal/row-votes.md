@@ -1,0 +1,65 @@
+# The vote on rows
+
+## Problem
+
+A set was used as soon as one response named the root in use. With hedges and races that was the fastest upstream's, so a
+minority with [wrong rows](bugs/rows-are-not-compared.md) won against a healthy majority, and a second against a healthy first.
+
+## Options
+
+| Option | Result |
+|-|-|
+| Compare only the prefetch | Not built. It leaves the start and the reorg, where the fault was found. |
+| Trust an upstream whose last rows agreed, and check it afterwards | Not built. A stale shuffling cache first shows in a reorg, so it would fire wrong duties for one round trip. |
+| A majority of whole sets | Not built. It doubles the largest response, where 64 validators show another shuffling. |
+| **Wait until no expected response can outvote the set, and keep asking those that could** | Chosen |
+
+An earlier note rejected the replacement of a set in use, because the fences seemed to take a root as proof of its rows. That was a
+wrong guess for one process: the firer knows an attestation by its validator, and the epoch lock names a set's digest
+(`replaced_rows_repeat_no_attestation`). A start that has lost its records fetches the right rows whether or not they were replaced before.
+
+## Cost
+
+All figures are from the deterministic simulator.
+
+| Figure | Before | After |
+|-|-|-|
+| Duty requests per epoch before Gloas, with one or two upstreams | 2.5 | 2.5 |
+| The same with three | one per set | 5.5, two per set |
+| 100 nodes with three upstreams: median start, median reorg | about 1,130 and 135 ms | 1,355 and 205 ms |
+| Seeds 142000001 to 142000400, 200 slots: requests | 2,461,183 | REQUESTS |
+| The same: canonical firings | 1,889,230 | FIRINGS |
+| The same: firings under another root; stale answers | 50,092; 99,550 | OTHER |
+
+The reorg now takes the second fastest of three responses instead of the fastest. `TestMedianReorgOfTheCollectiveIsFasterThanOneUpstream`
+required the fastest, and is replaced by `TestMedianReorgOfTheCollectiveTakesOneRoundTrip`. Two scripts required one response to be enough:
+`slow_refetch_is_hedged_to_another_upstream` now has three upstreams, and a first start with three takes one more round trip.
+
+## Under overload
+
+`TestFleetStartsAndRefetchesWithoutRetryStorm` has 256 processes on two saturated upstreams. It permits a p99 of 13.125 s for the start and
+3.75 s for the reorg. The old code took 12.55 to 13.10 and 3.30 to 3.70 s, depending on the seed.
+
+| Variant | Start | Reorg |
+|-|-|-|
+| Always wait for the first, and confirm at once | 13.45 | 4.30 |
+| Ask the second only after the first has failed | 13.50 | 4.40 |
+| No confirmation at all | 12.90 | 4.15 |
+| **Neither wait for an upstream nor ask it to confirm, for a lease after its 429** (four seeds) | 12.55 to 13.40 | 3.70 to 3.85 |
+| That, and ask the second only after the first has failed (three seeds) | 12.75 to 13.15 | 3.60 to 3.85 |
+| That, and no hedge at an upstream that rejects and is slow | 13.10 to 13.50 | 4.05 to 4.85 |
+| That, and a success ends the other duty requests' backoff | 12.80 to 12.95 | 3.60 to 3.90 |
+
+A backoff of at most 375 ms after a 429 in a reorg changed nothing. So the backoff is not that tail's cause, and the test still has no margin.
+
+## The retries of a failing route
+
+Full jitter gave a failing route a mean delay of 1.5 s with no lower bound, and no retry inside a given slot. [Pairs of delays](start-and-reorg-time.md#a-paired-backoff-reverted)
+had bounded the rate, but changed the fleets' bursts. The lower bound now starts after eight failures, which a burst rarely has. The requests that it saves
+pay for one at each slot's start. In 50 runs each of `TestFailingEndpointDoesNotHoldUpOtherTypes`, which permits 120:
+
+| Route and status | Mean | Standard deviation | Maximum |
+|-|-|-|-|
+| Attesters, 500 | 95 | 3.3 | 103 |
+| Proposers, 500 | 85 | 2.8 | 91 |
+| Either, 429 | 46 | 1.8 | 51 |
