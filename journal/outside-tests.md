@@ -27,7 +27,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 - A holdover's bounds widen by 200 ppm without limit, so a refuted step of 4 s can become accepted after four hours.
 - `canDiscardHoldover` ends `spanning` without a confirmation if the clock is provisional and all upstreams are down.
 - The same boot ID with a lower uptime, as in a time namespace, gives a negative downtime and a long takeover delay.
-- One run answered `not_assigned` for a payload duty of the Gloas epoch, in a rolling upgrade with outages.
 - A minority's deep reorg makes queries `unresolved` until the majority's next block.
 
 **Gateway and clients**

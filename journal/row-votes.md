@@ -27,9 +27,17 @@ All figures are from the deterministic simulator.
 | Duty requests per epoch before Gloas, with one or two upstreams | 2.5 | 2.5 |
 | The same with three | one per set | 5.5, two per set |
 | 100 nodes with three upstreams: median start, median reorg | about 1,130 and 135 ms | 1,355 and 205 ms |
-| Seeds 142000001 to 142000400, 200 slots: requests | 2,461,183 | REQUESTS |
-| The same: canonical firings | 1,889,230 | FIRINGS |
-| The same: firings under another root; stale answers | 50,092; 99,550 | OTHER |
+| Seeds 142000001 to 142000400, 200 slots: requests | 2,461,183 | 2,488,797 |
+| The same: canonical firings | 1,889,230 | 1,888,726 |
+| The same: firings under another root; stale answers | 50,092; 99,550 | 50,001; 103,083 |
+
+Seed 142000221 has 2,498 of the further stale answers. Six other draws of it gave 30,716 to 33,492 before, and 31,186 to 34,136 after.
+Stale answers rose in 121 seeds and fell in 103. No seed is wrong. Two more lose a duty: 142000326 to a dissent just before the deadline, and
+142000237, whose shrunk plan fails with 7 of 40 other draws before and 3 after.
+
+The first version also asked an upstream with a refuted root for confirmations. Each answer renewed that refutation, which
+[blocks untested roots](wrong-roots.md), and `refuted_upstream_that_stays_down_does_not_silence_the_other` failed. That plan passes only
+because its seed has no later prefetch: 30 other seeds all fail, with and without this change.
 
 The reorg now takes the second fastest of three responses instead of the fastest. `TestMedianReorgOfTheCollectiveIsFasterThanOneUpstream`
 required the fastest, and is replaced by `TestMedianReorgOfTheCollectiveTakesOneRoundTrip`. Two scripts required one response to be enough:
@@ -63,3 +71,19 @@ pay for one at each slot's start. In 50 runs each of `TestFailingEndpointDoesNot
 | Attesters, 500 | 95 | 3.3 | 103 |
 | Proposers, 500 | 85 | 2.8 | 91 |
 | Either, 429 | 46 | 1.8 | 51 |
+
+## Earlier leads, rechecked
+
+| Lead | Result |
+|-|-|
+| The first of two upstreams has wrong or truncated rows | No fix is possible. The responses equal those of a healthy first beside a faulty second, which may cost no firing. |
+| The first upstream hangs, and a sync committee waits 3 s | No bug. Until then it equals a healthy first that is slow, beside a second with a wrong committee. |
+| A first start at an old head waits 3 s for a hung second | No bug, by reading. Until then it equals a frozen first beside a healthy second that is slow, and that second must be enough. |
+| `first-sync-committee-is-late` | No fix is possible. Its script has the input of `first_block_of_the_altair_fork_ends_the_backoff_of_the_sync_request`, where `not_assigned` is wrong. The committee's own route reads the same state. |
+| `unresolved-without-headers` | Open. It lasts two round trips, and a silent reorg gives the same input in them. With another seed the node answers in both cases, so it is not consistently cautious either. |
+| `outage-before-prefetch` | Not attempted again. Only the burst at the boundary that [the window prevents](bugs/late-prefetch.md) would precede that outage. |
+| A reorg and its reversal between the probes of the Gloas fork epoch | Fixed earlier, by reading: the set is repeated four times beside four probes. Teku's committee from the earlier state is a case of wrong rows. |
+| An upstream without Gloas keeps its vote; a late fork adds no payload duties; an empty committee before Altair | Fixed earlier. `forks.txt` and `empty_committees.txt` have the scripts. |
+| A payload duty was `not_assigned` in a rolling upgrade | Not reproduced, because the run was not kept. It preceded the fix that makes a conflicting fork's duties `unresolved`. What remains is `first-upstream-misses-a-fork`. |
+| Teku fails a lookup of the first index that its state lacks | Fixed earlier (`TestStatus500SkipsOnlyAnIndexAtTheEndOfTheState`). |
+| Hundreds of requests per slot beside frozen upstreams | Not reproduced. Probes have a budget. Three frozen upstreams got 23 lookups per slot together, and three that always omit an attester got 70 requests. |

@@ -53,6 +53,9 @@ func (s *Scheduler) prepareResponse(ctx context.Context, request *exchange.Reque
 	for set := range snapshot.ListSets() {
 		if registry != nil && pacing.Yield(ctx) == nil {
 			set.Prepare(registry)
+			if request.Registry.GetLookupBase() != request.Registry { // The actor compares the keys after a renewal.
+				set.HasKeyMismatch(registry)
+			}
 		}
 	}
 	_ = pacing.Yield(ctx) // The step that applies the response builds the next batches again.

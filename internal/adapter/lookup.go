@@ -20,6 +20,7 @@ var errFirstIDOnly = fmt.Errorf("%w: the GET lookup reads only the first id para
 
 // lookUpValidators sends no request without an ID, because that would return every validator of the chain.
 func (a *attempt) lookUpValidators(ctx context.Context) error {
+	a.request.Registry = a.request.Registry.GetLookupBase()
 	progress := a.getProgress()
 	if progress.Lookup == nil {
 		progress.Lookup = dutyset.NewLookupBuilder(a.request.Registry)

@@ -17,8 +17,9 @@ const (
 	// round-robin load balancer with up to that many.
 	checkWidth = 4
 	// maxCheckRoundCount bounds the rounds of a check. Each failed check adds a round to the upstream's next one, so
-	// that repeated checks of a load balancer on two branches do not pass by chance.
-	maxCheckRoundCount = 16
+	// that repeated checks of a load balancer on two branches do not pass by chance. A wrong link needs one backend for
+	// each of the two queries, so three rounds pass with a probability of at most 4^-12, whatever the backends' shares.
+	maxCheckRoundCount = 3
 )
 
 // branchCheck finds out whether an upstream serves only one branch, right after a response that does not name its
@@ -111,6 +112,9 @@ func (m *Machine) resolveLink(
 	check := &branchCheck{}
 	isReady := func() bool {
 		ancestor, isPending := m.resolveAncestor(upstream, link.descendant, link.boundary, m.getAgreeingUpstreams())
+		if isPending && attempt != nil && attempt.Epoch == m.getEpoch() { // Proposals wait for this link.
+			m.advanceHeaderWalks(upstream, link.boundary)
+		}
 		switch {
 		case !ancestor.IsZero():
 			*check = branchCheck{}

@@ -45,8 +45,7 @@ func TestNothingFiresEarlyUnderAPostponedChangeToShorterSlots(t *testing.T) {
 // a member.
 func TestProxyThatMisroutesSyncRequestsSuppliesNoEmptyCommittee(t *testing.T) {
 	knownbug.ExpectFailure(t, "misrouted-sync-response", `actual \[not_assigned`)
-	(&host{}).runLines("nodes 1 empty-committees", "start", "advance 1s", "set 0 empty-committees=false", "advance 4s",
-		"expect sync_message 10 unresolved|a")
+	(&host{}).runLines("nodes 1 empty-committees", "start", "advance 1s", "expect sync_message 10 unresolved|a")
 }
 
 // The responses equal those of a healthy first upstream beside a faulty second one.

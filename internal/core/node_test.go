@@ -356,8 +356,9 @@ func getPublicKey(index duty.ValidatorIndex, isSwapped bool) duty.PublicKey {
 }
 
 func (n *node) buildLookupResponse(request *exchange.Request) exchange.Response {
-	builder := dutyset.NewLookupBuilder(request.Registry)
-	for validator := range request.Registry.GetLookupIDs(request.Recheck) {
+	base := request.Registry.GetLookupBase()
+	builder := dutyset.NewLookupBuilder(base)
+	for validator := range base.GetLookupIDs(request.Recheck) {
 		row := dutyset.LookupRow{
 			Index: validator.Index, PublicKey: getPublicKey(validator.Index, n.swapsKeys || n.swapsLookupKeys),
 			ExitEpoch: duty.FarFutureEpoch,

@@ -39,6 +39,7 @@ type upstreamState struct {
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
 	headerRoute headerRoute
+	headerWalks headerWalks
 	eventRoots  eventRoots
 	headEpoch   headEpoch
 	// validatedBlock is the last one whose header it has served by root without the optimistic flag.
@@ -86,6 +87,9 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.
 		m.applyHeaderResponse(attempt, response)
 		m.applyRewindResponse(attempt, response)
+		return
+	}
+	if m.applyWalkStart(attempt, response) {
 		return
 	}
 	if attempt.Kind == exchange.FetchBoundaryRoot {

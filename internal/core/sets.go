@@ -110,11 +110,11 @@ func (m *Machine) listRowSources(request *exchange.Request) (upstreams quorum.Up
 }
 
 // canConfirmRows reports whether the upstream is asked for its vote on a set that is in use under the root of v. That
-// request would add to an overload.
+// request would add to an overload, and each further incorrect root would extend the conflict of the untested ones.
 func (m *Machine) canConfirmRows(upstream int, v *rootVote) bool {
-	overloadedUntil := m.upstreams[upstream].overloadedUntil
-	m.tasks.deadline = m.tasks.deadline.GetNext(m.now.Elapsed, overloadedUntil)
-	return v.choice.VotesFor.Contains(upstream) && m.now.Elapsed >= overloadedUntil
+	u := &m.upstreams[upstream]
+	m.tasks.deadline = m.tasks.deadline.GetNext(m.now.Elapsed, u.overloadedUntil)
+	return v.choice.VotesFor.Contains(upstream) && m.now.Elapsed >= u.overloadedUntil && u.claimsUnconfirmedUntil == 0
 }
 
 // mayBeSource reports whether the upstream answers and holds the root of v, or has yet to report its first root.

@@ -36,6 +36,7 @@ func (m *Machine) listTasks() []dispatch.Task {
 		m.addIdentityTasks(upstream)
 		if m.identity.GetState(upstream) != identity.Foreign {
 			m.addProbeTasks(upstream)
+			m.addHeaderWalkTasks(upstream)
 		} else if m.identity.NeedsForeignHead(upstream) {
 			m.addTask(newUpstreamTask(upstream, exchange.Request{Kind: exchange.FetchHead}, 0, 0, true))
 		}
@@ -204,6 +205,7 @@ func (m *Machine) addFetchTask(fetch *schedule.Fetch) {
 	}
 	if fetch.IsConfirmation {
 		task.MaxBackoff = m.views.GetLeaseDuration()
+		task.MayLagUntil = 0
 	} else if fetch.Request.Kind == exchange.FetchDuties && fetch.Request.Epoch == m.getEpoch() {
 		task.RetryBy = m.now.GetInstant(m.now.Earliest, m.spec.SlotStart(m.spec.SlotAt(m.now.Earliest)+1))
 	}

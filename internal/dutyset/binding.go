@@ -58,7 +58,7 @@ func (s *Set) getBinding(registry *Registry) *binding {
 }
 
 func (s *Set) newBinding(registry *Registry) *binding {
-	omitted := registry.selectActive(s.omitted, s.Epoch)
+	omitted := registry.selectActive(s.listAllOmitted(), s.Epoch)
 	b := &binding{
 		registryToken: registry.token, omitted: omitted, uncovered: slices.Clone(omitted),
 		slots: make([]boundSlot, len(s.slots)),
@@ -80,6 +80,31 @@ func (s *Set) newBinding(registry *Registry) *binding {
 		b.uncoveredClusters[registry.clusters[position]] = true
 	}
 	return b
+}
+
+// listAllOmitted returns Set.omitted. An attester set in store format 1 or 2 lists there only the validators that its
+// lookup held active, and a lock names the digest of that encoding, so the others are derived here.
+func (s *Set) listAllOmitted() (omitted []duty.ValidatorIndex) {
+	if s.endpoint != AttesterEndpoint || s.dutyCount+len(s.omitted) >= len(s.members.indices) {
+		return s.omitted
+	}
+	for position, hasDuty := range s.markAttesters() {
+		if !hasDuty {
+			omitted = append(omitted, s.members.indices[position])
+		}
+	}
+	return omitted
+}
+
+// markAttesters returns whether each position of Set.members has a row.
+func (s *Set) markAttesters() []bool {
+	hasDuty := make([]bool, len(s.members.indices))
+	for _, view := range s.slots {
+		for _, r := range view.rows {
+			hasDuty[r.position] = true
+		}
+	}
+	return hasDuty
 }
 
 // selectActive returns the elements of indices, which is sorted, that are active in epoch.

@@ -34,6 +34,8 @@ type Registry struct {
 	// preparedMerge is nil, or the result of PrepareMerge with this registry as its argument. It is set before
 	// the actor receives the registry, and only the actor reads it.
 	preparedMerge *preparedMerge
+	// getCleared is nil unless the registry is a result of DeferClearLookups.
+	getCleared func() *Registry
 
 	// computeSummary derives the remaining fields.
 

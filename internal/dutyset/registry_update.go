@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/pacing"
@@ -96,6 +97,23 @@ func (r *Registry) ClearLookups() *Registry {
 	_ = next.sortUnconfirmed(context.Background()) // No name occurs twice.
 	next.computeSummary()
 	return next
+}
+
+// DeferClearLookups returns a placeholder for the result of ClearLookups in constant time. It is valid only as the
+// registry of a lookup request, whose executor calls GetLookupBase outside the actor.
+func (r *Registry) DeferClearLookups() *Registry {
+	placeholder := *r
+	placeholder.getCleared = sync.OnceValue(r.ClearLookups)
+	placeholder.isLookupPending = true
+	return &placeholder
+}
+
+// GetLookupBase returns the registry that a lookup request for r starts from. It is safe for concurrent use.
+func (r *Registry) GetLookupBase() *Registry {
+	if r.getCleared == nil {
+		return r
+	}
+	return r.getCleared()
 }
 
 // listConfirmedEntries yields the confirmed validators by the names and with the clusters that the list has.

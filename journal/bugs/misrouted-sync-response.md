@@ -8,4 +8,5 @@
 - **Regression:** The first response expired after a minute, so a slower request never counted. A model tester found it. It now waits for its repetition until its epoch ends (`sync_committee_waits_for_a_repetition_of_over_a_minute`).
 - **Cost:** One more sync request at a first start, an addition and a new period. The committee then takes longer by as much as that request is slower than the genesis.
 - **Limit:** A proxy that misroutes both requests equals an upstream with a wrong committee, which only a majority can outvote (`misrouted-sync-response`). While the others of three fail, one response is used until they return.
+- **Later fix:** A committee without rows that only one upstream has served is requested again after 3 s, and then at fourfold intervals, so a brief misrouting no longer lasts for two epochs. That costs four requests after a first start and in a new period. The first version removed the earlier vote, which let the second upstream's wrong committee win; an existing script found that. `misrouted_sync_committee_without_rows_is_replaced` tests it, and the expected failure now covers only the time of the misrouting.
 - **Test:** `misrouted_sync_response_is_not_used` and the three scripts after it. Seven older scripts now count or wait for the second request.

@@ -46,7 +46,7 @@ type Task struct {
 	// RetryBy is zero, or the start of the next slot whose duties need the answer. The backoff after an error ends
 	// there.
 	RetryBy clock.Instant
-	// MaxBackoff replaces maxBackoff after an error if it is longer, for an answer that no duty waits for.
+	// MaxBackoff replaces maxBackoff if it is longer, for an answer that no duty waits for.
 	MaxBackoff time.Duration
 	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not
 	// grow.
@@ -80,8 +80,9 @@ func (n *Task) getKey() taskKey {
 // taskState holds the attempts at one task.
 type taskState struct {
 	key taskKey
-	// backoffs has an element per upstream.
+	// backoffs and sentAt, the time of the last attempt, have an element per upstream.
 	backoffs []Backoff
+	sentAt   []clock.Instant
 	// listedAt is when the task was last listed.
 	listedAt    clock.Instant
 	dueAt       clock.Instant
@@ -220,7 +221,9 @@ func (d *Dispatcher) ensureTaskState(task *Task) *taskState {
 			return j
 		}
 	}
-	d.taskStates = append(d.taskStates, &taskState{key: key, backoffs: make([]Backoff, len(d.controllers))})
+	d.taskStates = append(d.taskStates, &taskState{
+		key: key, backoffs: make([]Backoff, len(d.controllers)), sentAt: make([]clock.Instant, len(d.controllers)),
+	})
 	return d.taskStates[len(d.taskStates)-1]
 }
 
@@ -258,26 +261,31 @@ func getSizeLatency(request *exchange.Request) time.Duration {
 }
 
 // sendAttempt sends the task's next attempt, and reports whether one was due. It prefers the sources with the fewest
-// attempts in flight.
+// attempts in flight. Once the last attempt is lost it prefers the one that was asked least recently, because a stalled
+// attempt stays in flight after its upstream has recovered.
 func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, changes *Changes) bool {
-	best, bestLoad, isBestHedge := anyUpstream, 0, false
-	for _, upstream := range task.Sources {
-		load := d.countAttempts(j, upstream)
-		if d.controllers[upstream].isUnresponsive {
-			load += maxAttemptsPerTask
+	last := d.findLastAttempt(j)
+	isLastLost := last != nil && last.timeoutAt <= now
+	compareSources := func(a, b int) int {
+		if isLastLost {
+			return cmp.Or(d.compareResponsiveness(a, b), cmp.Compare(j.sentAt[a], j.sentAt[b]))
 		}
+		return cmp.Or(d.compareResponsiveness(a, b), cmp.Compare(d.countAttempts(j, a), d.countAttempts(j, b)))
+	}
+	best, isBestHedge := anyUpstream, false
+	for _, upstream := range task.Sources {
 		dueAt, isHedge := d.getAttemptTime(now, task, j, upstream)
-		if dueAt <= now && (best == anyUpstream || load < bestLoad) {
-			best, bestLoad, isBestHedge = upstream, load, isHedge
+		if dueAt <= now && (best == anyUpstream || compareSources(upstream, best) < 0) {
+			best, isBestHedge = upstream, isHedge
 		}
 	}
 	if best == anyUpstream {
 		return false
 	}
-	c, last := &d.controllers[best], d.findLastAttempt(j)
+	c := &d.controllers[best]
 	if isBestHedge {
 		c.tokens, c.hedgeCount = c.tokens-1, c.hedgeCount+1
-	} else if last != nil && last.timeoutAt <= now {
+	} else if isLastLost {
 		d.controllers[last.Upstream].isUnresponsive = true
 	}
 	if d.countAttempts(j, anyUpstream) == maxAttemptsPerTask {
@@ -294,9 +302,22 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, task *Task, j *taskState, ch
 	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(task, j, best) > now
 	attempt.MayReadCommittees = attempt.MayReadCommittees && !j.hasSent
 	j.hasSent = true
+	j.sentAt[best] = now
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)
 	return true
+}
+
+// compareResponsiveness orders the upstreams that answer before the others.
+func (d *Dispatcher) compareResponsiveness(a, b int) int {
+	switch {
+	case d.IsUnresponsive(a) == d.IsUnresponsive(b):
+		return 0
+	case d.IsUnresponsive(a):
+		return 1
+	default:
+		return -1
+	}
 }
 
 // selectEvictedAttempt returns the newest lost attempt at j, or else the second oldest. The oldest stays, because it

@@ -170,10 +170,7 @@ func (a *Attempt) getMaxBackoff(now clock.Instant, response *exchange.Response) 
 	if response.Err == nil && now.Add(pollInterval) <= a.taskState.mayLagUntil {
 		return pollInterval
 	}
-	if response.Err != nil {
-		return a.maxBackoff
-	}
-	return maxBackoff
+	return a.maxBackoff
 }
 
 // ResetPacing ends the delays that follow the upstream's successes, because its answers can have changed.

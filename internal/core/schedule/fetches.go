@@ -193,13 +193,15 @@ func (s *Schedule) hasCheckedKeys(registry *dutyset.Registry) bool {
 }
 
 // findExpectedCommittee returns the previous epoch's sync committee if its members' rows are enough to renew it, or
-// nil. A committee without a managed member has no row that another committee would contradict.
+// nil. A committee without a managed member has no row that another committee would contradict. After a reorg all
+// validators are requested, because the committees of two branches can share their first members.
 func (s *Schedule) findExpectedCommittee(duties *epochDuties) *dutyset.Set {
 	previous := s.findReusableDuties(duties)
 	if previous == nil || previous.activeSet == nil || previous.syncVotes.isOpen() {
 		return nil
 	}
-	if set := previous.activeSet.Set; set.GetDutyCount() > 0 && set.IsOneResponseFor(s.validators.registry) {
+	set := previous.activeSet.Set
+	if set.GetDutyCount() > 0 && set.IsOneResponseFor(s.validators.registry) && !previous.syncVotes.hasSeenReorg {
 		return set
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 // lookupRenewal is the state of a lookup that replaces all earlier results, because these can be of another branch.
 // They stay in use until it is answered.
 type lookupRenewal struct {
-	// base is the list without lookup results, from which the request is built. It is nil while no renewal is needed.
+	// base stands for the list without lookup results in the request. It is nil while no renewal is needed.
 	base *dutyset.Registry
 	// minoritySources holds the upstreams that have answered a lookup, and have not been part of a majority since.
 	minoritySources quorum.UpstreamSet
@@ -54,7 +54,7 @@ func (s *Schedule) RefetchFromOutvoted(now clock.Instant, votesFor, outvoted quo
 
 func (s *Schedule) startRenewal(now clock.Instant) {
 	if v := &s.validators; v.renewal.base == nil {
-		v.renewal.base, v.replacedAt, v.isLookupRestarted = v.registry.ClearLookups(), now, false
+		v.renewal.base, v.replacedAt, v.isLookupRestarted = v.registry.DeferClearLookups(), now, false
 	}
 }
 

@@ -107,6 +107,7 @@ func (s *Schedule) ResetUpstreams(upstreamCount int) {
 		if v := duties.syncVotes; v != nil {
 			v.sets, v.votedAt = nil, 0
 			v.isUndecidable = false
+			v.soleVoter = quorum.AllUpstreams
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -14,6 +15,9 @@ import (
 
 // minSyncVoterCount is the number of upstreams from which the others can outvote the first.
 const minSyncVoterCount = 3
+
+// recheckGrowth multiplies the delay between the requests for a committee without rows. Two epochs then have four.
+const recheckGrowth = 4
 
 // syncVotes is the vote on one sync committee. A committee has no dependent root, so only a comparison of the rows lets
 // a majority override the first upstream. An entry that reuses a committee shares its vote.
@@ -27,6 +31,15 @@ type syncVotes struct {
 	isConfirmed bool
 	// isUndecidable is true if the last count has elected no committee, so that the voters are asked again.
 	isUndecidable bool
+	// hasSeenReorg is true if the root of the attestations has changed while the committee was in use.
+	hasSeenReorg bool
+	// A committee without rows has no public key that shows its chain, so a proxy can have misrouted its request. While
+	// only soleVoter has served it, that upstream is asked again at recheckAt, which is recheckDelay after its response.
+	soleVoter    quorum.UpstreamSet
+	recheckAt    clock.Instant
+	recheckDelay time.Duration
+	// isRecheckDue is true from then until it answers. Its earlier vote still counts.
+	isRecheckDue bool
 }
 
 func newSyncVotes(endpoint dutyset.Endpoint) *syncVotes {
@@ -99,7 +112,9 @@ func (v *syncVotes) listVoters(registry *dutyset.Registry) (voters quorum.Upstre
 }
 
 // isOpen reports whether further votes are needed. v is nil for the endpoints that name a root.
-func (v *syncVotes) isOpen() bool { return v != nil && (!v.isConfirmed || v.votedAt != 0) }
+func (v *syncVotes) isOpen() bool {
+	return v != nil && (!v.isConfirmed || v.votedAt != 0 || v.isRecheckDue)
+}
 
 // AddSyncVote records an upstream's sync committee of epoch. ElectSyncCommittees puts the winner into use.
 func (s *Schedule) AddSyncVote(epoch duty.Epoch, set *dutyset.Set, upstream int, now clock.Instant) {
@@ -116,6 +131,7 @@ func (s *Schedule) AddSyncVote(epoch duty.Epoch, set *dutyset.Set, upstream int,
 		v.votedAt = now
 	}
 	v.sets[upstream] = set
+	v.isRecheckDue = v.isRecheckDue && !v.soleVoter.Contains(upstream)
 }
 
 // NeedsSyncRepetition reports whether set, a sync committee of epoch, would be confirmed by no other response.
@@ -160,6 +176,10 @@ func (s *Schedule) ElectSyncCommittees(
 	nextDeadline = clock.Never
 	for _, duties := range s.duties {
 		v, registry := duties.syncVotes, s.validators.registry
+		if v != nil && v.recheckAt != 0 && now >= v.recheckAt {
+			v.recheckAt = 0
+			v.isRecheckDue = true
+		}
 		existing := duties.activeSet
 		waitsForFirstVote := v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch
 		isIncomplete := waitsForFirstVote && existing != nil && !existing.CoversRegistry(registry)
@@ -192,10 +212,29 @@ func (s *Schedule) ElectSyncCommittees(
 			winner = s.completeWinner(v, winner, winners)
 			canBeCompleted := s.mayLackExitedMember(winner) && slices.Contains(v.sets, nil)
 			v.isConfirmed = isConfirmed && !canBeCompleted
+			v.scheduleRecheck(winner, winners, s.isSyncCommitteeInUse(duties.epoch, winner), now)
 			s.addSyncWinner(v, winner)
 		}
 	}
+	for _, duties := range s.duties {
+		if duties.syncVotes != nil {
+			nextDeadline = nextDeadline.GetNext(now, duties.syncVotes.recheckAt)
+		}
+	}
 	return nextDeadline
+}
+
+// scheduleRecheck follows an election. A renewal of the committee in use starts no further requests.
+func (v *syncVotes) scheduleRecheck(winner *dutyset.Set, winners quorum.UpstreamSet, isInUse bool, now clock.Instant) {
+	isRenewal := isInUse && v.recheckDelay == 0
+	if winner.GetDutyCount() > 0 || bits.OnesCount32(uint32(winners)) > 1 || isRenewal {
+		v.recheckAt, v.recheckDelay = 0, 0
+		v.isRecheckDue = false
+	} else if v.recheckAt == 0 && !v.isRecheckDue {
+		v.soleVoter = winners
+		v.recheckDelay = max(v.recheckDelay*recheckGrowth, chainview.AnswerTimeout)
+		v.recheckAt = now.Add(v.recheckDelay)
+	}
 }
 
 // removeSyncCommittee removes the committee of the current and future entries that share v.
@@ -256,8 +295,9 @@ func (s *Schedule) RemoveSyncVoters(upstream int) {
 // voters are unknown, as after a start, can be of another branch. Each stays in use until its new vote ends.
 func (s *Schedule) ReopenSyncVotes() {
 	for _, duties := range s.duties {
-		if v := duties.syncVotes; v != nil && v.sets == nil {
-			v.isConfirmed = false
+		if v := duties.syncVotes; v != nil {
+			v.isConfirmed = v.isConfirmed && v.sets != nil
+			v.hasSeenReorg = v.hasSeenReorg || duties.activeSet != nil
 		}
 	}
 }
@@ -273,6 +313,9 @@ func (s *Schedule) RepeatSyncVotes(upstream int, now clock.Instant) {
 func (s *Schedule) appendSyncFetches(fetches []Fetch, fetch Fetch, v *syncVotes) []Fetch {
 	if v.isOpen() && !v.isUndecidable {
 		fetch.Answered = v.listVoters(s.validators.registry)
+	}
+	if v.isRecheckDue {
+		fetch.Answered &^= v.soleVoter
 	}
 	if s.upstreamCount < minSyncVoterCount {
 		return append(fetches, fetch)

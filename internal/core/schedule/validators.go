@@ -66,7 +66,7 @@ func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant
 		}
 		v.registry, v.isLookupRestarted = registry, isInterrupted
 		if v.renewal.base != nil {
-			v.renewal.base, v.renewal.answered = registry.ClearLookups(), 0
+			v.renewal.base, v.renewal.answered = registry.DeferClearLookups(), 0
 		}
 	}
 }

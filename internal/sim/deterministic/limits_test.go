@@ -48,7 +48,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {
 		bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`,
 	},
-	"v1_proposers_follow_a_wipe": {bugName: "v1-proposers-wait-for-headers", ruleNames: lostFiringRules},
 	"outage_precedes_the_prefetch": {
 		bugName: "outage-before-prefetch", missClass: "before_prefetch",
 	},
@@ -76,9 +75,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	},
 	"buffered_reorg_event_renews_a_lease": {
 		bugName: "late-reorg-event-renews-a-lease", ruleNames: "P3/stale_answer",
-	},
-	"stalled_response_blocks_a_recovered_upstream": {
-		bugName: "stalled-response-blocks-its-upstream", ruleNames: `((P3/unresolved_without_cause|P5/\w+) ?)+`,
 	},
 	"upstreams_that_restart_behind_return_to_their_root": {
 		bugName: "slow-catch-up-after-a-restart", ruleNames: lostFiringRules,

@@ -12,6 +12,6 @@ upstreams: {count: 1, per_operator: 1, latency_p50: 150ms, latency_p99: 3s, capa
 subscribers: {definitions: true}
 queries: {rate: 1.3333333333333333, key_skew: 1.1, cluster_fraction: 0.1}
 faults:
-    - {kind: upstream, slot: 0, duration: 32m36s, targets: [0], mode: rate_limited, rate: 100}
+    - {kind: upstream, slot: 0, duration: 32m36s, targets: [0], mode: rate_limited, rate: 3}
     - {kind: upstream, slot: 0, targets: [0], mode: error, endpoint: events, status_code: 403}
     - {kind: upstream, slot: 98, offset: 3.214s, duration: 3m20.609s, targets: [0], mode: minority_fork, depth: 65, probability: 1, backend: 1}

@@ -1,4 +1,5 @@
 description: One response of the only upstream that recovers has stalled after its first rows.
+name: stalled_response_blocks_no_recovered_upstream
 seed: 1742
 first_slot: 8000002
 slot_count: 32
