@@ -95,8 +95,9 @@ func (m *Machine) recordMissingRows(attempt *dispatch.Attempt, response *exchang
 	}
 }
 
-// listRowSources returns the upstreams that can be expected to answer request, which is for a set that names its root.
-func (m *Machine) listRowSources(request *exchange.Request) (upstreams quorum.UpstreamSet) {
+// listRowSources returns the upstreams that can be expected to answer request, which is for a set that names its root,
+// and the result of listEmptyCommitteeSources.
+func (m *Machine) listRowSources(request *exchange.Request) (upstreams, emptySources quorum.UpstreamSet) {
 	v := m.findVote(m.getRequestBoundary(request))
 	for upstream := 0; v != nil && upstream < len(m.upstreams); upstream++ {
 		isOverloaded := m.now.Elapsed < m.upstreams[upstream].overloadedUntil
@@ -106,7 +107,7 @@ func (m *Machine) listRowSources(request *exchange.Request) (upstreams quorum.Up
 			upstreams |= 1 << upstream
 		}
 	}
-	return upstreams &^ m.listEmptyCommitteeSources(request)
+	return upstreams, m.listEmptyCommitteeSources(request)
 }
 
 // canConfirmRows reports whether the upstream is asked for its vote on a set that is in use under the root of v. That

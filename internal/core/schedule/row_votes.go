@@ -201,9 +201,10 @@ func (s *Schedule) getVotedRoot(duties *epochDuties) duty.Root {
 }
 
 // ElectSets adds the winner of each vote on rows. listSources returns the upstreams that can be expected to answer a
-// request, and each is waited for until chainview.AnswerTimeout after the first vote. It returns when that next ends.
+// request, and those that have answered it with a payload committee without rows. Each of the former is waited for
+// until chainview.AnswerTimeout after the first vote. It returns when that next ends.
 func (s *Schedule) ElectSets(
-	now clock.Instant, listSources func(request *exchange.Request) quorum.UpstreamSet,
+	now clock.Instant, listSources func(request *exchange.Request) (sources, emptySources quorum.UpstreamSet),
 ) (nextDeadline clock.Instant) {
 	nextDeadline = clock.Never
 	for _, duties := range s.duties {
@@ -218,14 +219,20 @@ func (s *Schedule) ElectSets(
 		for _, r := range v.responses {
 			s.keySet(duties, r.keyedSet)
 		}
+		sources, emptySources := listSources(&exchange.Request{
+			Kind: exchange.FetchDuties, Endpoint: duties.endpoint, Epoch: duties.epoch,
+		})
 		count := s.countRowVotes(duties, s.getVotedRoot(duties))
+		if count.leader != nil && count.leader.isSample && count.votesFor&sources == 0 { // Nobody can complete it.
+			v.responses = slices.DeleteFunc(v.responses, func(r *rowVote) bool { return r.voters&count.votesFor != 0 })
+			count = s.countRowVotes(duties, s.getVotedRoot(duties))
+		}
 		if count.leader == nil {
 			continue
 		}
-		opponents, timeoutAt := count.voters&^count.votesFor, count.firstVoteAt.Add(chainview.AnswerTimeout)
-		if count.firstVoteAt != clock.Never && now < timeoutAt {
-			request := exchange.Request{Kind: exchange.FetchDuties, Endpoint: duties.endpoint, Epoch: duties.epoch}
-			expected := listSources(&request) &^ (count.voters | v.failed)
+		opponents := (count.voters | emptySources) &^ count.votesFor
+		if timeoutAt := count.firstVoteAt.Add(chainview.AnswerTimeout); count.firstVoteAt != clock.Never && now < timeoutAt {
+			expected := sources &^ (count.voters | emptySources | v.failed)
 			if expected != 0 && outvotes(opponents|expected, count.votesFor) {
 				nextDeadline = min(nextDeadline, timeoutAt)
 				continue

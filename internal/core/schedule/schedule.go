@@ -149,6 +149,7 @@ func (s *Schedule) findEpochDuties(endpoint dutyset.Endpoint, epoch duty.Epoch) 
 func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *dutyset.Set, isProposerV1 bool) {
 	if duties := s.findEpochDuties(endpoint, epoch); duties != nil {
 		s.addKeyedSet(duties, &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < epoch})
+		duties.rowVotes = rowVotes{}
 	}
 }
 

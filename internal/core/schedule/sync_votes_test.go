@@ -31,7 +31,8 @@ func TestSyncCommitteeIsRenewedForAllValidatorsAfterAReorg(t *testing.T) {
 			s.ReopenSyncVotes()
 		}
 		s.SetEpoch(testSpec, testEpoch+1, testEpoch)
-		now := clock.Reading{Estimate: testSpec.EpochStart(testEpoch + 2).Add(-time.Minute), Elapsed: clock.Instant(time.Hour)}
+		prefetchTime := testSpec.EpochStart(testEpoch + 2).Add(-time.Minute)
+		now := clock.Reading{Estimate: prefetchTime, Elapsed: clock.Instant(time.Hour)}
 		fetches, _ := s.AppendFetches(nil, &now, 0)
 		index := slices.IndexFunc(fetches, func(f schedule.Fetch) bool { return f.Request.Endpoint == dutyset.SyncEndpoint })
 		if isWholeList := fetches[index].Request.Committee == nil; isWholeList != hasReorg {
