@@ -35,17 +35,17 @@ These come from reading, unless a run is named. None has been rechecked since th
 
 **Beacon API**
 
-- With a transport in `Config.HTTPClient`, forwarding has no limit per upstream, and shares the scheduler's connections.
-- An error response of over 256 KiB is cut into invalid JSON.
-- Nimbus can take the gate's status 400 for an incompatible node. Payload data is released at the broadcast deadline.
+- Nimbus marks a node incompatible after the gate's 400, until a check that runs every 2 s. That is no bug of dutyd: its source of 2023 does so after a beacon
+  node's own 400, and also avoids a node after 500. Status 503 would make clients repeat the accepted messages, and has no `failures`.
+- Payload data is released at the broadcast deadline. That is no bug either: it is the duty's offset, which `--duty-offsets` can advance, and the votes reach the next
+  block [on a Lodestar chain](beacon-api-classes.md#on-a-lodestar-chain).
 
 **From the testers of the fixes**
 
 Nine further models each tried one area's fixes for about 30 minutes. The fixes that they wrote had a shorter trial or none.
 
 - A damaged `.released` file fails `dutyd backup` until the next handover.
-- A publication that the best upstream refuses with 400 never reaches a lagging one. Three random histories of the Beacon
-  API had stale or missing heads.
+- Three random histories of the Beacon API had stale or missing heads.
 - Seed 92100243 (`--replicas --wrong-clocks --slots 100`) has `unresolved_without_cause`, and passes in 0.4.0. Seed 92100168
   repeats a duty in both.
 - With 1,000 slots, seeds 85000001 to 85000300 have no repeat, lost record or wrong result after the fixes. Ten fail, and are not

@@ -69,7 +69,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Registerer receives the metrics, while Run is running. The default registers none.
 	Registerer prometheus.Registerer
-	// HTTPClient sends the upstream requests. Its Timeout is ignored, because event streams stay open.
+	// HTTPClient sends the upstream requests. Its Timeout is ignored, because event streams stay open. The Beacon
+	// API clones an *http.Transport for its own connections. It shares any other, which must then not limit them.
 	HTTPClient *http.Client
 }
 

@@ -2,6 +2,7 @@ package beaconapi_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -336,6 +337,62 @@ func TestRequestsFailAfterTheSchedulersStop(t *testing.T) {
 		}
 		if event, isOpen := <-events; isOpen {
 			t.Errorf("the stream has delivered %v after the stop", event)
+		}
+	})
+}
+
+func TestRefusedMessageReachesALaggingUpstream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		f.addFault(1, beacontest.Fault{Kind: beacontest.FaultFrozen, Start: f.getElapsed()})
+		time.Sleep(2 * slotDuration)
+		for _, path := range []string{poolPath, publishPath} {
+			f.upstreams[0].overridePath(path, respondWith(http.StatusBadRequest, "unsupported version"))
+			f.expectResponse(f.sendRequest(path, "[]"), http.StatusBadRequest, "unsupported version")
+			synctest.Wait()
+			if count := len(f.upstreams[1].takeRequests(path)); count != 1 {
+				t.Errorf("the lagging upstream has received %d requests for %s, expected 1", count, path)
+			}
+		}
+	})
+}
+
+func TestLargeErrorResponseStaysValidJSON(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		const failure = `{"index":0,"message":"beacon0.test has no peers"},`
+		for _, c := range []struct {
+			path, body, expectedPart string
+			failureCount             int
+		}{
+			{poolPath, "[]", `{"index":1}]}`, 20_000},
+			{poolPath, "[]", "exceeds 16384 KiB", 400_000},
+			{rootPath, "", "exceeds 256 KiB", 20_000},
+		} {
+			refusal := `{"code":400,"failures":[` + strings.Repeat(failure, c.failureCount) + `{"index":1}]}`
+			f.upstreams[0].overridePath(c.path, respondWith(http.StatusBadRequest, refusal))
+			actual := f.sendRequest(c.path, c.body)
+			f.expectResponse(actual, http.StatusBadRequest, c.expectedPart)
+			if !json.Valid([]byte(actual.body)) || strings.Contains(actual.body, "beacon0.test") {
+				t.Errorf("the response of %s is no valid JSON, or names the upstream: %.200s", c.path, actual.body)
+			}
+		}
+	})
+}
+
+func TestForwardedRequestsLeaveTheHostsConnectionsToTheScheduler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil)
+		const connectionLimit, path = 16, "/eth/v2/debug/beacon/states/head"
+		f.config.HTTPClient = &http.Client{
+			Transport: &http.Transport{DialContext: f.dialHost, DisableKeepAlives: true, MaxConnsPerHost: connectionLimit},
+		}
+		f.startAndResolveDuties().upstreams[0].overridePath(path, hangRequest)
+		f.startRequests(2*connectionLimit, path, "")
+		f.injectReorg()
+		time.Sleep(time.Second)
+		if result := f.scheduler.QueryDuties(duty.Attester, startSlot+3); result.Status != duty.Assigned {
+			t.Errorf("the duties are %s 1 s after a reorg, expected assigned", result.Status)
 		}
 	})
 }

@@ -141,7 +141,7 @@ func (h *handler) exchangeRequest(
 	r.header = selectHeaders(response.Header, "Content-Type", "Content-Encoding", "Retry-After")
 	isError, maxBytes := r.statusCode >= 300, prefetchBytes
 	switch {
-	case isError:
+	case isError && c.class == classRead: // A submission's error can have an entry for each element.
 		maxBytes = maxErrorBytes
 	case c.isMerged:
 		maxBytes = maxMergedBytes
@@ -154,7 +154,7 @@ func (h *handler) exchangeRequest(
 	}
 	switch {
 	case isError:
-		redactError(r)
+		h.runLongTask(c.origin, len(r.body), func() { redactError(r, maxBytes) })
 	case len(r.body) > maxBytes && c.isMerged:
 		return nil, fmt.Errorf("the response exceeds %d MiB", maxBytes>>20)
 	case len(r.body) > maxBytes:
@@ -163,12 +163,17 @@ func (h *handler) exchangeRequest(
 	return r, nil
 }
 
-// redactError keeps nothing that can quote the upstream's request. A compressed body cannot be searched.
-func redactError(r *reply) {
-	isEncoded := r.header.Get("Content-Encoding") != ""
-	r.body = r.client.RedactBody(r.body)
-	if isEncoded {
-		r.body, _ = json.Marshal(newError(r.statusCode, "the beacon node's message is compressed")) // It always encodes.
+// redactError keeps nothing that can quote the upstream's request. A compressed body cannot be searched, and one of over
+// maxBytes is incomplete.
+func redactError(r *reply, maxBytes int) {
+	switch { // An apiError always encodes.
+	case r.header.Get("Content-Encoding") != "":
+		r.body, _ = json.Marshal(newError(r.statusCode, "the beacon node's message is compressed"))
+	case len(r.body) > maxBytes:
+		r.body, _ = json.Marshal(newError(r.statusCode, "the beacon node's message exceeds %d KiB: %.1000s", maxBytes>>10,
+			r.client.RedactBody(r.body[:maxErrorBytes])))
+	default:
+		r.body = r.client.RedactBody(r.body)
 	}
 	header := http.Header{"Content-Type": {"text/plain"}, "Retry-After": r.header["Retry-After"]}
 	if json.Valid(r.body) {

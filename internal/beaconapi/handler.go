@@ -43,7 +43,7 @@ type Options struct {
 	// CheckAccess returns an error, and the status code of the refusal, for a request that must not be served.
 	// Otherwise it returns the sorted IDs of the clusters to which the request is limited, or none.
 	CheckAccess func(*http.Request) (clusterIDs []string, statusCode int, err error)
-	// Transport replaces the handler's own connections to the upstreams.
+	// Transport can be nil. Each pool of connections clones an *http.Transport, and shares any other type.
 	Transport  http.RoundTripper
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

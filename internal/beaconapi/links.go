@@ -1,6 +1,7 @@
 package beaconapi
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -45,7 +46,7 @@ type poolState struct {
 	// permits has one for each connection. A stream needs none, because addSubscriber bounds those.
 	permits   *permitPool
 	transport http.RoundTripper
-	// closeIdleConnections does nothing for Options.Transport.
+	// closeIdleConnections does nothing if transport is Options.Transport itself.
 	closeIdleConnections func()
 }
 
@@ -93,10 +94,14 @@ func (h *handler) getPoolState(client *beaconhttp.Client, pool connectionPool) *
 		limit = h.scaleConnectionLimit(limit)
 	}
 	state := &poolState{permits: newPermitPool(limit), transport: h.Transport, closeIdleConnections: func() {}}
-	if h.Transport == nil {
-		transport := beaconhttp.NewHTTPClient().Transport.(*http.Transport)
+	defaults := beaconhttp.NewHTTPClient().Transport.(*http.Transport)
+	if template, canClone := cmp.Or[http.RoundTripper](h.Transport, defaults).(*http.Transport); canClone {
+		transport := template.Clone()
+		// The clone of a transport that has enabled HTTP/2 by default offers that protocol, but would not speak it.
+		transport.ForceAttemptHTTP2 = template.ForceAttemptHTTP2 || template.TLSNextProto["h2"] != nil
 		transport.MaxConnsPerHost = limit
 		transport.MaxIdleConnsPerHost = limit
+		transport.IdleConnTimeout = cmp.Or(transport.IdleConnTimeout, defaults.IdleConnTimeout)
 		state.transport = transport
 		state.closeIdleConnections = transport.CloseIdleConnections
 	}

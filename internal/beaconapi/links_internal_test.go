@@ -2,6 +2,7 @@ package beaconapi
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,20 @@ func TestNoBacklogOccupiesTheConnectionsOfAnotherUpstreamOrClass(t *testing.T) {
 			users[transport] = resource
 		}
 	}
+}
+
+func TestCloneOfAnEmptyTransportReachesAnHTTP2Server(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	h := newHandler(Options{Node: fixedNode{}, Transport: &http.Transport{}})
+	transport := h.getPoolState(&beaconhttp.Client{}, readPool).transport.(*http.Transport)
+	defer transport.CloseIdleConnections()
+	transport.TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	response, err := (&http.Client{Transport: transport}).Get(server.URL)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 }
 
 func TestLargeSettingsDisplaceOnlyThoseOfTheirOwner(t *testing.T) {

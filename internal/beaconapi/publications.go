@@ -27,7 +27,7 @@ func (h *handler) sendPublication(ctx context.Context, c *call, view *View, cand
 
 // waitForAcceptance asks the block's builders at once, and the next upstream after each failure and each hedgeDelay.
 // One acceptance is success. A refusal counts once no upstream of a better standing can accept. Those of the same
-// standing are asked too, and have voteTimeout.
+// standing are asked too, and have voteTimeout. The worse ones get a refused message without delaying the refusal.
 func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidates []candidate) (*reply, error) {
 	completions := make(chan attempt, len(candidates))
 	var results []*attempt
@@ -46,17 +46,22 @@ func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidate
 		select {
 		case result := <-completions:
 			if result.isSuccess() {
-				h.spreadBlock(c, candidates[len(results):])
+				// A block's builder can have lost its peers, and its head would then win the vote against the network's.
+				if c.followsProduction {
+					h.spreadMessage(c, candidates[len(results):])
+				}
 				return result.reply, nil
 			}
 			results[result.index] = &result
 		case <-hedgeTimeout:
 		case <-graceTimeout:
+			h.spreadMessage(c, candidates[len(results):])
 			return chooseFailure(results)
 		case <-h.Lifetime.Done():
 		}
 		switch order, isPending := comparePendingToRefusal(candidates, results); {
 		case !isPending, order > 0:
+			h.spreadMessage(c, candidates[len(results):])
 			return chooseFailure(results)
 		case order == 0 && graceTimeout == nil:
 			graceTimeout = time.After(voteTimeout)
@@ -65,12 +70,8 @@ func (h *handler) waitForAcceptance(c *call, hedgeDelay time.Duration, candidate
 	return nil, errStopped
 }
 
-// spreadBlock sends an accepted block or envelope to the upstreams that have not got it. Its builder can have lost its
-// peers, and its head would then win the vote against those of the network.
-func (h *handler) spreadBlock(c *call, remaining []candidate) {
-	if !c.followsProduction {
-		return
-	}
+// spreadMessage sends a message whose response is decided to the upstreams that have not got it.
+func (h *handler) spreadMessage(c *call, remaining []candidate) {
 	for index, candidate := range remaining {
 		go h.sendDetachedAttempt(c, candidate.Upstream, index)
 	}

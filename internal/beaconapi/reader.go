@@ -16,7 +16,7 @@ type ChainFetcher struct{ handler *handler }
 // NewChainFetcher uses only Node, Logger and Transport of options.
 func NewChainFetcher(options Options) ChainFetcher { return ChainFetcher{newHandler(options)} }
 
-// CloseIdleConnections does nothing if the connections belong to Options.Transport.
+// CloseIdleConnections does nothing if Options.Transport is no *http.Transport.
 func (f ChainFetcher) CloseIdleConnections() { f.handler.links.closeIdleConnections() }
 
 // FetchTarget is an inclusion.FetchFunc.
