@@ -15,6 +15,8 @@ import (
 const (
 	// The connections without a request in progress are in these flows of their host.
 	newRoute, idleRoute = "new", "idle"
+	// handshakeRoute has the TLS handshakes that wait for their turn.
+	handshakeRoute = "handshake"
 	// stalledIdleAge is how long a connection can stay open without a request while others wait to be accepted.
 	stalledIdleAge = 100 * time.Millisecond
 	// acceptTimeSlice lets connections be accepted as fast as their requests are answered. Otherwise the kernel's queue
@@ -22,6 +24,8 @@ const (
 	acceptTimeSlice = time.Millisecond
 	// spareConnectionDivisor gives the part of the connections that the largest flow leaves to the others.
 	spareConnectionDivisor = 16
+	// registrationConnectionDivisor gives the part of the connections on which a flow's registrations wait for a relay.
+	registrationConnectionDivisor = 4
 )
 
 // connectionTable is a listener with at most capacity connections. When it is nearly full, the responses of the
@@ -109,21 +113,30 @@ func isWithoutRequest(flow lowpriority.Flow) bool {
 func (t *connectionTable) getStallDelay(share *flowShare) time.Duration {
 	stallAge := stalledRequestAge
 	switch view := t.node.GetView(); {
-	case share.flow.Route == newRoute && view.Spec != nil && time.Since(t.spareTime) < view.getHedgeDelay():
-		// A client can open all connections of a burst before it writes to the first.
-		return view.getHedgeDelay() - time.Since(t.spareTime)
+	case share.flow.Route == newRoute && view.Spec != nil && t.getBurstDelay(&view) > 0:
+		return t.getBurstDelay(&view)
 	case isWithoutRequest(share.flow):
 		stallAge = stalledIdleAge
 	case share.flow.Route == eventsResource:
 		stallAge = 0
 	case view.Spec == nil:
 	case strings.HasSuffix(share.flow.Route, slotTimeoutSuffix),
-		strings.HasSuffix(share.flow.Route, signingSuffix) && t.hasOneHost():
+		(strings.HasSuffix(share.flow.Route, signingSuffix) || share.flow.Route == handshakeRoute) && t.hasOneHost():
 		stallAge = view.Spec.SlotDuration
 	default:
 		stallAge = view.getHedgeDelay()
 	}
 	return stallAge - time.Since(share.holders.Front().Value.(*connection).startTime)
+}
+
+// getBurstDelay returns how much longer new connections can stay without a request, because a client can open all
+// connections of a burst before it writes to the first. A running validator client keeps its event stream open, so
+// with one host there is no other to protect.
+func (t *connectionTable) getBurstDelay(view *View) time.Duration {
+	if t.hasOneHost() {
+		return view.Spec.SlotDuration - time.Since(t.spareTime)
+	}
+	return view.getHedgeDelay() - time.Since(t.spareTime)
 }
 
 func (t *connectionTable) hasOneHost() bool {
@@ -135,6 +148,13 @@ func (t *connectionTable) hasOneHost() bool {
 		}
 	}
 	return true
+}
+
+func (t *connectionTable) getFlowAmount(flow lowpriority.Flow) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, amount := t.shares.getAmounts(flow)
+	return amount
 }
 
 func (c *connection) addHolding(flow lowpriority.Flow) {
@@ -209,12 +229,13 @@ func trackIdleConnection(accepted net.Conn, state http.ConnState) {
 // admitHandshake waits for the turn of a TLS handshake, which counts as a request. It returns an error for one that must
 // not keep its connection, or has lost it meanwhile.
 func (c *connection) admitHandshake(work lowpriority.Queue) error {
-	flow := lowpriority.Flow{Tenant: c.host, Route: "handshake"}
+	flow := lowpriority.Flow{Tenant: c.host, Route: handshakeRoute}
 	if isOverShare, isStalled := c.setFlow(flow); isOverShare && isStalled {
 		c.Close()
 		return net.ErrClosed
 	}
 	work.RunFlowTask(flow, func() {})
+	c.setFlow(lowpriority.Flow{Tenant: c.host, Route: newRoute}) // The client may never send a request.
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	if c.share == nil {
@@ -229,6 +250,10 @@ func admitConnection(writer http.ResponseWriter, request *http.Request, o *origi
 	c, isTracked := request.Context().Value(connectionKey{}).(*connection)
 	if !isTracked {
 		return nil
+	}
+	if o.isRegistration && c.table.getFlowAmount(o.flow) >= max(c.table.capacity/registrationConnectionDivisor, 1) {
+		o.isQueued = true
+		o.flow.Route += " queued"
 	}
 	isOverShare, isStalled := c.setFlow(o.flow)
 	if isOverShare {

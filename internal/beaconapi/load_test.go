@@ -2,6 +2,7 @@ package beaconapi_test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -38,11 +39,16 @@ func (c addressedConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net
 // serveWithLimit serves the Beacon API as the daemon does. It returns a constructor of clients, which keep their
 // connections open. The upstream never answers a request whose query starts with hang.
 func (f *fixture) serveWithLimit(fileLimit uint64) (newClient func(address string) *fixture) {
+	return f.serveWithTLS(fileLimit, nil)
+}
+
+// serveWithTLS is serveWithLimit for a tlsConfig that can be nil. Each client finishes its handshake in the dial.
+func (f *fixture) serveWithTLS(fileLimit uint64, tlsConfig *tls.Config) (newClient func(address string) *fixture) {
 	listener := &pipeListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
 	beaconapi.SetFileLimit(*f.handler.Load(), fileLimit)
 	go func() {
-		require.NoError(f.t, beaconapi.Serve(f.t.Context(), listener, nil, *f.handler.Load(), lowpriority.NewBudget()))
+		require.NoError(f.t, beaconapi.Serve(f.t.Context(), listener, tlsConfig, *f.handler.Load(), lowpriority.NewBudget()))
 	}()
 	f.upstreams[0].override.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
 		isHung := strings.HasPrefix(request.URL.RawQuery, "hang")
@@ -56,7 +62,11 @@ func (f *fixture) serveWithLimit(fileLimit uint64) (newClient func(address strin
 			clientEnd, serverEnd := net.Pipe()
 			select {
 			case listener.connections <- addressedConnection{serverEnd, address}:
-				return clientEnd, nil
+				if tlsConfig == nil {
+					return clientEnd, nil
+				}
+				secure := tls.Client(clientEnd, &tls.Config{InsecureSkipVerify: true})
+				return secure, secure.Handshake()
 			case <-listener.closed:
 				return nil, net.ErrClosed
 			}

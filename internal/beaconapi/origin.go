@@ -32,6 +32,8 @@ type origin struct {
 	flow lowpriority.Flow
 	// isSigning is true for data to sign and for signed messages.
 	isSigning bool
+	// isQueued is true for a registration that must not keep its connection until an upstream has answered.
+	isRegistration, isQueued bool
 	// progressTime is when the request has begun, or has last transferred or processed a part of a body.
 	progressTime atomic.Pointer[time.Time]
 }
@@ -46,6 +48,7 @@ func newOrigin(request *http.Request, target route, clusterIDs []string, hasGate
 	if len(target.segments) > 0 {
 		o.flow.Route = getFlowRoute(target)
 		p := target.getPolicy(request.Method)
+		o.isRegistration = p.class == classSetting && target.getResource() == registrationResource
 		_, isGated := gatedResources[target.getResource()]
 		isSignedDuty := p.class == classPublication && submissionFormats[o.flow.Route] != nil
 		o.isSigning, hasSlotTimeout = p.isSigning(), isSignedDuty || (isGated && hasGate)

@@ -123,7 +123,7 @@ var submissionPolicies = map[string]policy{
 	"validator/contribution_and_proofs": messagePolicy,
 
 	"validator/prepare_beacon_proposer":        settingPolicy,
-	"validator/register_validator":             settingPolicy,
+	registrationResource:                       settingPolicy,
 	"validator/proposer_preferences":           settingPolicy,
 	"validator/builder_preferences":            settingPolicy,
 	"validator/beacon_committee_subscriptions": settingPolicy,

@@ -49,7 +49,7 @@ var scopeRules = map[string]scopeRule{
 	"validator/beacon_committee_subscriptions": ruleOwnValidators,
 	"validator/sync_committee_subscriptions":   ruleOwnValidators,
 
-	"validator/register_validator": ruleOwnKeys, "validator/builder_preferences": ruleOwnKeys,
+	registrationResource: ruleOwnKeys, "validator/builder_preferences": ruleOwnKeys,
 
 	"validator/blocks":                      ruleOwnProposal,
 	"validator/blinded_blocks":              ruleOwnProposal,

@@ -144,7 +144,7 @@ func (h *handler) checkKeys(ctx context.Context, c *call) error {
 }
 
 func (h *handler) parseSettingKeys(c *call) (keys []duty.PublicKey, err error) {
-	path, isRegistration := "proposer_pubkey", c.getResource() == "validator/register_validator"
+	path, isRegistration := "proposer_pubkey", c.getResource() == registrationResource
 	if isRegistration {
 		path = "message.pubkey"
 	}

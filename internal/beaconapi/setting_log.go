@@ -17,7 +17,8 @@ const (
 	settingRetentionEpochs = 3
 	maxSettingBytes        = 256 << 20
 
-	preparationResource = "validator/prepare_beacon_proposer"
+	preparationResource  = "validator/prepare_beacon_proposer"
+	registrationResource = "validator/register_validator"
 )
 
 // feeResources holds the resources that set a block's fee recipient, before and from Gloas.
@@ -43,7 +44,8 @@ type setting struct {
 	sequence  uint64
 	owner     settingOwner
 	expiresAt time.Time
-	// isAccepted is true once an upstream has accepted the setting, or an equal one that it replaces.
+	// isAccepted is true once an upstream has accepted the setting, or an equal one that it replaces. It also is for a
+	// queued one, whose client does not learn of a failure.
 	isAccepted bool
 	// acceptedSequence is lastSequence at the first acceptance by an upstream, and zero before it. An entry with a
 	// higher sequence can be the client's correction of this one.
@@ -97,6 +99,11 @@ func (l *settingLog) addSetting(
 		}
 		return isEqual
 	})
+	if c.origin.isQueued { // Every upstream gets it, even one that has taken an equal entry.
+		entry.isAccepted = true
+		entry.acceptedSequence = entry.sequence
+		clear(entry.generations)
+	}
 	l.entries = append(l.entries, entry)
 	l.byteCounts[entry.owner] += entry.getSize()
 	l.totalBytes += entry.getSize()

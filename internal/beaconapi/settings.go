@@ -2,6 +2,7 @@ package beaconapi
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"time"
 
@@ -13,18 +14,25 @@ import (
 const maxSettingConnections = 24
 
 // sendSetting forwards a call of classSetting to every upstream, and returns the first success. The other attempts go
-// on, also if the client leaves. An upstream that misses or loses the setting gets it again from replaySettings.
+// on, also if the client leaves. An upstream that misses or loses the setting gets it again from replaySettings,
+// which also sends a queued one.
 func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidates []candidate) (*reply, error) {
 	retention := settingRetentionEpochs * view.getEpochDuration()
 	var entry *setting
 	var needsWorker bool
 	targets := h.parseSettingTargets(c)
+	if c.origin.isQueued {
+		candidates = nil
+	}
 	// A request for a block takes the log's mutex too, and must not wait behind every setting.
 	h.longWork.RunFlowTask(c.origin.flow, func() {
 		entry, needsWorker = h.settings.addSetting(c, targets, retention, candidates)
 	})
 	if needsWorker {
 		go h.replaySettings()
+	}
+	if c.origin.isQueued {
+		return &reply{statusCode: http.StatusAccepted, header: http.Header{}}, nil
 	}
 	completions, results := make(chan attempt, len(candidates)), make([]*attempt, len(candidates))
 	for index, candidate := range candidates {
