@@ -44,8 +44,8 @@ beside a lagging second. A first node refuses an attestation for a block that it
 | A table by validator | Needs a parser for each route and encoding |
 | A log of whole requests, replayed in order (chosen) | No parser. Equal requests share an entry. |
 
-A replayed or slow entry can override a later one. So when an upstream takes an entry, it counts as lacking all that arrived after that entry's first
-acceptance. Limiting this to one client's entries was wrong, because a validator can move between clients. Applying it to all validators was wrong
+A replayed or slow entry can override a later one. So when an upstream takes an entry, it counts as lacking all later ones. Counting only those after the entry's first
+acceptance [was wrong](bugs/replay-restores-old-fee-recipient.md). Limiting this to one client's entries was wrong, because a validator can move between clients. Applying it to all validators was wrong
 too, so [the log now parses them](bugs/concurrent-settings-delay-blocks.md).
 
 The log does not know of other processes. If a validator moves to another dutyd on the same beacon node and changes its fee recipient, a restart of
@@ -107,5 +107,6 @@ Neither rule passes such a stall, so the test needs idle processors or longer sl
 - **Stalled bodies.** `TestStalledRequestsDoNotKeepMemoryFromOthers` has the reported case, 16 uploads of 32 MiB, and passes: other requests are served
   at once. The eviction that fixed it was in 0.4.0.
 - **A client that is 4,096 events behind is disconnected, and nothing is replayed.** The Beacon API's events have no ID, so a client cannot ask for a
-  replay. An unbounded queue would let one client exhaust the memory. A closed stream is the only signal at which a client refetches.
+  replay. An unbounded queue would let one client exhaust the memory. A closed stream is the only signal at which a client refetches. A reconnect without
+  `Last-Event-ID` is also the same request as a restarted client's first, for which thousands of old heads would be wrong.
 - **`/eth/v1/node/identity`** is 403 for a scoped token. Any other client sees what it would see on the beacon node itself.

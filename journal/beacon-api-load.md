@@ -95,6 +95,28 @@ The rejected options of that table were compared by reasoning, except the rate l
   have [a slot](bugs/bursts-of-signed-duties-were-refused.md).
 - **Event streams share a history.** Each had a queue of 96 KiB, which a storm of streams allocated for every connection.
 
+## A full table cannot serve both
+
+With 64 connections, two tests give the listener the same input for their first 1.2 s: 64 publications without an answer, and a further connection.
+
+| Behind that connection, in the kernel's queue | The upstream | The right action |
+|-|-|-|
+| More of the same client's publications | Answers each after 1.2 s | Wait, and all succeed |
+| 127 more, and then another client's request | Never answers | Close 128 connections within 0.5 s |
+
+The queue shows only its first entry, and accepting one needs a descriptor. A burst that writes after 2 s and one that never writes are such a pair too. These were considered:
+
+| Option | Result |
+|-|-|
+| Count a flow as stalled only if none of its requests has ended lately | The pair is still equal, and 240 registrations then hold the queue for 22 s |
+| Close a publication's connection, and keep forwarding it | It is what eviction does, and cost 87 requests instead of 18 above |
+| Answer a publication with 202 before any acceptance | A false success, after which a client tries no other beacon node |
+| The same for [registrations](bugs/registration-batches-were-refused.md) (chosen) | They have no deadline, and each epoch repeats them |
+| A slot for the [burst of a sole address](bugs/connections-without-a-request.md) (chosen) | No other client is known then |
+| Borrow the HTTP API's free descriptors | Moves the limit about tenfold, but a flood here would then refuse signers there. The shipped limit of 65,536 files already gives the largest table. |
+
+Only the chosen ones were built.
+
 ## What remains
 
 **A new connection waits behind a load that exceeds the limit of connections.** 1,750 of the 3,000 are always in the kernel's queue, and two processors accept and answer

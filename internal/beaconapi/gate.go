@@ -93,7 +93,7 @@ func (h *handler) admitRequest(ctx context.Context, c *call, dutyType duty.Type,
 			h.recordRequest(c, dutyType, slot, duty.Late)
 		}
 		return time.Time{}, newRefusal(dutyType, slot, deadlineCause)
-	case c.queryDuties(&view, dutyType, slot).Status == duty.NotAssigned:
+	case h.queryDuties(c, &view, dutyType, slot).Status == duty.NotAssigned:
 		return time.Time{}, newRefusal(dutyType, slot, "no validator of --validators has that duty")
 	}
 	return time.Now().Add(view.Spec.SlotStart(slot + 1).Sub(view.Clock.Latest)), nil
@@ -113,10 +113,13 @@ type slotWatch struct {
 
 // watchSlot returns a watch whose subscription the caller must close.
 func (h *handler) watchSlot(ctx context.Context, c *call, dutyType duty.Type, slot duty.Slot) (*slotWatch, error) {
-	subscription, err := h.Node.OpenSubscription(ctx, duty.SubscribeOptions{
+	options := duty.SubscribeOptions{
 		Name: deliveries.GateName, FromSlot: &slot, ToSlot: &slot, Types: []duty.Type{dutyType}, OmitDefinitions: true,
-		Clusters: c.clusterIDs,
-	})
+	}
+	if !c.hasLargeScope() { // A subscription hashes each ID.
+		options.Clusters = c.clusterIDs
+	}
+	subscription, err := h.Node.OpenSubscription(ctx, options)
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		return nil, newRefusal(dutyType, slot, deadlineCause)
@@ -128,6 +131,9 @@ func (h *handler) watchSlot(ctx context.Context, c *call, dutyType duty.Type, sl
 
 func (w *slotWatch) readEvent(ctx context.Context) (duty.Event, error) {
 	event, err := w.subscription.Next(ctx)
+	for err == nil && w.isForeignEvent(&event) {
+		event, err = w.subscription.Next(ctx)
+	}
 	w.handler.yieldProcessor(w.call.origin) // A firing wakes every request that waits for it.
 	switch {
 	case err != nil, event.Kind != duty.DutyEvent:
@@ -139,6 +145,17 @@ func (w *slotWatch) readEvent(ctx context.Context) (duty.Event, error) {
 		}
 	}
 	return event, err
+}
+
+// isForeignEvent reports whether event names only validators of other clusters than those of call.
+func (w *slotWatch) isForeignEvent(event *duty.Event) bool {
+	if !w.call.hasLargeScope() || len(event.Validators) == 0 {
+		return false
+	}
+	view := w.handler.Node.GetView()
+	return !slices.ContainsFunc(event.Validators, func(index duty.ValidatorIndex) bool {
+		return w.call.hasValidator(&view, index)
+	})
 }
 
 // fetchData repeats the wait and the request if a reorg overtakes the upstream's answer.
@@ -215,7 +232,7 @@ func (w *slotWatch) checkFirings(firings [][]duty.ValidatorIndex) error {
 	if view.Spec == nil || w.slot < view.Spec.SlotAt(view.Clock.Latest) {
 		return newRefusal(w.dutyType, w.slot, deadlineCause)
 	}
-	result := w.call.queryDuties(&view, w.dutyType, w.slot)
+	result := w.handler.queryDuties(w.call, &view, w.dutyType, w.slot)
 	if result.Status == duty.Unresolved && result.Reason != duty.ReasonReorg {
 		return nil
 	}
@@ -232,7 +249,7 @@ func (w *slotWatch) checkFirings(firings [][]duty.ValidatorIndex) error {
 // areAllMissed reports whether the slot's duties are resolved, and all of their validators have missed them.
 func (w *slotWatch) areAllMissed() bool {
 	view := w.handler.Node.GetView()
-	result := w.call.queryDuties(&view, w.dutyType, w.slot)
+	result := w.handler.queryDuties(w.call, &view, w.dutyType, w.slot)
 	for definition := range result.Definitions.Values() {
 		if !w.missed[definition.ValidatorIndex] {
 			return false
@@ -243,15 +260,22 @@ func (w *slotWatch) areAllMissed() bool {
 
 // recordRequest counts the request of a scoped token only for its clusters that have the duty.
 func (h *handler) recordRequest(c *call, dutyType duty.Type, slot duty.Slot, status duty.Status) {
-	clusters := []duty.ClusterKey{deliveries.AllClusters}
-	if len(c.clusterIDs) > 0 {
-		view := h.Node.GetView()
-		clusters = nil
-		for definition := range c.queryDuties(&view, dutyType, slot).Definitions.Values() {
+	if len(c.clusterIDs) == 0 {
+		h.Deliveries.RecordGateRequest(dutyType, slot, []duty.ClusterKey{deliveries.AllClusters}, status)
+		return
+	}
+	view := h.Node.GetView()
+	h.visitDuties(c, &view, dutyType, slot, func(set *sharedDutySet) {
+		if set.recordedStatus == status {
+			return
+		}
+		set.recordedStatus = status
+		var clusters []duty.ClusterKey
+		for definition := range set.result.Definitions.Values() {
 			if cluster, isListed := view.Registry.FindCluster(definition.ValidatorIndex); isListed {
 				clusters = append(clusters, cluster)
 			}
 		}
-	}
-	h.Deliveries.RecordGateRequest(dutyType, slot, clusters, status)
+		h.Deliveries.RecordGateRequest(dutyType, slot, clusters, status)
+	})
 }

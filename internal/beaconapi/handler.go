@@ -73,6 +73,7 @@ type handler struct {
 	flights         singleflight.Group
 	feeds           feedTable
 	proposers       proposerTable
+	sharedDuties    sharedDutyTable
 	links           linkTable
 	settings        settingLog
 }

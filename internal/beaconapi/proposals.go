@@ -44,7 +44,7 @@ func (h *handler) checkProposal(c *call) error {
 		return newError(http.StatusBadRequest, "%v", err)
 	}
 	view := h.Node.GetView()
-	status := c.queryDuties(&view, duty.Proposer, slot).Status
+	status := h.queryDuties(c, &view, duty.Proposer, slot).Status
 	proposer, isBuilt := h.proposers.findProposer(slot)
 	isDue := view.Spec != nil && slot-view.Spec.SlotAt(view.Clock.Earliest) <= 1
 	switch {

@@ -11,7 +11,6 @@ import (
 	"github.com/go-faster/jx"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clusterset"
 )
 
 // scopeRule says what a client that is limited to some clusters can do on a resource.
@@ -131,12 +130,6 @@ func (h *handler) parseSettingIndices(c *call) (indices []duty.ValidatorIndex, e
 }
 
 // queryDuties returns the duties of the call's clusters.
-func (c *call) queryDuties(view *View, dutyType duty.Type, slot duty.Slot) duty.SetResult {
-	return clusterset.QueryDuties(c.clusterIDs, func(clusterID string) duty.SetResult {
-		return view.QueryDuties(view.Clock.Elapsed, dutyType, slot, clusterID)
-	})
-}
-
 func checkTopics(clusterIDs, topics []string) error {
 	for _, topic := range topics {
 		if len(clusterIDs) > 0 && !slices.Contains(openTopics, topic) {

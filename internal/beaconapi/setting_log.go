@@ -47,9 +47,6 @@ type setting struct {
 	// isAccepted is true once an upstream has accepted the setting, or an equal one that it replaces. It also is for a
 	// queued one, whose client does not learn of a failure.
 	isAccepted bool
-	// acceptedSequence is lastSequence at the first acceptance by an upstream, and zero before it. An entry with a
-	// higher sequence can be the client's correction of this one.
-	acceptedSequence uint64
 	// generations has the disconnect count under which an upstream has taken the setting.
 	generations map[*beaconhttp.Client]uint64
 	// attemptCounts counts the attempts in progress.
@@ -101,7 +98,6 @@ func (l *settingLog) addSetting(
 	})
 	if c.origin.isQueued { // Every upstream gets it, even one that has taken an equal entry.
 		entry.isAccepted = true
-		entry.acceptedSequence = entry.sequence
 		clear(entry.generations)
 	}
 	l.entries = append(l.entries, entry)
@@ -167,12 +163,9 @@ func (l *settingLog) recordAttempt(s *setting, client *beaconhttp.Client, genera
 	if !result.isSuccess() {
 		return true
 	}
-	if s.acceptedSequence == 0 {
-		s.acceptedSequence = l.lastSequence
-		s.isAccepted = true
-	}
+	s.isAccepted = true
 	for _, later := range slices.Backward(l.entries) { // s can have overridden those that the upstream took before it.
-		if later.sequence <= s.acceptedSequence || s.targets.isEmpty() {
+		if later.sequence <= s.sequence || s.targets.isEmpty() {
 			break
 		}
 		if later.resource == s.resource && later.targets.overlaps(s.targets) {

@@ -42,3 +42,41 @@ func TestSlowSettingRepeatsOnlyLaterSettingsOfItsValidators(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierFeeRecipientDoesNotOverrideAConfirmedOne(t *testing.T) {
+	for name, sendEarlier := range map[string]func(*fixture, *feeStore){
+		"failed repetition": func(f *fixture, store *feeStore) {
+			f.expectResponse(f.sendRequest(preparationPath, "old"), http.StatusOK, "")
+			store.statusCode.Store(http.StatusServiceUnavailable)
+			f.expectResponse(f.sendRequest(preparationPath, "old"), http.StatusServiceUnavailable, "")
+			store.statusCode.Store(http.StatusOK)
+		},
+		"unanswered request": func(f *fixture, _ *feeStore) { f.startRequests(1, preparationPath, "slow") },
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			f := newFixture(t, 1, nil).startAndResolveDuties()
+			sendEarlier(f, f.upstreams[0].storeFeeRecipients(3*time.Second))
+			f.expectResponse(f.sendRequest(preparationPath, "new"), http.StatusOK, "")
+			f.sleepUntil(startSlot+3, 0)
+			f.expectResponse(f.sendRequest(getBlockPath(startSlot+3), ""), http.StatusOK, "pays new")
+		})
+	}
+}
+
+func TestClientLearnsThatOneUpstreamRefusesSSZ(t *testing.T) {
+	const path, sszType = "/eth/v1/validator/register_validator", "application/octet-stream"
+	runSubtest(t, "two upstreams", func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		f.expectResponse(f.sendRequest(path, "first", "Content-Type", sszType), http.StatusOK, "")
+		f.upstreams[0].overridePath(path, func(writer http.ResponseWriter, _ *http.Request) {
+			time.Sleep(hedgeDelay / 2)
+			writer.WriteHeader(http.StatusUnsupportedMediaType)
+		})
+		f.expectResponse(f.sendRequest(path, "second", "Content-Type", sszType), http.StatusUnsupportedMediaType, "")
+		f.upstreams[0].overridePath(path, hangRequest)
+		actual := f.sendRequest(path, "third", "Content-Type", sszType)
+		if f.expectResponse(actual, http.StatusOK, "beacon1.test"); actual.duration != hedgeDelay {
+			t.Errorf("the response beside a hung upstream took %s, expected %s", actual.duration, hedgeDelay)
+		}
+	})
+}

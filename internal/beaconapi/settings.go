@@ -34,7 +34,7 @@ func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidat
 	if c.origin.isQueued {
 		return &reply{statusCode: http.StatusAccepted, header: http.Header{}}, nil
 	}
-	completions, results := make(chan attempt, len(candidates)), make([]*attempt, len(candidates))
+	completions := make(chan attempt, len(candidates))
 	for index, candidate := range candidates {
 		go func() {
 			generation := candidate.Client.GetDisconnectCount()
@@ -43,22 +43,40 @@ func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidat
 			completions <- result
 		}()
 	}
+	return waitForSettingAnswer(ctx, c, view, completions)
+}
+
+// waitForSettingAnswer returns the first success of the cap(completions) attempts. For a body in SSZ it first waits up
+// to the hedge delay for status 415 of any upstream, after which the client sends JSON.
+func waitForSettingAnswer(ctx context.Context, c *call, view *View, completions chan attempt) (*reply, error) {
+	results := make([]*attempt, cap(completions))
+	var success *reply
 	var graceTimeout <-chan time.Time
-	for range candidates {
+	for range results {
 		select {
 		case result := <-completions:
-			if result.isSuccess() {
-				return result.reply, nil
-			}
 			results[result.index] = &result
-			if graceTimeout == nil && result.isFinal() {
+			switch {
+			case result.isSuccess() && !isSSZ(c.header):
+				return result.reply, nil
+			case result.err == nil && result.reply.statusCode == http.StatusUnsupportedMediaType && isSSZ(c.header):
+				return result.reply, nil
+			case success != nil:
+			case result.isSuccess():
+				success = result.reply
+				graceTimeout = time.After(view.getHedgeDelay())
+			case graceTimeout == nil && result.isFinal():
 				graceTimeout = time.After(voteTimeout) // A hung upstream must not hold the answer to an invalid request.
 			}
+			continue
 		case <-graceTimeout:
-			return chooseFailure(results)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		break
+	}
+	if success != nil {
+		return success, nil
 	}
 	return chooseFailure(results)
 }
