@@ -285,3 +285,45 @@ func TestQueryThatABatchDefersIsSentAlone(t *testing.T) {
 		return resolvedCount.Load() == 10 && deferredCount.Load() >= 3
 	})
 }
+
+// A replay's response closes its connection, as a node's does.
+func TestConnectionsOpenBeforeTheFirstQueryAndNoReplayTakesThem(t *testing.T) {
+	spec, config := newSpec(), gateway.Config{}
+	var usedConnections sync.Map
+	var keepaliveCount, takenCount atomic.Int64
+	for index := range 3 {
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(duty.ReplicaIDHeader, fmt.Sprint(index))
+			_, isUsed := usedConnections.LoadOrStore(request.Context().Value(http.LocalAddrContextKey), true)
+			switch request.URL.Path {
+			case "/v1/events":
+				writer.Header().Set("Content-Type", "text/event-stream")
+				writer.Header().Set("Connection", "close")
+				_ = http.NewResponseController(writer).Flush() // The gateway can have stopped.
+				if !request.URL.Query().Has("to_slot") {
+					<-request.Context().Done()
+				} else if isUsed {
+					takenCount.Add(1)
+				}
+			case "/livez":
+				keepaliveCount.Add(1)
+			case "/v1/status":
+				_ = json.NewEncoder(writer).Encode(duty.NodeStatus{Ready: true, ReplicaID: fmt.Sprint(index), Chain: &spec})
+			}
+		})
+		config.Replicas = append(config.Replicas, harness.ServeHandler(t, handler))
+	}
+	g, err := gateway.New(config)
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { require.NoError(t, g.Run(t.Context())) })
+	harness.WaitUntil(t, "nine pipelines have had a request", func() bool { return keepaliveCount.Load() >= 9 })
+	replay, err := g.OpenSubscription(t.Context(), duty.SubscribeOptions{FromSlot: new(slot - 9), ToSlot: new(slot - 9)})
+	require.NoError(t, err)
+	defer replay.Close()
+	readEvent(t, replay)
+	if count := takenCount.Load(); count > 0 {
+		t.Errorf("replays have taken %d open connections, expected none", count)
+	}
+}

@@ -42,7 +42,9 @@ type Gateway struct {
 	replicas  [replicas.Count]*replica
 	// voteHTTPClient serves the event streams and the status requests, so that those never wait behind queries.
 	voteHTTPClient, queryHTTPClient *http.Client
-	rootCAs                         atomic.Pointer[x509.CertPool]
+	// setHTTPClient serves the queries for large sets. A replay closes its connection, and so must not take one of theirs.
+	setHTTPClient *http.Client
+	rootCAs       atomic.Pointer[x509.CertPool]
 
 	// machine belongs to the goroutine of Run, which stores the results of its steps in the fields after it.
 	machine        *replicas.Machine
@@ -85,6 +87,7 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, inputs: make(chan replicas.Input), chainKnown: make(chan struct{})}
 	g.voteHTTPClient = cmp.Or(config.HTTPClient, g.newHTTPClient(0))
 	g.queryHTTPClient = cmp.Or(config.HTTPClient, g.newHTTPClient(maxQueryConnectionCount))
+	g.setHTTPClient = cmp.Or(config.HTTPClient, g.newHTTPClient(maxQueryConnectionCount))
 	g.rootCAs.Store(config.RootCAs)
 	g.replicaRegained.Store(new(make(chan struct{})))
 	g.liveSlot.Store(&liveSlot{replaced: make(chan struct{})})

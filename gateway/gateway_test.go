@@ -380,10 +380,12 @@ func TestListFailsSoonBesideTwoHungReplicas(t *testing.T) {
 		f := &fakeReplicas{validators: map[string][]duty.ValidatorStatus{"a": {}}}
 		g, _ := startGateway(t, f)
 		f.update(func() { f.silentHost = "bc" })
-		start := time.Now()
-		_, err := g.ListValidators(t.Context(), "")
-		if elapsed := time.Since(start); elapsed > 5*time.Second || !errors.Is(err, duty.ErrUnavailable) {
-			t.Errorf("the error is %v after %s, expected %v within 5 s", err, elapsed, duty.ErrUnavailable)
+		for _, timeout := range []time.Duration{5 * time.Second, 100 * time.Millisecond} {
+			start := time.Now()
+			_, err := g.ListValidators(t.Context(), "")
+			if elapsed := time.Since(start); elapsed > timeout || !errors.Is(err, duty.ErrUnavailable) {
+				t.Errorf("the error is %v after %s, expected %v within %s", err, elapsed, duty.ErrUnavailable, timeout)
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,10 +23,10 @@ var errSilentStream = errors.New("it was silent while a status request failed")
 
 // replica is one URL of Config.Replicas.
 type replica struct {
-	index                   int
-	baseURL                 string
-	voteClient, queryClient atomic.Pointer[client.Client]
-	pipelines               [pipelineCount]*pipeline.Client
+	index                              int
+	baseURL                            string
+	voteClient, queryClient, setClient atomic.Pointer[client.Client]
+	pipelines                          [pipelineCount]*pipeline.Client
 	// transfers bounds the requests that can receive a large set.
 	transfers *semaphore.Weighted
 	// setRequests has maxSetQueryCount permits.
@@ -35,6 +36,8 @@ type replica struct {
 	omitsTags atomic.Bool
 	// statusID holds the replica ID of the last status that the machine has received.
 	statusID atomic.Value
+	// failingSince is nil unless the last status request has failed, and then the time of the first such failure.
+	failingSince atomic.Pointer[time.Time]
 	// stream is nil until the first event stream has opened.
 	stream atomic.Pointer[openStream]
 }
@@ -42,6 +45,13 @@ type replica struct {
 type openStream struct {
 	cancel     context.CancelCauseFunc
 	eventCount atomic.Uint64
+}
+
+// isFailing is false for a replica that only a pause of the gateway has made unreachable, because that returns within
+// one poll.
+func (r *replica) isFailing() bool {
+	since := r.failingSince.Load()
+	return since != nil && time.Since(*since) >= replicas.PollInterval
 }
 
 // watchStream returns a function that closes the present stream, unless that has had an event since this call.
@@ -62,11 +72,14 @@ func (g *Gateway) setToken(target *replica, token string) error {
 	voteClient, voteErr := client.New(target.baseURL, client.Options{AuthToken: token, HTTPClient: g.voteHTTPClient})
 	queryClient, queryErr := client.New(target.baseURL,
 		client.Options{AuthToken: token, HTTPClient: g.newIdentifyingClient(g.queryHTTPClient)})
-	if err := cmp.Or(voteErr, queryErr); err != nil {
+	setClient, setErr := client.New(target.baseURL,
+		client.Options{AuthToken: token, HTTPClient: g.newIdentifyingClient(g.setHTTPClient)})
+	if err := cmp.Or(voteErr, queryErr, setErr); err != nil {
 		return err
 	}
 	target.voteClient.Store(voteClient)
 	target.queryClient.Store(queryClient)
+	target.setClient.Store(setClient)
 	if target.pipelines[0] == nil { // This is the call of New, and client.New has accepted the URL.
 		target.pipelines = g.newPipelines(target.index, parseURL(target.baseURL))
 	}
@@ -130,6 +143,9 @@ func (g *Gateway) sendStatus(target *replica, report replicas.StatusReport) {
 	g.sendInput(report)
 	if report.Status != nil {
 		target.statusID.Store(report.ID)
+		target.failingSince.Store(nil)
+	} else {
+		target.failingSince.CompareAndSwap(nil, new(time.Now()))
 	}
 }
 
@@ -173,6 +189,9 @@ func (g *Gateway) forwardEvents(target *replica) error {
 	stream := &openStream{cancel: cancel}
 	target.stream.Store(stream)
 	g.sendInput(replicas.Connected{Index: target.index, ID: connection.GetReplicaID()})
+	if g.canUsePipelines() {
+		g.startRequests([]replicas.Voter{{Index: target.index}}, func(replicas.Voter) { keepConnectionsOpen(ctx, target) })
+	}
 	if replay, ok := replicas.GetAttestationOptions(g.status.Load().Chain, *options.FromSlot); ok {
 		g.startRequests([]replicas.Voter{{Index: target.index}}, func(replicas.Voter) {
 			g.replayAttestations(ctx, target.index, replay)

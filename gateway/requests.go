@@ -6,16 +6,12 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/client"
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
 const (
 	// queryTimeout leaves 20 ms of a query's 50 ms for the request and the response, which can have 1 MB.
 	queryTimeout = 30 * time.Millisecond
-	// maxUnreachableCheckCount checks span a poll, within which replicas return that only a pause of the gateway has
-	// made unreachable.
-	maxUnreachableCheckCount = int(replicas.PollInterval / replicas.RetryDelay)
 )
 
 // request is one question to all replicas.
@@ -34,22 +30,14 @@ func queryReplicas[T any](ctx context.Context, g *Gateway, query request[T]) err
 	var received []replicas.Answer[T]
 	var hasEnded [replicas.Count]bool
 	var statusChecks <-chan time.Time
-	unreachableCheckCount := 0
 	if query.timeout > replicas.ResponseTimeout {
 		statusChecks = time.Tick(replicas.RetryDelay)
 	}
 	for timeout := time.After(query.timeout); pendingCount > 0; {
 		select {
 		case <-statusChecks:
-			status := g.status.Load()
-			pending := slices.DeleteFunc(replicas.ListVoters(status), func(v replicas.Voter) bool { return hasEnded[v.Index] })
-			unreachableCheckCount++
-			if slices.ContainsFunc(pending, func(v replicas.Voter) bool {
-				return status.Replicas[v.Index].State != duty.ReplicaUnreachable
-			}) {
-				unreachableCheckCount = 0
-			}
-			if len(pending) > 0 && unreachableCheckCount < maxUnreachableCheckCount {
+			isPending := func(voter replicas.Voter) bool { return !hasEnded[voter.Index] && !g.replicas[voter.Index].isFailing() }
+			if slices.ContainsFunc(replicas.ListVoters(g.status.Load()), isPending) {
 				continue
 			}
 			return g.checkAvailable(ctx)

@@ -115,6 +115,7 @@ func (g *Gateway) joinWorkers(workers *sync.WaitGroup, stopLogQueue func()) {
 		g.requests.Wait()
 		g.voteHTTPClient.CloseIdleConnections()
 		g.queryHTTPClient.CloseIdleConnections()
+		g.setHTTPClient.CloseIdleConnections()
 		stopLogQueue()
 	}()
 	select {

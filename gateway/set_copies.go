@@ -235,7 +235,7 @@ func (g *Gateway) fetchSet(ctx context.Context, target *replica, query setQuery)
 func (g *Gateway) requestSet(
 	ctx context.Context, target *replica, query setQuery, knownTags string,
 ) (_ *setCopy, entityTag string, _ error) {
-	response, err := target.queryClient.Load().OpenFilteredDuties(
+	response, err := target.setClient.Load().OpenFilteredDuties(
 		ctx, query.dutyType, query.slot, query.clusterIDs, knownTags)
 	if err != nil {
 		return nil, "", err

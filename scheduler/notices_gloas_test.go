@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -178,7 +179,7 @@ func TestPreferencesFollowAReloadInAStreamWithClusterKeys(t *testing.T) {
 		})
 		f.readNotices(subscription, slot+1)
 		kept := f.listAssigned(duty.Proposer, boundarySlot+63, f.getElapsed())[0]
-		_, err := f.scheduler.SetValidators([]duty.Validator{{Index: kept}})
+		_, err := f.scheduler.SetValidators([]duty.Validator{{Index: kept, Cluster: fmt.Sprint("cluster-", uint64(kept)/4)}})
 		require.NoError(t, err)
 		notices := f.readNotices(subscription, slot+3)
 		if last := len(notices) - 1; last < 0 || !slices.Equal(notices[last].Validators, []duty.ValidatorIndex{kept}) {

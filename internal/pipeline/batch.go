@@ -20,6 +20,12 @@ const (
 	BatchRetryDelay = time.Minute
 )
 
+// transientStatusCodes say nothing about the route, because a single request would get them too.
+var transientStatusCodes = []int{
+	http.StatusUnauthorized, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway,
+	http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+}
+
 // selectBatchSize returns how many of the first calls share an HTTP request. It requires the mutex.
 func (c *Client) selectBatchSize(calls []call, now time.Time) (size int) {
 	if c.config.BatchPath == "" || now.Before(c.nextBatchAt) {
@@ -50,7 +56,7 @@ func appendBatch(text []byte, batch []call) []byte {
 
 // finishBatch queues the calls again if the server has refused the route. It requires the mutex.
 func (c *Client) finishBatch(batch []call, response Response) {
-	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable {
+	if slices.Contains(transientStatusCodes, response.StatusCode) {
 		for index := range batch {
 			c.finishCall(&batch[index], response)
 		}

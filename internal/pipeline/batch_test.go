@@ -67,7 +67,9 @@ func TestEachRequestOfABatchGetsItsOwnResponse(t *testing.T) {
 
 // Each call of sendsBatch needs a new connection, because the server closes it after a request for /close.
 func TestOnlyARefusalOfTheRouteSuspendsBatches(t *testing.T) {
-	for status, isSuspended := range map[string]bool{"405 Not Allowed": true, "503 Overloaded": false} {
+	for status, isSuspended := range map[string]bool{
+		"405 Not Allowed": true, "401 Unauthorized": false, "502 Bad Gateway": false, "503 Overloaded": false,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			var batchCount atomic.Int64
 			f := startBatchingFixture(t, batchPath,

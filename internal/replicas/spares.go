@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/capacity"
 )
@@ -52,10 +54,11 @@ func (m *Machine) hasConflictingList(r *replica) bool {
 	return hasOtherList
 }
 
-// haveOtherLists compares only the lengths if a status has no digest, as that of release 0.4.0.
+// haveOtherLists compares only the lengths and the tokens' scopes if a status has no digest, as for a scoped token or in
+// release 0.4.0.
 func haveOtherLists(a, b *duty.NodeStatus) bool {
 	if a.ListDigest == "" || b.ListDigest == "" {
-		return a.Validators.Total != b.Validators.Total
+		return a.Validators.Total != b.Validators.Total || !slices.Equal(a.Clusters, b.Clusters)
 	}
 	return a.ListDigest != b.ListDigest
 }

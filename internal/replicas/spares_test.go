@@ -49,6 +49,24 @@ func TestEquallyManyFencedValidatorsAreNoSharedFence(t *testing.T) {
 	}
 }
 
+func TestReplicaWithANarrowerTokenIsNoSpare(t *testing.T) {
+	for _, otherScope := range [][]string{nil, {"alpha", "beta"}} {
+		f := newFixture(t)
+		for index, scope := range [][]string{{"alpha"}, otherScope, otherScope} {
+			status := &duty.NodeStatus{Ready: true, Clusters: scope}
+			f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
+		}
+		status := f.machine.GetStatus(newSample(f.now))
+		if status.Replicas[0].State != duty.ReplicaConflicting || status.CountVotingReplicas() != 2 {
+			t.Errorf(
+				"beside the scope %q the replicas are %+v, expected only the first conflicting",
+				otherScope,
+				status.Replicas,
+			)
+		}
+	}
+}
+
 func TestUnableReplicaFiresNoValidator(t *testing.T) {
 	unfenced := []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(1))}}
 	answers := newAnswers(unfenced, unfenced, []duty.ValidatorStatus{{Index: unfenced[0].Index, Fenced: true}})

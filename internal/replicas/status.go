@@ -162,6 +162,8 @@ func (m *Machine) findState(r *replica, lagSlots int64) (state duty.ReplicaState
 		return duty.ReplicaConflicting, "it has attested on a fork, and cannot vote for those validators in this epoch"
 	case !r.canFireAllTypes() || m.hasAdditionalFence(r):
 		return duty.ReplicaNotReady, strings.Join(r.status.NotReadyReasons, ", ")
+	case m.hasConflictingList(r) && len(r.status.Clusters) > 0:
+		return duty.ReplicaConflicting, "its token for the gateway is limited to other clusters than that of any other replica"
 	case m.hasConflictingList(r):
 		return duty.ReplicaConflicting, "no other replica has the same validators and cluster IDs"
 	}
