@@ -2,7 +2,7 @@
 //
 // Call [InitStore] before the first start only. Then create a [Scheduler] with [New], [Scheduler.Subscribe] to its
 // events and call [Scheduler.Run]. Act on a duty event only if its status is [duty.Fired], and start only before its
-// deadline. Queries and subscribers never wait for the scheduler and never delay it.
+// deadline. Queries and subscribers never wait for the scheduler and never block it.
 package scheduler
 
 import (

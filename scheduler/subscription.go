@@ -19,7 +19,7 @@ var (
 type SubscribeOptions = duty.SubscribeOptions
 
 // Subscription is a cursor into the scheduler's event log. It receives every slot once, in increasing order, however
-// far it falls behind. It has no queue, is never evicted and never delays the scheduler.
+// far it falls behind. It has no queue, is never evicted and never blocks the scheduler.
 type Subscription eventlog.Cursor
 
 // Next waits for the next event and computes its status as of now. Act on a duty only if that is [duty.Fired].

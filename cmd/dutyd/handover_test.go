@@ -101,8 +101,10 @@ func TestSignalAfterTheEditOfAPolledListCompletesTheHandover(t *testing.T) {
 		}
 		return err != nil
 	})
+	command.SendSignal(syscall.SIGSTOP) // The move must not end before the signal.
 	from.writeFile("validators.txt", "2,beta\n3,beta\n")
 	command.SendSignal(syscall.SIGHUP)
+	command.SendSignal(syscall.SIGCONT)
 	<-command.Done()
 	harness.AssertContains(t, command.ReadOutput(), "Waiting up to 10m0s", "Interrupted.", "Moved 2 validators")
 }

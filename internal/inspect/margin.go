@@ -71,10 +71,7 @@ func (f *fleet) findAgreement(members *operatorSet, epoch duty.Epoch) agreement 
 			ready = append(ready, m.node)
 		}
 	}
-	agreeing := deleteMinorityNodes(slices.Clone(ready), (*nodeState).getGenesisRoot)
-	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
-		agreeing = deleteMinorityNodes(agreeing, func(node *nodeState) duty.Root { return node.findRoot(dutyType, epoch) })
-	}
+	agreeing := selectAgreeingNodes(ready, epoch)
 	result := agreement{agreeing: f.empty, conflicting: f.empty}
 	for _, node := range ready {
 		if slices.Contains(agreeing, node) {
@@ -85,6 +82,15 @@ func (f *fleet) findAgreement(members *operatorSet, epoch duty.Epoch) agreement 
 		}
 	}
 	return result
+}
+
+// selectAgreeingNodes omits the nodes that have another chain than the most common one, or other roots of epoch.
+func selectAgreeingNodes(nodes []*nodeState, epoch duty.Epoch) []*nodeState {
+	agreeing := deleteMinorityNodes(slices.Clone(nodes), (*nodeState).getGenesisRoot)
+	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
+		agreeing = deleteMinorityNodes(agreeing, func(node *nodeState) duty.Root { return node.findRoot(dutyType, epoch) })
+	}
+	return agreeing
 }
 
 func (n *nodeState) getEnabledTypes(epoch duty.Epoch) typeMask {

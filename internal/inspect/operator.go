@@ -35,7 +35,8 @@ type Operator struct {
 	ClustersWithoutSigner int `json:"clusters_without_signer"`
 	// TokenClusterCount is the number of clusters to which the token is limited, or 0 if it has all.
 	TokenClusterCount int `json:"token_cluster_count,omitempty"`
-	// LacksNextEpoch is true unless the operator can be expected to fire after the report's epoch too.
+	// LacksNextEpoch is true unless the operator can be expected to fire after the report's epoch too, under the
+	// most common roots.
 	LacksNextEpoch bool `json:"-"`
 	// IsStopping is the result of QuorumOptions.IsStopping.
 	IsStopping bool `json:"-"`

@@ -252,9 +252,10 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 
 // summarizeOperators is called after summarizeClusters.
 func (q *Quorum) summarizeOperators(nodes []*nodeState) {
+	agreeing := selectAgreeingNodes(nodes, q.Epoch+1)
 	for _, node := range nodes {
 		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
-		node.LacksNextEpoch = len(capacity.ListTypes(&node.status, q.Epoch+1)) == 0
+		node.LacksNextEpoch = len(capacity.ListTypes(&node.status, q.Epoch+1)) == 0 || !slices.Contains(agreeing, node)
 		q.Operators = append(q.Operators, node.Operator)
 	}
 }

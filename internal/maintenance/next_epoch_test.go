@@ -58,12 +58,16 @@ func TestReplicaWithoutTheNextEpochIsNoSpareInIt(t *testing.T) {
 	}
 }
 
-// serveOperator returns an operator of one cluster with a signer, in slot 0.
-func serveOperator(t *testing.T, id string, hasNextEpoch bool) inspect.Target {
+// serveOperator returns an operator of one cluster with a signer, in slot 0. A zero nextRoot leaves the next epoch
+// unresolved.
+func serveOperator(t *testing.T, id string, nextRoot duty.Root) inspect.Target {
 	status := duty.NodeStatus{
 		Ready: true, ReplicaID: id, Chain: newChainWithEpochEnd(time.Minute), Clock: duty.ClockStatus{Confirmed: true},
 		Subscribers: []duty.SubscriberStatus{{}},
-		Epochs:      []duty.EpochStatus{{Epoch: 1, Type: duty.Attester, Resolved: hasNextEpoch}, {Epoch: 1, Resolved: true}},
+		Epochs: []duty.EpochStatus{
+			{Epoch: 1, Type: duty.Attester, Resolved: !nextRoot.IsZero(), DependentRoot: nextRoot},
+			{Epoch: 1, Resolved: true},
+		},
 	}
 	url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/status" {
@@ -78,14 +82,20 @@ func serveOperator(t *testing.T, id string, hasNextEpoch bool) inspect.Target {
 }
 
 func TestOperatorWithoutTheNextEpochDoesNotCountInIt(t *testing.T) {
-	own := serveOperator(t, "own", true)
+	for name, nextRoot := range map[string]duty.Root{"unresolved": {}, "another root": {2}} {
+		t.Run(name, func(t *testing.T) { assertOperatorCountsOnlyInItsEpoch(t, nextRoot) })
+	}
+}
+
+func assertOperatorCountsOnlyInItsEpoch(t *testing.T, nextRoot duty.Root) {
+	own := serveOperator(t, "own", duty.Root{1})
 	planner, err := NewPlanner(t.Context(), Config{
 		Node:          own.Client,
 		QuorumOptions: inspect.QuorumOptions{Threshold: 3, Timeout: time.Minute},
 		Operators: []inspect.Target{
-			serveOperator(t, "b", true),
-			serveOperator(t, "c", true),
-			serveOperator(t, "d", false),
+			serveOperator(t, "b", duty.Root{1}),
+			serveOperator(t, "c", duty.Root{1}),
+			serveOperator(t, "d", nextRoot),
 			own,
 		},
 		Logger: slog.New(slog.DiscardHandler),

@@ -33,7 +33,7 @@ func (o *quorumObstacles) applyToPlan(plan *Plan) {
 }
 
 // lacksNextEpoch is the cause for which an operator or a replica does not count in quorumObstacles.later.
-const lacksNextEpoch = "does not have the next epoch's duties yet"
+const lacksNextEpoch = "does not have the next epoch's duties yet, or has them under another root"
 
 // checkOperators returns why a cluster of this node, which is the monitor's last target, can lose its quorum.
 func (p *Planner) checkOperators(ctx context.Context) quorumObstacles {
