@@ -19,6 +19,7 @@ The tests in `scheduler/known_record_bugs_test.go` show these. No fix was built 
 | Case | State |
 |-|-|
 | Moved attestations after a reboot | A restored store has the same bytes, and its successor can have attested. Rechecked with 12 and 600 validators, before and after Fulu, three times each: a downtime across the epoch's start, two reorgs and a restart with an addition left no validator without an event. An upgrade and a kill were not rechecked. |
+| Fenced attestations beside a firing, before a reboot | A model tester found it. A `no_record` event for each type with a firing would show them, but would add a false miss to nearly every reboot. The fix is to store with the firing that its batch had excluded rows; it was not built. |
 | A gap's older epochs | Possible, but real beacon nodes rebuild a state for each past epoch, for every process, just as they recover. |
 | A gap after a history loss | A lost record can have fired any of its duties, so a named miss could be false. |
 | A firing before a wipe reads `history_unknown` | The node has the same input as one whose disk was lost before the due time. |

@@ -98,6 +98,30 @@ func TestFiringBeforeAWipeIsNotReplayedAsMissed(t *testing.T) {
 	})
 }
 
+func TestRebootAfterAFiringReportsTheSlotsFencedAttestations(t *testing.T) {
+	knownbug.ExpectFailure(t, "reboot-hides-misses-beside-a-firing", "validators have no event")
+	const slot = startSlot + 4
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		all := f.config.Validators
+		f.config.Validators = all[:len(all)/2]
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		_, err := f.scheduler.SetValidators(all)
+		require.NoError(t, err)
+		f.config.Validators = all
+		f.sleepUntil(slot, slotDuration/2)
+		f.stopScheduler()
+		require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
+		f.sleepUntil(slot+1, 0)
+		f.startScheduler()
+		f.sleepUntil(slot+3, 0)
+		filter := store.Filter{Slot: new(slot), Type: new(duty.Attester)}
+		if !slices.ContainsFunc(f.listStoredEvents(filter), func(event duty.Event) bool { return len(event.Validators) == 0 }) {
+			f.requireNamedValidators(filter, f.listAssigned(duty.Attester, slot, f.getChain().GetSlotStart(slot)))
+		}
+	})
+}
+
 func TestOrphanedDutiesHaveAnEvent(t *testing.T) {
 	const slot = boundarySlot + 4
 	for name, run := range map[string]func(*fixture){
