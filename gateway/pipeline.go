@@ -26,6 +26,7 @@ const (
 
 func (g *Gateway) newPipelines(index int, baseURL *url.URL) (pipelines [pipelineCount]*pipeline.Client) {
 	config, defaultPort := pipeline.Config{Index: index, BaseURL: baseURL, Timeout: queryTimeout}, "80"
+	config.MaxWindowWait = maxQueueWait
 	config.MaxBodyBytes = maxSetBytes
 	config.Header = http.Header{duty.NameClusterHeader: {"true"}}
 	if baseURL.Scheme == "https" {

@@ -12,6 +12,8 @@ import (
 const (
 	// queryTimeout leaves 20 ms of a query's 50 ms for the request and the response, which can have 1 MB.
 	queryTimeout = 30 * time.Millisecond
+	// maxQueueWait is how long a query can wait behind others for a replica, before queryTimeout starts.
+	maxQueueWait = 10 * time.Millisecond
 )
 
 // request is one question to all replicas.

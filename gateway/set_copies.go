@@ -18,7 +18,6 @@ import (
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/lowpriority"
-	"bifrost.internal/dutyd/internal/pipeline"
 	"bifrost.internal/dutyd/internal/replicas"
 )
 
@@ -39,8 +38,6 @@ const (
 	selectionWeight = 16
 	// maxTransferCount bounds the large responses that one replica is sending.
 	maxTransferCount = 2
-	// maxTransferWait leaves most of queryTimeout for a transfer that no later query can use.
-	maxTransferWait = 10 * time.Millisecond
 	// transferTimeout exceeds queryTimeout, so that a set that is too large for one query serves the next.
 	transferTimeout = time.Second
 	// maxSmallSetBytes exceeds every answer that a node sends without an ETag.
@@ -146,11 +143,11 @@ func (c *setCopies) addCopy(entityTag string, body []byte) (found *setCopy, err 
 // readLargeSet is ReadFilteredDuties with conditional requests.
 func (g *Gateway) readLargeSet(ctx context.Context, query setQuery) (duty.SetResult, error) {
 	merged, _ := replicas.MergeSetResults(nil)
-	weight, maxWait := query.getWeight(), pipeline.MaxBacklogDuration
+	weight := query.getWeight()
 	if g.needsTransfer() { // With more queries, each replica's transfers would go to different ones.
-		weight, maxWait = maxSetQueryCount/maxTransferCount, maxTransferWait
+		weight = maxSetQueryCount / maxTransferCount
 	}
-	waitContext, cancel := context.WithTimeout(ctx, maxWait)
+	waitContext, cancel := context.WithTimeout(ctx, maxQueueWait)
 	defer cancel()
 	if g.sets.queries.Acquire(waitContext, weight) != nil {
 		return merged, g.checkAvailable(ctx)
@@ -204,7 +201,7 @@ func (g *Gateway) fetchSet(ctx context.Context, target *replica, query setQuery)
 	defer target.setRequests.Release(query.getWeight())
 	var entityTag string
 	if target.omitsTags.Load() {
-		waitContext, cancel := context.WithTimeout(ctx, maxTransferWait)
+		waitContext, cancel := context.WithTimeout(ctx, maxQueueWait)
 		defer cancel()
 		if err := target.transfers.Acquire(waitContext, 1); err != nil {
 			return nil, err

@@ -18,7 +18,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/gateway"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -307,7 +306,6 @@ func TestLoopOfQueriesWithoutTagsKeepsResolving(t *testing.T) {
 }
 
 func TestLargeSelectionsAtADistanceEndInTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "large-selections-wait-at-a-gateway", "12 queries took 60ms")
 	synctest.Test(t, func(t *testing.T) {
 		distant := setServer{roundTrip: 20 * time.Millisecond}
 		g, _, _ := startSetGateway(t, distant, distant, distant)

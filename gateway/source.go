@@ -31,7 +31,7 @@ func (g *Gateway) OpenSubscription(ctx context.Context, options duty.SubscribeOp
 }
 
 // ReadDuty returns the answer on which two replicas agree within 30 ms. Otherwise the duty is unresolved, with reason
-// [duty.ReasonNoQuorum]. A pause of this process does not count, nor do up to 0.5 s behind other queries.
+// [duty.ReasonNoQuorum]. A pause of this process does not count, nor do up to 10 ms behind other queries.
 func (g *Gateway) ReadDuty(
 	ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator,
 ) (duty.Result, error) {

@@ -38,6 +38,22 @@ Two versions failed their own tests in virtual time:
   10 ms of queueing, and a request that has waited in the backlog gives the replica that long again, up to 30 ms. On real processes, 1 to 9% of `unresolved` answers at 3,000 connections became 0.
 - At its least size, the window took every latency for the round trip, including those of requests that a larger window had sent. It then stayed late.
 
+## The wait for a full window
+
+The wait of 0.5 s broke the bound of 50 ms whenever the replicas were the limit. I expected a short one to fail as "newest request first" would. It did not, probably
+because the HTTP API now admits queries in turns, so that few reach the window at once. Each cell is one run on six leased cores of a busy host.
+
+| `gateway-queries-120k` | 0.5 s | 15 ms for every unsent request | **10 ms if the window is full** |
+|-|-|-|-|
+| Validator, 3,000 connections: share of a node's rate; `unresolved` | 45%; 0% | 50%; 0.7% | 50%; 0.3% |
+| Cluster, 3,000 connections | 49%; 0% | 50%; 0.4% | 60%; 0% |
+| Recovery from a pause of the gateway; from an overload, in ms | 400; 1,200 | | 200; 600 |
+| Replicas 20 and 25 ms away, `unresolved` (`gateway-conditions-120k`) | 3.0% | | 2.4% |
+| `flood-gateway-400k`, `clusters`: lost duties; other queries `unresolved` | 0; 0% | 0; 0.4% | |
+
+The middle rule also fails a query whose writer the host has delayed by 15 ms, so I kept the long wait for that. No rule helps while the gateway's own CPU is exhausted:
+3,000 connections in a closed loop wait 3,000 divided by the rate, at a node too.
+
 ## Each change's gain
 
 | Step, with TLS | Validator, 64 | Validator, 3,000 | Cluster, 64 | Cluster, 3,000 | The replicas' CPU per query for a validator, 64 and 3,000 |

@@ -104,7 +104,7 @@ func (c *Client) takeRequests(text []byte) []byte {
 			continue
 		}
 		next.waitDuration = now.Sub(next.request.createdAt)
-		if next.waitDuration > MaxBacklogDuration {
+		if next.waitDuration > next.maxWait {
 			c.finishCall(&next, Response{Err: errTimeout})
 			continue
 		}

@@ -2,6 +2,7 @@ package pipeline_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func startBatchingFixture(t *testing.T, batchPath string, respond responder) *fi
 	return startConfiguredFixture(t, pipeline.Config{BatchPath: batchPath}, respond)
 }
 
-// startConfiguredFixture uses the BatchPath and the MinWindowSize of options.
+// startConfiguredFixture uses the BatchPath, the MinWindowSize and the MaxWindowWait of options.
 func startConfiguredFixture(t *testing.T, options pipeline.Config, respond responder) *fixture {
 	f := &fixture{t: t, respond: respond}
 	if options.BatchPath != "" {
@@ -65,6 +66,7 @@ func startConfiguredFixture(t *testing.T, options pipeline.Config, respond respo
 	f.client = pipeline.NewClient(pipeline.Config{
 		BaseURL: &url.URL{Host: "node"}, Dial: f.dial, Timeout: timeout, MaxBodyBytes: 64 << 10,
 		BatchPath: options.BatchPath, InitialWindowSize: 256, MinWindowSize: options.MinWindowSize,
+		MaxWindowWait: cmp.Or(options.MaxWindowWait, pipeline.MaxBacklogDuration),
 	})
 	go f.client.Run(t.Context())
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // The server's goroutines end.

@@ -5,8 +5,8 @@
 //
 // A request times out only while the server is late, which means that it has left a request unanswered for
 // Config.Timeout. A delay that this process causes, by a pause or by its own backlog, fails no request: its clients would
-// repeat the failed ones, and the backlog would never end. A window keeps that backlog out of the connection. See
-// journal/gateway-fan-out.md.
+// repeat the failed ones, and the backlog would never end. A window keeps that backlog out of the connection, and
+// only a request that finds it full is dropped early. See journal/gateway-fan-out.md.
 package pipeline
 
 import (
@@ -51,6 +51,9 @@ type Config struct {
 	MaxBodyBytes int
 	// InitialWindowSize is the number of unanswered requests that a new connection can have.
 	InitialWindowSize int
+	// MaxWindowWait replaces MaxBacklogDuration for a request that has found the window full, which is the server's
+	// backlog and not this process's.
+	MaxWindowWait time.Duration
 	// MinWindowSize is a number of requests that the server answers in a small part of Timeout. A delay behind so few is
 	// the link's or the host's, and a smaller window would only add a backlog to it.
 	MinWindowSize int
@@ -113,6 +116,8 @@ type call struct {
 	sentAt  time.Time
 	// waitDuration is the time that it has been unsent.
 	waitDuration time.Duration
+	// maxWait is the waitDuration after which it is dropped.
+	maxWait time.Duration
 	// position is the number of calls that were unanswered when this one was sent.
 	position int
 	// batchSize is the number of calls, from this one on, that share its HTTP request. It is 0 for the others of those.
@@ -169,7 +174,11 @@ func (c *Client) SendRequest(request *Request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dropFinishedCalls()
-	c.unsent = append(c.unsent, call{request: request, recordLength: request.RecordLength})
+	added := call{request: request, recordLength: request.RecordLength, maxWait: MaxBacklogDuration}
+	if len(c.unanswered)+len(c.unsent) >= c.window.getSize() {
+		added.maxWait = c.config.MaxWindowWait
+	}
+	c.unsent = append(c.unsent, added)
 	if c.isLate && !c.isTimerRunning {
 		c.expireCalls()
 	}

@@ -218,3 +218,15 @@ func TestResponseAfterADroppedRequestReachesNoOtherRequest(t *testing.T) {
 		}
 	})
 }
+
+// The server answers 10,000 requests a second, and gets twice as many for 1 s.
+func TestSaturatedServerDelaysNoRequestBeyond50Milliseconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startConfiguredFixture(t, pipeline.Config{MinWindowSize: 256, MaxWindowWait: 10 * time.Millisecond}, echoTarget)
+		f.serviceTime.Store(int64(100 * time.Microsecond))
+		result := f.sendRequests(20_000, 50*time.Microsecond, 1)
+		if result.maxLatency > 50*time.Millisecond || result.answerCount < 9500 {
+			t.Errorf("the outcome is %+v, expected the server's rate of answers, and every response within 50ms", result)
+		}
+	})
+}
