@@ -100,3 +100,25 @@ func (m *Machine) differsOnlyInList(r *replica, slot duty.Slot, dutyType duty.Ty
 	}
 	return hasSameSet
 }
+
+// hasConflictingNextRoot reports whether other replicas have resolved a set of r's next epoch, but none under r's root.
+func (m *Machine) hasConflictingNextRoot(r *replica) bool {
+	return slices.ContainsFunc(r.status.Epochs, func(own duty.EpochStatus) bool {
+		if !own.Resolved || own.Epoch != r.status.Epoch+1 {
+			return false
+		}
+		var otherRoots []duty.Root
+		for index := range m.replicas {
+			other := &m.replicas[index]
+			if other == r || other.status == nil {
+				continue
+			}
+			for _, set := range other.status.Epochs {
+				if set.Resolved && set.Epoch == own.Epoch && set.Type == own.Type {
+					otherRoots = append(otherRoots, set.DependentRoot)
+				}
+			}
+		}
+		return len(otherRoots) > 0 && !slices.Contains(otherRoots, own.DependentRoot)
+	})
+}

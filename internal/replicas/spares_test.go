@@ -92,6 +92,27 @@ func TestGatewayShowsEachReplicasNextEpochAndAnnouncements(t *testing.T) {
 	}
 }
 
+func TestReplicaLacksTheNextEpochUnderARootThatNoOtherHas(t *testing.T) {
+	f := newFixture(t)
+	for index, root := range []byte{2, 1, 1} {
+		status := &duty.NodeStatus{Ready: true, Chain: spec}
+		for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
+			status.Epochs = append(status.Epochs,
+				duty.EpochStatus{Epoch: 1, Type: dutyType, Resolved: true, DependentRoot: duty.Root{root}})
+		}
+		f.step(replicas.StatusReport{Index: index, ID: fmt.Sprint("id", index), Status: status})
+	}
+	status := f.machine.GetStatus(newSample(f.now))
+	for index, described := range status.Replicas {
+		if described.LacksNextEpoch != (index == 0) {
+			t.Errorf("replica %d has LacksNextEpoch %t, expected that only of replica 0", index, described.LacksNextEpoch)
+		}
+	}
+	if root := status.Epochs[0].DependentRoot; root != (duty.Root{1}) {
+		t.Errorf("the gateway's status has the root %s, expected that of replicas 1 and 2", root)
+	}
+}
+
 func TestValidatorIsFencedUnlessTwoReplicasFireIt(t *testing.T) {
 	unfenced := []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(1))}}
 	fenced := []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(1)), Fenced: true}}

@@ -14,7 +14,7 @@ import (
 )
 
 // GetStatus describes the gateway at the time of sample, without its subscribers. The validators, upstreams and
-// epochs are those of the first voting replica, or of the first that answers.
+// epochs are those of the first voting replica, preferably one with the next epoch, or of the first that answers.
 func (m *Machine) GetStatus(sample clock.Sample) duty.NodeStatus {
 	status := duty.NodeStatus{Chain: m.spec, Head: m.head}
 	status.Upstreams = []duty.UpstreamStatus{}
@@ -22,16 +22,19 @@ func (m *Machine) GetStatus(sample clock.Sample) duty.NodeStatus {
 	status.Clock.UncertaintySeconds = m.config.MaxDrift.Seconds()
 	status.Clock.MarginSeconds = m.config.MaxDrift.Seconds()
 	SetTime(&status, m.clocks.Read(sample))
-	var voting, answering *duty.NodeStatus
+	var lasting, voting, answering *duty.NodeStatus
 	for index := range m.replicas {
 		described := m.describeReplica(&m.replicas[index])
 		status.Replicas = append(status.Replicas, described)
 		answering = cmp.Or(answering, m.replicas[index].status)
 		if described.State == duty.ReplicaVoting {
 			voting = cmp.Or(voting, m.replicas[index].status)
+			if !described.LacksNextEpoch {
+				lasting = cmp.Or(lasting, m.replicas[index].status)
+			}
 		}
 	}
-	if source := cmp.Or(voting, answering); source != nil {
+	if source := cmp.Or(lasting, voting, answering); source != nil {
 		status.Validators = source.Validators
 		status.SnapshotVersion = source.SnapshotVersion
 		status.DisabledTypes = source.DisabledTypes
@@ -126,7 +129,7 @@ func (m *Machine) describeReplica(r *replica) duty.ReplicaStatus {
 	}
 	status.State, status.Problem = m.findState(r, status.LagSlots)
 	if r.status != nil {
-		status.LacksNextEpoch = !capacity.CanFireEnabledTypes(r.status, r.status.Epoch+1)
+		status.LacksNextEpoch = !capacity.CanFireEnabledTypes(r.status, r.status.Epoch+1) || m.hasConflictingNextRoot(r)
 		status.Announcements = r.status.ListAnnouncements()
 	}
 	return status
