@@ -41,8 +41,8 @@ func (d *Dispatcher) shouldRace(task *Task, j *taskState, upstream int) bool {
 
 // recordTransferTime follows a success. It shows a link that is slower than raceCostPerValidator assumes.
 func (d *Dispatcher) recordTransferTime(now clock.Instant, a *Attempt) {
-	isWholeSet := a.Kind == exchange.FetchDuties && a.Endpoint == dutyset.AttesterEndpoint && a.Indices == nil
-	if isWholeSet && a.partCount > 0 {
+	isWholeSet := a.Kind == exchange.FetchDuties && a.Endpoint == dutyset.AttesterEndpoint && a.Base == nil
+	if isWholeSet && !a.IsSample && a.partCount > 0 {
 		d.transferTime = now.Sub(a.firstPartAt)
 	}
 }
