@@ -62,7 +62,6 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 - Three mutants remove a second, redundant rule too, and so are easier to catch: "one vote is enough", "events are counted
   instead of replicas" and "split ends no other lease".
 - The simulated gateway's read-ahead credit never expires and is shared by subscribers, so its replays can be too fast.
-- No test shows the repeat for which the fix of `earlier-reorg-fences-a-restart` was undone.
 
 **Operator's tools**
 

@@ -75,8 +75,8 @@ type Scheduler struct {
 }
 
 // InitStore creates an empty store and declares a first start, which has no history to lose. It uses only DataDir
-// and RuntimeDir, and refuses a directory that has a store or a rollback marker. Without it, the first Run treats
-// the directory as a lost disk and fires no attestation until the next epoch.
+// and RuntimeDir, and refuses a directory that has a store or a rollback marker. Without it, or if it is two slots
+// old, the first Run fires no attestation until the next epoch.
 func InitStore(config Config) error {
 	return actor.InitStore(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir},
 		host.New(nil))

@@ -16,7 +16,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Declare a first start and create an empty store",
 		Long: `Declare a first start and create an empty store, so that "dutyd run" fires at once.
 
-Use it only if no other process has fired this operator's duties in the current epoch.
+Use it only if no other process has fired this operator's duties in the current epoch, and start the node within two slots.
 After a lost disk or a move to a new host, skip it: "dutyd run" then waits until firing is safe.`,
 		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -23,8 +23,6 @@ type hostStore struct {
 	rootInUse, lockedSlot int8
 	// knownRoots has a bit per stored root, and downtimeSlots a bit per slot of a downtime that no lock exempts.
 	knownRoots, downtimeSlots uint8
-	// earlierRoots has a bit per known root that was replaced before the epoch's first downtime.
-	earlierRoots uint8
 	// blockedRoots has a bit per root under which the fence of a downtime across the epoch's start permits no
 	// attestation.
 	blockedRoots      uint8
@@ -48,9 +46,10 @@ var (
 type host struct {
 	store                    hostStore
 	hasMarker, isInterrupted bool
-	// hadForkAtStop is true if the last process saw a fork that was still served at its stop.
-	hadForkAtStop bool
-	stoppedAt     int8
+	// hadForkAtStop is true if a process with this marker saw a fork that was still served at the last stop.
+	// isForkInherited is true if that was not the last process.
+	hadForkAtStop, isForkInherited bool
+	stoppedAt                      int8
 }
 
 type forkState int8
@@ -110,9 +109,10 @@ type downtimeRules struct {
 	ignoresOtherChain bool
 	// revokesAtStop permits no root if an upstream served another one at the stop.
 	revokesAtStop bool
-	// ignoresEarlierRoots exempts earlierRoots from the rule for moved attestations, unless the node was down at the
-	// epoch's start.
-	ignoresEarlierRoots bool
+	// forgetsForkAtRestart limits revokesAtStop to a fork that the last process has seen itself.
+	forgetsForkAtRestart bool
+	// expiresInit blocks the epoch of a first start that does not follow its init at once, even inside one epoch.
+	expiresInit bool
 }
 
 type revocationRule int8
@@ -129,6 +129,8 @@ const (
 	withoutInit standbyOrigin = iota
 	afterOldInit
 	afterRecentInit
+	// afterExpiredInit is an init before or inside the epoch that the first start does not follow at once.
+	afterExpiredInit
 )
 
 type standbyFaults struct {
@@ -170,6 +172,10 @@ func (m *standbyModel) listInitialStates() (states []standbyState) {
 			}
 		}
 		states = append(states, s)
+		if m.origin == afterExpiredInit {
+			s.hosts[standby].stoppedAt = takeoverTicks
+			states = append(states, s)
+		}
 	}
 	return states
 }
@@ -232,8 +238,8 @@ func (m *standbyModel) visitStarts(s standbyState, hostIndex int8, visit standby
 			visit(m.startHost(next, hostIndex, s.tick+clockError), label, hostIndex, clockError)
 		}
 	}
-	if s.hosts[hostIndex].hasMarker {
-		visitStart(s.hosts[hostIndex], "%[1]s starts with its marker (clock %+[2]d)")
+	if h := s.hosts[hostIndex]; h.hasMarker && (!h.store.isNeverUsed || s.tick-h.stoppedAt >= takeoverTicks) {
+		visitStart(h, "%[1]s starts with its marker (clock %+[2]d)")
 	}
 	if m.storesSetBeforeFence {
 		next := s
@@ -310,14 +316,10 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 		isTrusted := m.trustsStoredSet && store.rootInUse != noSlot ||
 			m.trustsRecentInit && isFirstStart && h.stoppedAt != longAgoTick
 		needsSet := downSince < 0 || m.blocksEpochWithoutSet || store.hasEarlierFence
-		store.blocksEpoch = store.blocksEpoch || needsSet && !isTrusted ||
-			(m.revokesAtStop && h.hadForkAtStop || store.isSetOfDowntime) && downSince < 0
-		if m.ignoresEarlierRoots && store.downtimeSlots == 0 && store.rootInUse != noSlot && !h.hadForkAtStop {
-			store.earlierRoots = store.knownRoots &^ (1 << store.rootInUse)
-		}
-		if downSince < 0 {
-			store.earlierRoots = 0
-		}
+		knowsFork := m.revokesAtStop && h.hadForkAtStop && (!m.forgetsForkAtRestart || !h.isForkInherited)
+		isInitExpired := m.expiresInit && isFirstStart && m.origin == afterExpiredInit
+		store.blocksEpoch = store.blocksEpoch || needsSet && !isTrusted || isInitExpired ||
+			(knowsFork || store.isSetOfDowntime) && downSince < 0
 		store.wasDownAtEpochStart = store.wasDownAtEpochStart || m.requiresVerifiedRoot && downSince < 0
 		store.needsSingleRoot = store.needsSingleRoot || m.blocksEpochOnRootChange && downSince < 0
 		if m.permitsOnlyStoredRoot && downSince < 0 && store.rootInUse != noSlot {
@@ -334,7 +336,7 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 		s.takeoverRemainder = 0
 	}
 	store.isNeverUsed, h.hasMarker, h.isInterrupted, h.stoppedAt = false, true, false, 0
-	h.hadForkAtStop = false
+	h.isForkInherited = false
 	store.applyRootChange()
 	s.isRunning, s.lastHost = true, hostIndex
 	staysSeen := m.endsForkInDowntime && s.hosts[m.getGuardedHost()].hadForkAtStop
@@ -352,8 +354,7 @@ func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) stand
 func (store *hostStore) applyRootChange() {
 	if store.rootInUse != noSlot {
 		replacedRoots := store.knownRoots &^ (1 << store.rootInUse)
-		store.earlierRoots &= replacedRoots
-		store.blocksEpoch = store.blocksEpoch || replacedRoots&^store.earlierRoots&store.downtimeSlots != 0 ||
+		store.blocksEpoch = store.blocksEpoch || replacedRoots&store.downtimeSlots != 0 ||
 			replacedRoots != 0 && store.needsSingleRoot
 	}
 }
@@ -378,7 +379,8 @@ func stopHost(s standbyState) standbyState {
 		h.stoppedAt -= takeoverTicks - s.takeoverRemainder
 	}
 	s.isRunning, s.takeoverRemainder, s.waitsForVerifiedRoot = false, 0, false
-	h.hadForkAtStop = s.hasSeenFork && s.isForkServed()
+	h.hadForkAtStop = (s.hasSeenFork || h.hadForkAtStop) && s.isForkServed()
+	h.isForkInherited = h.hadForkAtStop && !s.hasSeenFork
 	s.hasSeenFork = false
 	return s
 }

@@ -29,7 +29,7 @@ func listStandbyCases() (cases []standbyCase) {
 		{
 			"in use", downtimeRules{
 				trustsStoredSet: true, trustsRecentInit: true, permitsOnlyStoredRoot: true, requiresVerifiedRoot: true,
-				revocation: revokesDurably, revokesAtStop: true, blocksEpochAfterFence: true, ignoresEarlierRoots: true,
+				revocation: revokesDurably, revokesAtStop: true, blocksEpochAfterFence: true, expiresInit: true,
 				marksSetOfDowntime: true,
 			},
 		},
@@ -119,6 +119,10 @@ func listStandbyCases() (cases []standbyCase) {
 			standbyFaults{keepsMarker: both, origin: afterRecentInit, rootCount: 1},
 		},
 		{
+			"expired init, any roots", [...]bool{false, false, false, true},
+			standbyFaults{origin: afterExpiredInit, rootCount: 3, revertsReorgs: true, firesStoredSet: both},
+		},
+		{
 			"recent init, one reorg", [...]bool{true, false, false, false}, standbyFaults{origin: afterRecentInit, rootCount: 2},
 		},
 	}
@@ -158,6 +162,9 @@ func listStandbyCases() (cases []standbyCase) {
 	}, standbyFaults{keepsMarker: both, rootCount: 2})
 	addMutant("a fork at the stop revokes nothing", func(r *downtimeRules) {
 		r.revokesAtStop = false
+	}, standbyFaults{rootCount: 1, hasFork: true, endsForkInDowntime: true})
+	addMutant("a restart forgets a fork", func(r *downtimeRules) {
+		r.forgetsForkAtRestart = true
 	}, standbyFaults{rootCount: 1, hasFork: true, endsForkInDowntime: true})
 	fork := standbyFaults{rootCount: 1, hasFork: true}
 	addMutant("a fork revokes nothing", func(r *downtimeRules) { r.revocation = keepsPermittedRoot }, fork)

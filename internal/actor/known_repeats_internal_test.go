@@ -67,19 +67,29 @@ func TestStandbyUnderAnUnseenRootIsNotRepeated(t *testing.T) {
 	h.assertAttestationCount(testValidator, 1)
 }
 
-func TestInitializedStandbyRepeatsNoAttestationAfterAReorg(t *testing.T) {
-	knownbug.ExpectFailure(t, "initialized-standby-after-a-reorg", repeatedAttestation)
+// switchToInitializedStandby initializes a standby at the epoch's start. The primary attests in attesterSlot, and
+// a reorg moves that duty before the standby's first start in the next slot.
+func switchToInitializedStandby(t *testing.T, attesterSlot int) {
 	h := newHost(t)
 	standby := memfs.New(2)
 	options := h.options
 	options.FileSystem = standby
 	require.NoError(t, InitStore(options, h))
-	h.script.attesterSlot = 1
-	h.runUntil(2 * slotDuration)
+	h.script.attesterSlot = attesterSlot
+	h.runUntil(time.Duration(attesterSlot+1) * slotDuration)
 	h.switchFileSystem(standby)
 	h.script.attesterSlot = 5
 	h.runUntil(6 * slotDuration)
 	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestInitializedStandbyRepeatsNoAttestationAfterAReorg(t *testing.T) {
+	switchToInitializedStandby(t, 1)
+}
+
+func TestStandbyThatIsInitializedAtTheSwitchRepeatsNoAttestation(t *testing.T) {
+	knownbug.ExpectFailure(t, "init-at-a-switch", repeatedAttestation)
+	switchToInitializedStandby(t, 0)
 }
 
 func TestProposalOfAStandbyWithAnEarlierOffsetIsNotRepeated(t *testing.T) {

@@ -199,6 +199,10 @@ func (m *scriptedMachine) HasConflictingRoot(duty.Epoch, duty.Root) bool {
 	return m.script.hasForkedUpstream
 }
 
+func (m *scriptedMachine) IsRootUnanimous(duty.Epoch, duty.Root) bool {
+	return m.script.waitingSince == 0 && !m.script.hasForkedUpstream
+}
+
 func (*scriptedMachine) IsLookupRecent() bool { return true }
 
 func (m *scriptedMachine) ListKnownSets() []stored.Set {

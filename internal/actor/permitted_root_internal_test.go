@@ -8,7 +8,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // newHostAfterDowntime returns a stopped host in slot 2, which has stored a set with attestations in slot 5 before the
@@ -109,16 +108,18 @@ func TestNodeIsNotReadyUntilTheStoredRootIsConfirmed(t *testing.T) {
 }
 
 func TestFirstStartKeepsTheEpochAfterARecentInit(t *testing.T) {
-	const startTime = 2 * slotDuration
 	for initAge, expected := range map[time.Duration]string{
-		slotsPerEpoch*slotDuration - tick: "5 fired [1 2]",
+		2*slotDuration - tick:             "5 fired [1 2]",
+		2 * slotDuration:                  "5 missed history_unknown [1 2]",
 		slotsPerEpoch*slotDuration + tick: "5 missed history_unknown [1 2]",
 	} {
-		h := newHost(t, func(h *host) { h.now, h.skipsFirstStart = startTime-initAge, true })
-		h.script.attesterSlot = 5
-		h.advanceTo(startTime)
-		h.runUntil(7 * slotDuration)
-		h.assertEvents(duty.Attester, expected)
+		for _, startTime := range []time.Duration{slotDuration, 3 * slotDuration} {
+			h := newHost(t, func(h *host) { h.now, h.skipsFirstStart = startTime-initAge, true })
+			h.script.attesterSlot = 5
+			h.advanceTo(startTime)
+			h.runUntil(7 * slotDuration)
+			h.assertEvents(duty.Attester, expected)
+		}
 	}
 }
 
@@ -176,7 +177,6 @@ func TestNodeWithoutValidatorsIsReadyAfterADowntimeAcrossAnEpochStart(t *testing
 
 // No upstream answers the restarted primary, so its set is unverified and it sees no fork.
 func TestForkIsNotForgottenAtARestartInAnOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-forgets-a-fork", repeatedAttestation)
 	h := newHost(t, func(h *host) { h.now = -5 * slotDuration })
 	h.script.attesterSlot, h.script.hasForkedUpstream = 5, true
 	h.runUntil(-3 * slotDuration)
@@ -190,4 +190,42 @@ func TestForkIsNotForgottenAtARestartInAnOutage(t *testing.T) {
 	h.script.attesterSlot = 5
 	h.runUntil(6 * slotDuration)
 	h.assertAttestationCount(testValidator, 1)
+}
+
+// A standby's upstream can have missed a reorg that the primary saw before its stop, and both have kept their markers.
+func TestStandbyOnAnEarlierOrphanIsNotRepeated(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -5 * slotDuration })
+	h.script.attesterSlot = 3
+	h.runUntil(-4 * slotDuration)
+	standby := h.switchFileSystem(memfs.New(2))
+	h.runUntil(0)
+	orphan := h.actor.stateWriter.state.Sets[0]
+	orphan.IsOrphaned = true
+	h.script.attesterSlot = 6
+	h.script.orphan = &orphan
+	h.runUntil(slotDuration)
+	primary := h.switchFileSystem(standby)
+	h.script.attesterSlot = 3
+	h.script.orphan = nil
+	h.runUntil(4 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+	h.switchFileSystem(primary)
+	h.script.attesterSlot = 6
+	h.script.orphan = &orphan
+	h.runUntil(7 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestForkThatEndsAfterARestartCostsNoAttestation(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -5 * slotDuration })
+	h.script.attesterSlot = 5
+	h.script.hasForkedUpstream = true
+	h.runUntil(-3 * slotDuration)
+	h.killProcess()
+	h.script.hasForkedUpstream = false
+	h.runUntil(-2 * slotDuration)
+	h.killProcess()
+	h.advanceTo(2 * slotDuration)
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "5 fired [1 2]")
 }

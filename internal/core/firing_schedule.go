@@ -125,6 +125,13 @@ func (m firingSchedule) HasConflictingRoot(epoch duty.Epoch, root duty.Root) boo
 	})
 }
 
+func (m firingSchedule) IsRootUnanimous(epoch duty.Epoch, root duty.Root) bool {
+	v := m.findVote(dutytable.GetDependency(m.spec, dutyset.AttesterEndpoint, epoch).Boundary)
+	return v != nil && !slices.ContainsFunc(v.election.Reports, func(report chainview.UpstreamRoot) bool {
+		return report.Root != root
+	})
+}
+
 // processDueWork stops the slot cursor during a conflict on the slot times, as for an unconfirmed clock.
 func (m *Machine) processDueWork() {
 	if m.identity.HasScheduleConflict(&m.now) {

@@ -79,5 +79,6 @@ func (*futureStart) GetRegistry() *dutyset.Registry                     { return
 func (*futureStart) IsLookupRecent() bool                               { return true }
 func (*futureStart) GetWaitingSince(duty.Type, duty.Slot) clock.Instant { return 0 }
 func (*futureStart) HasConflictingRoot(duty.Epoch, duty.Root) bool      { return false }
+func (*futureStart) IsRootUnanimous(duty.Epoch, duty.Root) bool         { return true }
 func (*futureStart) ListKnownSets() []stored.Set                        { return nil }
 func (*futureStart) IsPreviousEpochJustified(duty.Epoch) bool           { return false }

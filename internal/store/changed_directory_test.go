@@ -12,7 +12,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -258,7 +257,6 @@ func TestProcessThatHasUsedThePathDuringAPauseCausesAFence(t *testing.T) {
 }
 
 func TestMarkerThatIsDeletedDuringAPauseCausesAFence(t *testing.T) {
-	knownbug.ExpectFailure(t, "deleted-marker-hides-a-process", "the commit after the pause has succeeded")
 	const pausedAt, resumedAt = time.Hour, time.Hour + minTakeoverGap
 	n := newDiskNode(t)
 	n.fireSlots(4, 4)
@@ -271,7 +269,7 @@ func TestMarkerThatIsDeletedDuringAPauseCausesAFence(t *testing.T) {
 	for name := range readDirectory(t, n.options.RuntimeDir) {
 		require.NoError(t, os.Remove(filepath.Join(n.options.RuntimeDir, name)))
 	}
-	if n.Commit(record.Commit{Uptime: resumedAt}) == nil {
-		t.Error("the commit after the pause has succeeded, expected errDirectoryChanged")
-	}
+	require.NoError(t, n.Maintain(0))
+	requireErrorText(t, n.Commit(record.Commit{Uptime: resumedAt}), errDirectoryChanged.Error())
+	fenceOtherWriter(t, n, 5)
 }

@@ -52,7 +52,9 @@ type markerSet struct {
 	uptime  time.Duration
 	// written is the position of this process's last write, or nil if that failed.
 	written *position
-	// isOverwritten is true from finding another process's position in a marker until takeOverwritten.
+	// wasDeleted is true from finding a marker missing, emptied or torn until the next write with a later uptime.
+	wasDeleted bool
+	// isOverwritten is true from finding another process's position, or wasDeleted, after a gap until takeOverwritten.
 	isOverwritten bool
 	// requiredGeneration is the highest argument of emptyFiles.
 	requiredGeneration uint64
@@ -90,20 +92,27 @@ func (s *Store) RefreshMarker(uptime time.Duration) error {
 	return m.rewriteFiles(uptime)
 }
 
-// hasOtherPosition reports whether another process of this boot has written a marker since this one did.
+// hasOtherPosition reports whether another process of this boot has written a marker since this one did. It sets
+// wasDeleted. A read error is no evidence, because it can be a lack of file descriptors.
 func (m *markerSet) hasOtherPosition() bool {
 	return m.written != nil && slices.ContainsFunc(m.files, func(file *markerFile) bool {
-		found, _ := file.readMarker()
-		return found != nil && found.IsOfThisBoot && found.position != *m.written
+		found, err := file.readMarker()
+		if found != nil && found.IsOfThisBoot {
+			return found.position != *m.written
+		}
+		m.wasDeleted = m.wasDeleted || err == nil && m.durable != nil // Without durable, this process has emptied it.
+		return false
 	})
 }
 
 // detectOverwrite reads the markers after a gap of minTakeoverGap, and returns isOverwritten. They are the only trace of
-// a process that has used the path while the data directory was replaced, if that directory is gone again.
+// a process that has used the path while the data directory was replaced, if that directory is gone again. A deleted
+// marker can have been that trace.
 func (m *markerSet) detectOverwrite(uptime time.Duration) bool {
-	if uptime-m.uptime >= minTakeoverGap && m.hasOtherPosition() {
+	if uptime-m.uptime >= minTakeoverGap && (m.hasOtherPosition() || m.wasDeleted) {
 		m.isOverwritten = true
 	}
+	m.wasDeleted = m.wasDeleted && uptime <= m.uptime
 	return m.isOverwritten
 }
 

@@ -35,6 +35,8 @@ type Schedule interface {
 	// HasConflictingRoot reports whether an upstream holds a final root other than root for the attesters of epoch.
 	// An upstream of another chain does, because a new store can bind to it.
 	HasConflictingRoot(epoch duty.Epoch, root duty.Root) bool
+	// IsRootUnanimous reports whether every upstream has reported root for the attesters of epoch to this process.
+	IsRootUnanimous(epoch duty.Epoch, root duty.Root) bool
 	// ListKnownSets returns the sets of the current and the next epoch as of the previous step, also those not in use.
 	ListKnownSets() []stored.Set
 	// IsPreviousEpochJustified reports whether an upstream has shown the epoch before epoch as justified.

@@ -188,6 +188,7 @@ func (*fixture) IsLookupRecent() bool                               { return tru
 func (*fixture) IsPreviousEpochJustified(duty.Epoch) bool           { return false }
 func (*fixture) GetWaitingSince(duty.Type, duty.Slot) clock.Instant { return 0 }
 func (f *fixture) HasConflictingRoot(duty.Epoch, duty.Root) bool    { return f.hasConflictingRoot }
+func (f *fixture) IsRootUnanimous(duty.Epoch, duty.Root) bool       { return f.isVerified }
 
 func (f *fixture) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {
 	if dutytable.GetEndpoint(dutyType) != dutyset.AttesterEndpoint || f.spec.EpochOf(slot) != testEpoch {

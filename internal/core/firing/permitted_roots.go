@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // rootPermission is the state of the exception from the fence of a downtime that contains an epoch's start. A standby
@@ -22,11 +21,13 @@ const (
 	permissionDenied
 )
 
-// isRecentInit reports whether this is the first start of the store, and downtime, the time since its init, is under an
-// epoch.
-func (f *fencer) isRecentInit(downtime time.Duration) bool {
-	epochDuration := f.spec.SlotDuration * time.Duration(f.spec.SlotsPerEpoch)
-	return f.config.Start.ListOrigin == stored.ListNeverUsed && downtime < epochDuration
+// minInitValidity is the time that a large validator list can need from init to the first step, also with short slots.
+const minInitValidity = 4 * time.Second
+
+// isInitValid reports whether the declaration of init, that no other process fires, still holds after downtime. A store
+// that starts later can be a prepared standby, and it has no root with which to detect a reorg since the init.
+func (f *fencer) isInitValid(downtime time.Duration) bool {
+	return downtime < max(2*f.spec.SlotDuration, minInitValidity)
 }
 
 // assignPermittedRoot must be called after each change of the fence's LastEpoch. The stored sets precede only the last

@@ -37,6 +37,9 @@ type markerState struct {
 	storedRoots map[duty.Epoch]duty.Root
 	// storedEpochs holds each epoch of which the store had an attester set, in use or not.
 	storedEpochs map[duty.Epoch]bool
+	// untrustedEpochs holds each epoch whose attester set in use was stored with IsOfDowntime, until every upstream has
+	// reported the root in use to this process.
+	untrustedEpochs map[duty.Epoch]bool
 }
 
 // measureDowntime runs in the first step. The time between an init and the first start counts as a downtime too.
@@ -115,8 +118,10 @@ func (f *fencer) requestStandbyFence(requestedAt clock.Counter) {
 	f.marker.isContinuous = false
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
-	standby.PermitsAnyRoot = f.isRecentInit(f.now.Accepted.Earliest.Sub(stoppedAt))
-	if epoch := f.spec.EpochOf(standby.FirstSlot); epoch > 0 && f.mayHaveUnknownAttestations(epoch) {
+	isFirstStart := f.config.Start.ListOrigin == stored.ListNeverUsed
+	standby.PermitsAnyRoot = isFirstStart && f.isInitValid(requestedAt.Sub(f.marker.stoppedAt)+f.getUncountedDowntime())
+	isInitExpired := isFirstStart && !standby.PermitsAnyRoot
+	if epoch := f.spec.EpochOf(standby.FirstSlot); epoch > 0 && (isInitExpired || f.mayHaveUnknownAttestations(epoch)) {
 		standby.FirstSlot = f.spec.FirstSlot(epoch) - 1 // The fence then covers the epoch.
 	}
 	f.requestFence(standby, requestedAt, standbyCause)

@@ -8,13 +8,19 @@ import (
 
 // newMarkerState classifies the stored attester sets by their flags, which MarkSetsOfDowntime has completed.
 func newMarkerState(sets []stored.Set) markerState {
-	m := markerState{storedRoots: map[duty.Epoch]duty.Root{}, storedEpochs: map[duty.Epoch]bool{}}
+	m := markerState{
+		storedRoots: map[duty.Epoch]duty.Root{}, storedEpochs: map[duty.Epoch]bool{}, untrustedEpochs: map[duty.Epoch]bool{},
+	}
 	for _, set := range sets {
 		if set.Endpoint != dutyset.AttesterEndpoint {
 			continue
 		}
 		m.storedEpochs[set.Epoch] = true
-		if !set.IsOfDowntime && !set.IsOrphaned {
+		switch {
+		case set.IsOrphaned:
+		case set.IsOfDowntime:
+			m.untrustedEpochs[set.Epoch] = true
+		default:
 			m.storedRoots[set.Epoch] = set.Root
 		}
 	}
@@ -39,15 +45,22 @@ func (f *fencer) isSetOfDowntime(set *stored.Set) bool {
 		return true
 	}
 	// A standby that takes over before the epoch can elect an upstream's other root, which can be gone by the next start.
-	precedesEpoch := f.spec != nil && f.now.Accepted.Earliest.Before(f.spec.EpochStart(set.Epoch))
-	return precedesEpoch && !set.IsOrphaned && f.hasSecondRoot(set.Epoch)
+	precedesEpoch := f.spec == nil || f.now.Accepted.Earliest.Before(f.spec.EpochStart(set.Epoch))
+	return precedesEpoch && !set.IsOrphaned && f.mayHaveSecondRoot(set.Epoch)
 }
 
-// hasSecondRoot reports whether an upstream serves another root than that of the attester set in use.
-func (f *fencer) hasSecondRoot(epoch duty.Epoch) bool {
-	if f.spec == nil {
-		return false
+// mayHaveSecondRoot reports whether an upstream serves another root than that of the attester set in use. One that has
+// not answered this process counts if an earlier process has marked the set, because the mark does not name its cause.
+func (f *fencer) mayHaveSecondRoot(epoch duty.Epoch) bool {
+	var inUse *dutyset.Set
+	if f.spec != nil {
+		inUse = f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(epoch))
 	}
-	inUse := f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(epoch))
-	return inUse != nil && f.schedule.HasConflictingRoot(epoch, inUse.DependentRoot)
+	if inUse == nil {
+		return f.marker.untrustedEpochs[epoch]
+	}
+	if f.marker.untrustedEpochs[epoch] && f.schedule.IsRootUnanimous(epoch, inUse.DependentRoot) {
+		delete(f.marker.untrustedEpochs, epoch)
+	}
+	return f.marker.untrustedEpochs[epoch] || f.schedule.HasConflictingRoot(epoch, inUse.DependentRoot)
 }
