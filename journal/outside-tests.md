@@ -24,9 +24,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 
 **Clock and vote**
 
-- A holdover's bounds widen by 200 ppm without limit, so a refuted step of 4 s can become accepted after four hours.
-- `canDiscardHoldover` ends `spanning` without a confirmation if the clock is provisional and all upstreams are down.
-- The same boot ID with a lower uptime, as in a time namespace, gives a negative downtime and a long takeover delay.
 - A minority's deep reorg makes queries `unresolved` until the majority's next block.
 
 **Gateway and clients**
@@ -51,7 +48,6 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 - With 1,000 slots, seeds 85000001 to 85000300 have no repeat, lost record or wrong result after the fixes. Ten fail, and are not
   traced: 85000047, -079, -090, -098, -107, -117, -136, -143, -265 and -285. Nor are 79000233 and 79000315, which fail in 0.4.0 too.
 - A second upstream that changes its fork in every slot causes up to 50% more requests to the healthy first.
-- A majority's correction to longer slots waits for a new block, so duties fire early in empty slots.
 - `TestStockClientLosesNoDutyWhileABeaconNodeIsKilled` fails if both beacon nodes stall for 630 ms, as in 0.4.0.
 - A gateway's firings have no `fired_at`, which a checker of clients' histories must accept.
 
@@ -78,7 +74,6 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 
 Seven models each tried one area's changes for about 30 minutes, and then fixed what they had found. One more read those fixes. [The known issues](../docs/known-issues.md) have their open finds.
 
-- After a reorg and a downtime, the status says "added validators are fenced", although none was added.
 - A new admin token's first reload can wait longer under load.
 - The window in which SIGKILL loses a reorg is probably longer since a large list's write gives way to firings.
 - Two random histories differed between a long-running and a fresh gateway. The tester suspected its own checker, and did not repeat them.

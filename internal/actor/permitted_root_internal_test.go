@@ -229,3 +229,16 @@ func TestForkThatEndsAfterARestartCostsNoAttestation(t *testing.T) {
 	h.runUntil(6 * slotDuration)
 	h.assertEvents(duty.Attester, "5 fired [1 2]")
 }
+
+func TestFenceOfMovedAttestationsIsNotReportedAsAnAddition(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runUntil(slotDuration)
+	h.killProcess()
+	h.advanceTo(3 * slotDuration)
+	h.script.attesterSlot = 5
+	h.runUntil(5 * slotDuration)
+	h.assertNotReadyReason("history_unknown: a reorg has moved attestations")
+	h.runUntil(6 * slotDuration)
+	h.assertNotReadyReason("")
+}

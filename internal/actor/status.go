@@ -118,7 +118,7 @@ func addFenceReasons(status *duty.NodeStatus, firingStatus *firing.Status, now, 
 		if fence.IsGlobal && now.Before(fence.ProposalEnd) {
 			blockedTypes = core.ListTypes()
 		}
-		if !fence.IsGlobal && fence.End.After(additionEnd) {
+		if !fence.IsGlobal && !fence.IsOfMovedAttestations && fence.End.After(additionEnd) {
 			additionEnd = fence.End
 		}
 	}

@@ -49,6 +49,9 @@ func TestFirstLeadingDatePostponesOrDelaysTheFences(t *testing.T) {
 			1: {"postponed"}, 2: {"postponed", "pending"}, 3: {"pending", "pending", "pending"},
 		} {
 			for upstream, expected := range expectedVotes {
+				if name == "no commit" && upstreamCount == 2 {
+					expected = "postponed" // The lead wins a tie.
+				}
 				t.Run(fmt.Sprintf("%s, upstream %d of %d", name, upstream, upstreamCount), func(t *testing.T) {
 					f := start(t, upstreamCount)
 					f.probe(upstream, 0, 0)
@@ -65,6 +68,9 @@ func TestFirstLeadingDatePostponesOrDelaysTheFences(t *testing.T) {
 
 func TestOneLeadingDateOfTwoWaitsForTheOther(t *testing.T) {
 	for startName, start := range slowStarts {
+		if startName == "no commit" {
+			continue
+		}
 		for name, test := range map[string]struct {
 			endWait  func(*fixture)
 			expected string
@@ -84,6 +90,13 @@ func TestOneLeadingDateOfTwoWaitsForTheOther(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLeadWinsATieWithoutARecentCommit(t *testing.T) {
+	f := slowStarts["no commit"](t, 2)
+	f.probe(0, 0, slowError)
+	f.probe(1, 0, 0)
+	f.assertDateVote("postponed")
 }
 
 func TestFirstUpstreamThatSendsADateBreaksATieOfTheLead(t *testing.T) {
@@ -126,7 +139,7 @@ func TestReloadDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
 }
 
 func TestRestartDuringTheFirstVoteOfABootPostponesTheFences(t *testing.T) {
-	f := slowStarts["no commit"](t, 2)
+	f := slowStarts["no commit"](t, 3)
 	f.probe(1, 0, 0)
 	f.assertDateVote("pending")
 	f.restart(f.reading.Record, startSlot-1, time.Time{})

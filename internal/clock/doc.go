@@ -19,6 +19,6 @@
 // # Fences
 //
 // Date headers that are ahead lengthen a fence if they are a majority, and lead by at most two slots plus 3 s. The
-// first upstream that has or can still send one breaks a tie. While pending answers can form that majority, the duties
-// that the fence could reach wait for up to 3 s.
+// first upstream that has or can still send one breaks a tie. Without an accepted clock or a recent commit, the lead
+// wins it. While pending answers can form that majority, the duties that the fence could reach wait for up to 3 s.
 package clock

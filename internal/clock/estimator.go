@@ -69,7 +69,7 @@ type Estimator struct {
 	provenOffset time.Duration
 	// lastCommit is Accepted.Earliest at the last commit of an earlier process, or zero.
 	lastCommit time.Time
-	// startedAt is the first Read, and usedUntil the last confirmed one, or startedAt before it.
+	// startedAt is the first Read, and usedUntil the last one with a window, or startedAt before it.
 	startedAt, usedUntil Counter
 	// steppedAt is the start or the last large step.
 	steppedAt Instant
@@ -152,6 +152,8 @@ func (e *Estimator) updateRecord(step time.Duration) {
 		tolerance = e.config.MaxDrift // The slew shows that the wall clock is still wrong.
 	}
 	hasMoved := !e.record.getBounds(now, tolerance).contains(e.wallOffset)
+	// The bounds widen with the record's age, and reach any wall clock in the end. That is no evidence for it.
+	hasMoved = hasMoved || e.getHoldoverGap() > tolerance && e.doDatesFitRecordOnly()
 	if step.Abs() > maxMovement {
 		e.steppedAt = e.reading.Elapsed
 		e.restartVote()
@@ -264,7 +266,8 @@ func (e *Estimator) updateReading(votes voteTally) {
 		r.Accepted.DateLead, r.DatesPendingUntil = e.getDateLead(votes)
 	}
 	r.Confirmed = e.unconfirmedReason == ""
-	if r.Confirmed {
+	r.HasNoWindow = r.Confirmed && r.Latest.Sub(r.Earliest) >= e.upstreams.spec.SlotDuration
+	if r.Confirmed && !r.HasNoWindow {
 		e.usedUntil = r.Counter
 		e.record.State = max(e.record.State, Used)
 	}
@@ -281,7 +284,7 @@ func (e *Estimator) findUnconfirmedReason(votes voteTally) string {
 		return ""
 	case e.areDatesFarBehind():
 		return datesFarBehindReason
-	case e.bounds.getWidth() >= e.upstreams.spec.SlotDuration:
+	case e.bounds.getWidth() >= e.upstreams.spec.SlotDuration && (e.isInHoldover || e.mayAwaitCorrection()):
 		return wideIntervalReason
 	case e.provenOffset == 0 || e.mustWaitForVotes(votes):
 		return pendingReason
@@ -289,6 +292,12 @@ func (e *Estimator) findUnconfirmedReason(votes voteTally) string {
 		return unprovenTimeReason
 	}
 	return ""
+}
+
+// mayAwaitCorrection reports whether a clock that the Date headers refute stays unused, so that a time daemon can correct
+// it before the slot cursor starts on it. The slots that follow are as late as those headers, and have no window.
+func (e *Estimator) mayAwaitCorrection() bool {
+	return e.record.State == Unused && e.reading.Elapsed < e.steppedAt.Add(GetMaxHeadAge(e.upstreams.spec))
 }
 
 // SetChain sets the spec, which includes the host's duty offsets, and what the chain's store holds: the newest head,

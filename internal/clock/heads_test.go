@@ -110,6 +110,21 @@ func TestMostDatesThatAreFarAheadGiveTheGreatestLead(t *testing.T) {
 	}
 }
 
+func TestDatesThatAreFarAheadGiveTheirOwnLeadOnlyWithoutANewBlock(t *testing.T) {
+	const lead = 40 * time.Second
+	for _, hasBlock := range []bool{false, true} {
+		f := newFixture(t, mainnetSlot, 1, 0)
+		f.probe(0, 0, lead)
+		expected := lead + time.Second
+		if hasBlock {
+			f.announceBlocks(0, 1)
+			expected = clock.GetMaxHeadAge(&f.spec)
+		}
+		f.run(2 * mainnetSlot)
+		f.assertNear("DateLead", f.reading.Accepted.DateLead, expected, time.Second)
+	}
+}
+
 func TestEarlyFallbackDoesNotStopTheClockWhileTheOtherUpstreamCanStillAnswer(t *testing.T) {
 	for name, test := range map[string]struct {
 		loseAnswer func(*fixture)

@@ -37,6 +37,8 @@ type Reading struct {
 	SmallStep time.Duration
 	// Confirmed is true while the evidence permits the use of the interval. Nothing is emitted otherwise.
 	Confirmed bool
+	// HasNoWindow is true while a Confirmed interval covers a whole slot. Slots are then delivered, but no duty fires.
+	HasNoWindow bool
 	// Ambiguous is true while the interval is the union of the wall clock and the holdover clock. Latest can move back
 	// at its end.
 	Ambiguous bool
@@ -54,8 +56,9 @@ type Reading struct {
 type AcceptedClock struct {
 	ID               ID
 	Earliest, Latest time.Time
-	// DateLead is how far true time can be after Latest by the Date headers, up to GetMaxHeadAge. It is zero unless
-	// most of them show that the clock is slow. Until DatesPendingUntil, the outstanding answers count among them.
+	// DateLead is how far true time can be after Latest by the Date headers. It is zero unless most of them show that
+	// the clock is slow, and exceeds GetMaxHeadAge only without a new block. Until DatesPendingUntil, the outstanding
+	// answers count among them.
 	DateLead time.Duration
 }
 

@@ -19,7 +19,7 @@ type State uint8
 const (
 	// Unused means that nothing can have fired on the clock.
 	Unused State = iota
-	// Used means that the clock has had a confirmed reading, and that Date headers can still contradict it.
+	// Used means that the clock has had a confirmed reading with a window, and that Date headers can still contradict it.
 	Used
 	// Accepted means that the upstreams' vote has confirmed the clock.
 	Accepted

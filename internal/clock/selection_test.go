@@ -311,3 +311,45 @@ func TestSmallWrongStepThatOneOfThreeSharesWaitsForThePendingUpstream(t *testing
 		f.assertContainsTrueTime()
 	}
 }
+
+func TestRefutedStepStaysRefutedWhenTheHoldoverBoundsReachIt(t *testing.T) {
+	for _, step := range []time.Duration{-4 * time.Second, 4 * time.Second} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+		f.stepWall(step)
+		for range 5 * 60 {
+			f.probe(0, mainnetSlot, 0)
+			f.advance(time.Minute)
+			f.read()
+			f.assertHoldover()
+		}
+		f.restart(f.reading.Record, 0, time.Time{})
+		f.assertHoldover()
+		f.stepWall(-step)
+		f.probe(0, 0, 0)
+		f.assertState("accepted", true)
+	}
+}
+
+// The input is that of a correction beside one upstream that has kept the former error, and blocks that arrive earlier.
+func TestBackwardStepThatHalfOfTheUpstreamsShareIsNotAccepted(t *testing.T) {
+	knownbug.ExpectFailure(t, "half-share-a-backward-step", `interval \[-3s, -2s\] around true time`)
+	const step = -2500 * millisecond
+	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
+	f.stepWall(step)
+	f.probe(0, 0, step)
+	f.probe(1, 0, 0)
+	f.announceBlocks(0, 2)
+	f.run(voteDuration)
+	f.assertExcludesNoTrueTime()
+}
+
+func TestUpstreamsWithoutADateDoNotAcceptAStepBeforeAPendingOne(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	f.stepWall(3 * time.Second)
+	for upstream := range 2 {
+		f.addHead(clock.HeadReport{Upstream: upstream, Slot: f.getHead(0), SentAt: f.reading.Elapsed})
+	}
+	f.assertHoldover()
+	f.probe(2, 0, 0)
+	f.run(answerTimeout, f.assertHoldover)
+}

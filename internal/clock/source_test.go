@@ -8,6 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 var threeSources = []string{"ntp://a", "ntp://b", "ntp://c"}
@@ -327,4 +328,12 @@ func TestPayloadAttestationsLimitTheSourcesDelayOnlyFromTheirFork(t *testing.T) 
 		f.measure()
 		f.assertNear("the estimate's error", f.getError(), expectedError, millisecond)
 	}
+}
+
+// The input is that of right sources beside a wall clock that is 400 ms slow.
+func TestMajorityOfFastSourcesDoesNotAdvanceTheInterval(t *testing.T) {
+	knownbug.ExpectFailure(t, "time-sources-share-an-error", `interval \[399\.\d+ms, 500ms\] around true time`)
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, "a", "b", "c")
+	f.measure(400*millisecond, 400*millisecond)
+	f.assertContainsTrueTime()
 }

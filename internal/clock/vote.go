@@ -38,12 +38,21 @@ type voteTally struct {
 	dateCount int
 	// farAheadCount counts the Date headers that are refuted because they are far ahead.
 	farAheadCount int
+	// farAheadOffset is the latest of those on which their upstream's head is not stale, or zero.
+	farAheadOffset time.Duration
+	// undatedCount counts the upstreams that have answered without a Date, and whose heads are not early.
+	undatedCount int
 	// undecidedCount counts the Date headers that fit until a timed probe shows otherwise.
 	undecidedCount int
 	// pendingUntil is the end of the last wait for an answer.
 	pendingUntil Instant
 
 	hasTimelyUpstream bool
+	// hasRecentCommit is true if the store's last commit is as recent as a current head.
+	hasRecentCommit bool
+	// isWallUnsupported is true without an accepted record or a recent commit, as at a standby's start. The first
+	// upstream often shares the host's clock, so it then breaks no tie in isLeadingMajority.
+	isWallUnsupported bool
 	// hasSyncedVoteAgainst is true if a head is current on a Date that is behind, and stale on the wall clock.
 	hasSyncedVoteAgainst bool
 	areMostHeadsEarly    bool
@@ -54,6 +63,8 @@ type voteTally struct {
 func (e *Estimator) countVotes() (t voteTally) {
 	s, wall, now := &e.upstreams, e.getWallBounds(), e.reading.Counter
 	t.hasTimelyUpstream = s.countMembers(e.isTimelyForWall) > 0
+	t.hasRecentCommit = e.wallOffset-computeOffset(e.lastCommit, e.startedAt) <= GetMaxHeadAge(s.spec)
+	t.isWallUnsupported = e.record.State != Accepted && !t.hasRecentCommit
 	earlyCount := 0
 	for index := range s.members {
 		u := &s.members[index]
@@ -68,8 +79,14 @@ func (e *Estimator) countVotes() (t voteTally) {
 		if !u.date.isEmpty() {
 			t.dateCount++
 		}
-		if v == voteNoDate && !u.date.isEmpty() && s.getDateBounds(u, now).lower > wall.upper {
+		if date := s.getDateBounds(u, now); v == voteNoDate && !date.isEmpty() && date.lower > wall.upper {
 			t.farAheadCount++
+			if s.getHeadAge(u, date, now) <= staleSlotCount*s.spec.SlotDuration {
+				t.farAheadOffset = max(t.farAheadOffset, date.upper)
+			}
+		}
+		if u.hasAnswered && u.date.isEmpty() && !u.wasEarly(wall, now) {
+			t.undatedCount++
 		}
 		if v == voteFits && u.isDateUndecided {
 			t.undecidedCount++
@@ -246,7 +263,7 @@ func (t *voteTally) isLeadingMajority(includedKind vote) bool {
 	if includedKind != voteAhead {
 		leadingCount += t.counts[includedKind]
 	}
-	winsTie := t.firstVote == voteAhead || t.firstVote == includedKind
+	winsTie := t.isWallUnsupported || t.firstVote == voteAhead || t.firstVote == includedKind
 	return isMajority(leadingCount, t.countVoters()) || 2*leadingCount == t.countVoters() && winsTie
 }
 
@@ -270,6 +287,13 @@ func (e *Estimator) areDatesBehind() bool {
 	offset := e.record.DateOffset
 	isBehind := offset != 0 && offset+e.upstreams.maxDrift < e.getWallBounds().lower
 	return isBehind && !e.isWallAccepted() && !e.doSourcesConfirmWall()
+}
+
+// doDatesFitRecordOnly reports whether DateOffset contradicts the wall clock, and fits the record.
+func (e *Estimator) doDatesFitRecordOnly() bool {
+	dates := newInterval(e.record.DateOffset, e.upstreams.maxDrift)
+	fitsRecord := dates.overlaps(e.record.getBounds(e.reading.Counter, e.config.MaxDrift))
+	return e.record.DateOffset != 0 && fitsRecord && !dates.overlaps(e.getWallBounds())
 }
 
 func (e *Estimator) areDatesAhead() bool {
@@ -300,6 +324,10 @@ func (e *Estimator) acceptWallClock(t voteTally) {
 	if e.mayEndSlewAtHoldover() || e.areDatesBehind() || e.isBeyondProvenTime() {
 		return
 	}
+	// A head is current on both clocks after a small step, so one pending Date can outvote any number of heads.
+	if e.isInHoldover && t.counts[votePending] > 0 && t.dateCount == 0 {
+		return
+	}
 	if e.isInHoldover {
 		e.replaceRecord()
 	} else if e.hasOpenVotes(t) {
@@ -316,11 +344,12 @@ func (e *Estimator) hasOpenVotes(t voteTally) bool {
 }
 
 // canDiscardHoldover reports whether a step has left a clock that was never accepted, and each upstream is unreachable
-// or agrees with the wall clock. That has the same evidence as after a reboot. A slew shows that it is still wrong.
+// or does not contradict the wall clock. That has the same evidence as after a reboot. A slew shows that it is
+// still wrong.
 func (e *Estimator) canDiscardHoldover(t voteTally) bool {
 	hasStepped := e.isInHoldover && e.steppedAt == e.upstreams.requestedAt && !e.mayEndSlewAtHoldover()
 	isUncontradicted := e.record.DateOffset == 0 &&
-		t.counts[voteUnreachable]+t.counts[voteFits] == len(e.upstreams.members)
+		t.counts[voteUnreachable]+t.counts[voteFits]+t.undatedCount == len(e.upstreams.members)
 	return hasStepped && e.record.State != Accepted && isUncontradicted
 }
 
@@ -337,8 +366,7 @@ func (e *Estimator) mustWaitForVotes(t voteTally) bool {
 		return false
 	}
 	// With either evidence the clock is no further ahead than a current head allows.
-	hasRecentCommit := e.wallOffset-computeOffset(e.lastCommit, e.startedAt) <= GetMaxHeadAge(e.upstreams.spec)
-	hasEvidence := hasRecentCommit || t.votesFor > 0 && t.counts[voteFits] > 0
+	hasEvidence := t.hasRecentCommit || t.votesFor > 0 && t.counts[voteFits] > 0
 	return !hasEvidence || now < e.getShortWaitEnd()
 }
 
@@ -350,10 +378,14 @@ func (e *Estimator) getShortWaitEnd() Instant {
 // getDateLead returns the reading's DateLead and DatesPendingUntil.
 func (e *Estimator) getDateLead(t voteTally) (lead time.Duration, pendingUntil Instant) {
 	// Date headers that are far ahead do not vote on the wall clock. But after empty slots they are the only evidence of
-	// a slow one, so they give the greatest lead, in which the next block can arrive early.
+	// a slow one, so they give a lead in which the next block can arrive. Without that block, they give their own lead.
 	if leadingCount := t.farAheadCount + t.counts[voteAhead]; t.farAheadCount > 0 && !t.hasTimelyUpstream &&
 		isMajority(leadingCount, t.countVoters()+t.farAheadCount) {
-		return GetMaxHeadAge(e.upstreams.spec), 0
+		lead = GetMaxHeadAge(e.upstreams.spec)
+		if t.farAheadOffset != 0 && e.lacksBlockOnTime() {
+			lead = max(lead, t.farAheadOffset-e.bounds.upper)
+		}
+		return lead, 0
 	}
 	if !e.areDatesAhead() {
 		if !e.isWallAccepted() && t.dateCount == 0 {
@@ -367,4 +399,11 @@ func (e *Estimator) getDateLead(t voteTally) (lead time.Duration, pendingUntil I
 	}
 	lead = e.record.DateOffset + e.upstreams.maxDrift - e.bounds.upper
 	return min(max(lead, 0), GetMaxHeadAge(e.upstreams.spec)), pendingUntil
+}
+
+// lacksBlockOnTime reports whether the vote is two slots old, and no upstream has a new block that was not early.
+func (e *Estimator) lacksBlockOnTime() bool {
+	s := &e.upstreams
+	hasBlockOnTime := func(u *upstream) bool { return u.previousHead.offset != 0 && !u.head.isEarly(e.bounds) }
+	return e.reading.Elapsed.Sub(s.requestedAt) >= 2*s.spec.SlotDuration && s.countMembers(hasBlockOnTime) == 0
 }

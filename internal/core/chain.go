@@ -27,7 +27,6 @@ func (m *Machine) startIdentity() {
 		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
 		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot, LastFiring: m.config.Start.LastFiring,
 		LastSlotTime:        cmp.Or(m.config.ClockRecord.SlotTime, m.savedState.SlotTime),
-		HasHistoryLoss:      m.config.Start.HistoryLoss != "",
 		HadScheduleConflict: m.savedState.HasScheduleConflict,
 		ProvenChangeEpoch:   m.savedState.ProvenChangeEpoch,
 		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool {

@@ -199,18 +199,19 @@ func (f *fencer) listMovedValidators(standby *fence, replaced *dutyset.Set) []du
 	return moved
 }
 
+// isOfMovedAttestations reports whether fenceMovedAttestations has added moved. Such a fence has no clock, and
+// accompanies the fence of a downtime.
+func (f *fencer) isOfMovedAttestations(moved *fence) bool {
+	isOfDowntime := func(standby fence) bool { return standby.IsDueOnly && standby.LastEpoch == moved.LastEpoch }
+	isUntimed := moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && !moved.IsHandover
+	return isUntimed && slices.ContainsFunc(f.fences, isOfDowntime)
+}
+
 // blocksMovedAttestations reports whether a fence of fenceMovedAttestations names a validator that has yet to attest by
-// inUse. Such a fence has no clock, and accompanies the fence of a downtime.
+// inUse.
 func (f *fencer) blocksMovedAttestations(inUse *dutyset.Set) bool {
-	epoch := f.getEpoch()
-	if !slices.ContainsFunc(f.fences, func(standby fence) bool {
-		return standby.IsDueOnly && standby.LastEpoch == epoch
-	}) {
-		return false
-	}
 	return slices.ContainsFunc(f.fences, func(moved fence) bool {
-		isOfMovedAttestations := moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && !moved.IsHandover
-		if !isOfMovedAttestations || moved.LastEpoch != epoch {
+		if moved.LastEpoch != f.getEpoch() || !f.isOfMovedAttestations(&moved) {
 			return false
 		}
 		for _, slot := range inUse.FindSlots(moved.Indices) {

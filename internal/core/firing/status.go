@@ -55,7 +55,9 @@ type Status struct {
 type FenceStatus struct {
 	End, ProposalEnd time.Time
 	IsGlobal         bool
-	Cause            string
+	// IsOfMovedAttestations is true for a fence that Status.BlocksMovedAttestations describes.
+	IsOfMovedAttestations bool
+	Cause                 string
 	// Names holds the fence's Indices and PublicKeys, which must not be modified.
 	Names record.Fence
 }
@@ -97,8 +99,8 @@ func (f *fencer) fillStatus(status *Status) {
 		end := f.getFenceEnd(fence, duty.Attester)
 		if !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
 			status.Fences = append(status.Fences, FenceStatus{
-				end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), f.describeFence(fence),
-				record.Fence{Indices: fence.Indices, PublicKeys: fence.PublicKeys},
+				end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), f.isOfMovedAttestations(fence),
+				f.describeFence(fence), record.Fence{Indices: fence.Indices, PublicKeys: fence.PublicKeys},
 			})
 		}
 		if fence.IsGlobal() && f.blocksEveryType(fence, f.cursor.slot) {

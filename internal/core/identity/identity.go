@@ -35,8 +35,6 @@ type Config struct {
 	IsStoreBound, HasStoredProposers bool
 	// LastSlotTime is the previous process's last result of UpdateSlotTime.
 	LastSlotTime record.SlotTime
-	// HasHistoryLoss is true if the store may lack a firing.
-	HasHistoryLoss bool
 	// HadScheduleConflict is the previous process's last result of HasScheduleConflict.
 	HadScheduleConflict bool
 	// ProvenChangeEpoch is the previous process's last result of GetProvenChangeEpoch.
@@ -90,9 +88,9 @@ type Tracker struct {
 	epoch, possibleGloasEpoch duty.Epoch
 	hasScheduleConflict       bool
 	provenChangeEpoch         duty.Epoch
-	// slotTime is the last result of UpdateSlotTime. mayLackFirings is true while it is from before a history loss.
-	slotTime       record.SlotTime
-	mayLackFirings bool
+	// slotTime is the last result of UpdateSlotTime. isSlotTimeInherited is true while it is an earlier process's.
+	slotTime            record.SlotTime
+	isSlotTimeInherited bool
 	// selectionDeadline is when the wait for a majority ends, and deadline when SelectChain next stops waiting.
 	selectionDeadline, deadline clock.Instant
 	err                         error
@@ -119,7 +117,7 @@ type node struct {
 func New(config Config, startedAt clock.Instant) *Tracker {
 	t := &Tracker{
 		config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout),
-		possibleGloasEpoch: duty.FarFutureEpoch, slotTime: config.LastSlotTime, mayLackFirings: config.HasHistoryLoss,
+		possibleGloasEpoch: duty.FarFutureEpoch, slotTime: config.LastSlotTime, isSlotTimeInherited: true,
 	}
 	if config.StoredSpec != nil {
 		t.err = t.adoptSpec(config.StoredSpec)

@@ -50,23 +50,28 @@ func (t *Tracker) HasSlotTimeOfAChange() bool {
 // UpdateSlotTime returns the slot time for the clock's record. It requires a spec. Duties fire early under a change of
 // the slot duration that has not taken place, so after a change it is the end of each epoch, and never moves back.
 func (t *Tracker) UpdateSlotTime(now *clock.Reading) record.SlotTime {
-	canFire := now.Confirmed && t.isBound && t.isSlotDurationProven
-	if !canFire || t.precedesSlotTime(now) {
+	if !t.isBound || !t.isSlotDurationProven || t.precedesSlotTime(now) {
+		return t.slotTime
+	}
+	if !now.Confirmed {
+		if !t.hasSlotTime() && t.config.StoredHeadSlot > 0 { // A reboot has deleted it, and a wipe can follow.
+			t.slotTime = record.NewSlotTime(t.spec, t.config.StoredHeadSlot)
+		}
 		return t.slotTime
 	}
 	if !t.hasSlotTime() || !continuesSlotTime(t.spec, t.slotTime, now) || hasChangedSlotDuration(t.spec, now) {
 		t.slotTime = record.NewSlotTime(t.spec, t.spec.FirstSlot(t.spec.EpochOf(t.spec.SlotAt(now.Latest))+1))
-		t.mayLackFirings = false
+		t.isSlotTimeInherited = false
 	}
 	return t.slotTime
 }
 
-// precedesSlotTime reports whether the current slot can have fired early, under the shorter slots of slotTime. The
-// heads stop such a lead within an epoch, so a greater one is that of slots whose duties no upstream has served.
+// precedesSlotTime reports whether the current slot can have fired early, under the shorter slots of slotTime. That lead
+// has no limit: lagging heads do not stop it, and sync committee duties need no upstream.
 func (t *Tracker) precedesSlotTime(now *clock.Reading) bool {
-	known, slot := t.slotTime, t.spec.SlotAt(now.Latest)
+	known := t.slotTime
 	isPostponed := t.hasSlotTime() && t.spec.SlotStart(known.Slot).UnixNano() > known.StartUnixNanos
-	return isPostponed && slot < known.Slot && known.Slot <= slot+t.spec.FirstSlot(2)
+	return isPostponed && t.spec.SlotAt(now.Latest) < known.Slot
 }
 
 // continuesSlotTime reports whether spec has the known start, and no change of the slot duration since.
@@ -85,13 +90,23 @@ func hasChangedSlotDuration(spec *duty.ChainSpec, now *clock.Reading) bool {
 }
 
 // HasScheduleConflict reports whether the current slot can have another time than in the spec in use, or can have had
-// one before a history loss. Neither a slot nor a duty may be published then.
+// one in an earlier process, which its subscribers have passed. Neither a slot nor a duty may be published then.
 func (t *Tracker) HasScheduleConflict(now *clock.Reading) bool {
-	return t.hasScheduleConflict || t.mayLackFirings && t.spec != nil && t.precedesSlotTime(now)
+	return t.hasScheduleConflict || t.isSlotTimeInherited && t.spec != nil && t.precedesSlotTime(now)
 }
 
-// findScheduleConflict reports whether the heads prefer the schedule of a voter with a current head, or the one in use
-// without its last change. Without a head, or on two clocks, the last result stays.
+// isChangeWithdrawn reports whether most upstreams start the current slot later than the spec in use, because they lack
+// a change that no head has proven. Only a new block can prove their times, and duties would be early until then.
+func (t *Tracker) isChangeWithdrawn(now *clock.Reading) bool {
+	slot := t.spec.SlotAt(now.Latest)
+	return t.isMajority(len(t.listSpecs(func(n *node) bool {
+		isPostponed := NewChain(n.spec) == NewChain(t.spec) && n.spec.SlotStart(slot).After(t.spec.SlotStart(slot))
+		return isPostponed && findFirstDifference(n.spec, t.spec) > t.provenChangeEpoch
+	})))
+}
+
+// findScheduleConflict reports whether a change is withdrawn, or the heads prefer the schedule of a voter with a current
+// head, or the one in use without its last change. Without a head, or on two clocks, the last result stays.
 func (t *Tracker) findScheduleConflict(getVote voteGetter, now *clock.Reading) bool {
 	hasHead := slices.ContainsFunc(t.nodes, func(n node) bool { return n.hasGenesisOf(t.spec) && n.head.isKnown })
 	if now.Ambiguous || !hasHead {
@@ -110,7 +125,7 @@ func (t *Tracker) findScheduleConflict(getVote voteGetter, now *clock.Reading) b
 			return true
 		}
 	}
-	return former != nil && t.doHeadsPrefer(former, getVote, now)
+	return former != nil && (t.doHeadsPrefer(former, getVote, now) || t.isChangeWithdrawn(now))
 }
 
 // removeLastChange returns spec without the last change that has started, or nil if none has.

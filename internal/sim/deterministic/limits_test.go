@@ -33,9 +33,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"fast_standby_beside_an_upstream_without_dates": {
 		bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice",
 	},
-	"slow_standby_starts_in_empty_slots": {
-		bugName: "empty-slots-outlast-the-date-lead", ruleNames: "P2/fired_twice",
-	},
 	"fast_standby_fires_a_slot_of_a_later_gap": {
 		bugName: "wrong-clock-falsifies-misses", ruleNames: "P2/fired_and_missed",
 	},

@@ -1,0 +1,16 @@
+# The Date headers make the interval wider than a slot of 2 s.
+name: sole_upstream_is_slow_by_most_of_a_slot
+seed: 140000032
+first_slot: 26
+slot_count: 24
+warmup: 1s
+request_bound: 3s
+chain: {slot_duration: 2s, slots_per_epoch: 8, altair_epoch: "0", fulu_epoch: "0", gloas_epoch: "18446744073709551615", epochs_per_sync_period: 4, sync_committee_size: 3, payload_committee_size: 1, empty_slot_probability: 0, late_block_probability: 0}
+topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count: 4, membership_skew: 1, cluster_size_skew: 0.7, site_count: 1, machine_count: 1}
+clocks: {max_error: 500ms, max_rate_ppm: 0, operator_errors: [-500ms, -59ms, 500ms, 500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
+daemon: {max_drift: 500ms, retention: 3m20s, knows_network: true, max_procs: 2}
+upstreams: {count: 1, per_operator: 1, latency_p50: 150ms, latency_p99: 3s, capacity: 0, nodes: [{max_latency: 3s}]}
+subscribers: {definitions: true}
+queries: {rate: 8, key_skew: 1.1, cluster_fraction: 0.1}
+faults:
+    - {kind: upstream, slot: 0, targets: [0], mode: wrong_clock, step: -1.2s}
