@@ -15,6 +15,8 @@ const (
 	takeoverDelay = time.Second
 	// standbyClockMargin is how long after a downtime's fence a duty of its last slot can be due and still be blocked.
 	standbyClockMargin = 4 * time.Second
+	// minInitValidity is the least time after an init in which a first start must attest. That is otherwise two slots.
+	minInitValidity = 4 * time.Second
 	// maxMarkerAge is the age that the marker of a running process can have.
 	maxMarkerAge = 250 * time.Millisecond
 )
@@ -29,8 +31,9 @@ type fence struct {
 	retainedUntil time.Duration
 	// downSince is the earliest time at which the marker can place the start of a downtime.
 	downSince time.Duration
-	// followsInit says that the downtime began with an init that is under one epoch old.
-	followsInit bool
+	// followsInit says that the downtime began with an init that is still valid.
+	// followsExpiredInit says that it began with an older one.
+	followsInit, followsExpiredInit bool
 }
 
 // markerState is what a start learns from the marker.
@@ -61,8 +64,12 @@ func (m *model) addDowntimeFences(t *timeline) {
 		if state.isTakingOver || started.end-state.refreshedAt >= takeoverDelay {
 			isFenced = true
 			downSince := state.refreshedAt - 2*m.scenario.Daemon.MaxDrift
-			followsInit := index == 0 && started.end-downSince < m.getEpochStart(1)
-			m.addFence(t, fence{interval: started, isDowntime: true, downSince: downSince, followsInit: followsInit})
+			validity := max(2*m.scenario.Chain.SlotDuration, minInitValidity)
+			followsInit := index == 0 && started.end-state.refreshedAt < validity
+			m.addFence(t, fence{
+				interval: started, isDowntime: true, downSince: downSince, followsInit: followsInit,
+				followsExpiredInit: index == 0 && !followsInit,
+			})
 		}
 		stored, _ := t.getStoringPeriods().findFirstFit(run.start,
 			takeoverDelay+maxMarkerAge+storeSyncCount*t.getSyncLatency(run))
@@ -204,6 +211,8 @@ func (m *model) getAttestingPeriods(t *timeline, f fence, slot duty.Slot) interv
 	key, end := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end
 	epochStart, boundary := m.getEpochStart(key.epoch), m.truth.getBoundary(key)
 	switch {
+	case f.followsExpiredInit:
+		return nil
 	case !f.isDowntime && attesters.lockedAt <= f.retainedUntil, f.isDowntime && f.downSince >= epochStart:
 		return always
 	case f.isDowntime && t.upstreams.hasOtherRoot(boundary, m.truth.getRootPeriod(key, end).root, interval{f.start, end}):
