@@ -137,6 +137,10 @@ Each query for a validator carried its token's clusters. With 30,000, the replic
 and counts the answers that name one of the token's clusters: 14,600 a second (55%) instead of 0. Every other case repeats the query with its filter, because only a replica knows whether a pending lookup can hide
 the validator, and a tenant must not learn that a foreign one exists. So with over 10,000 clusters, a foreign validator is still `unresolved`, as is a whole slot.
 
+I later raised a node's limits to 100,000 clusters and 8 MiB, with 40,000 validators and IDs of 66 bytes. Of 40 queries for a slot, 40 resolved with 10,000 clusters, 39 with 15,000 and 5 with 30,000,
+whose median was 33 ms. That gains little, and lets any token send eight times as much, so it is not committed. Splitting the filter would transfer as much, and omit a validator that a reload moves
+between two parts. A fix needs each row's cluster in the gateway's copy of a slot.
+
 ## The Go client
 
 Its 1,250 concurrent queries took as long at a trivial handler as at a node, so `net/http` was the cost. While its 64 connections are busy, the waiting queries now share a batch. In `client-queries`, the last answer came after

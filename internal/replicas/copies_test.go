@@ -1,6 +1,7 @@
 package replicas_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -70,5 +71,23 @@ func TestFiringHasOneContentWhicheverReplicasVoteFirst(t *testing.T) {
 	}
 	if contents[0] != contents[1] {
 		t.Errorf("the events are %s and %s, expected equal ones", contents[0], contents[1])
+	}
+}
+
+func TestFenceOfAnAddedValidatorReplaysAsItsLiveMiss(t *testing.T) {
+	fenced := withStatus(newVote(1), duty.Missed, duty.ReasonHistoryUnknown)
+	for wipedCount, expected := range []duty.Status{duty.Missed, duty.Missed, duty.Unconfirmed} {
+		f := startFixture(t, slot+1)
+		for index := range replicas.Count {
+			vote := withFiredAt(withType(newVote(2), duty.Aggregator), time.Duration(index+1))
+			f.histories = append(f.histories, newHistory(index, duty.ReasonDeadline, fenced, vote))
+			if index < wipedCount {
+				f.histories[index].ID = fmt.Sprint("WIPED", index, "-", spec.SlotStart(slot).Unix()+5)
+			}
+		}
+		cursor := f.subscribe(
+			duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot), Types: []duty.Type{duty.Attester}},
+		)
+		expectEvents(t, cursor, "101 missed deadline", "attester "+string(expected)+" history_unknown [1]")
 	}
 }

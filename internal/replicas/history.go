@@ -32,11 +32,14 @@ func (h *SlotHistory) hasAllRecords() bool {
 // of its records. Firings precede misses, in an order that does not depend on the order of histories.
 func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) ([]record.Record, error) {
 	var tallies slotTallies
-	var complete replicaSet
+	var complete, retained replicaSet
 	histories = mergeCopies(histories)
 	for _, history := range histories {
 		if history.hasAllRecords() && !history.IsPartial {
 			complete.add(history.Index)
+			if !history.predatesReplicaID() {
+				retained.add(history.Index)
+			}
 		}
 		for _, event := range history.Events {
 			if event.Status == duty.Fired { // The replica's window was still open when it sent the event.
@@ -48,7 +51,7 @@ func RebuildSlot(spec *duty.ChainSpec, slot duty.Slot, histories []SlotHistory) 
 		}
 	}
 	records := tallies.listRemaining(spec, slot, func(duty.Type) coverage {
-		return coverage{complete: complete, unknown: allReplicas &^ complete}
+		return coverage{complete: complete, retained: retained, unknown: allReplicas &^ complete}
 	})
 	records = mergeFirings(records)
 	isOrderUnknown := !isOrderKnown(histories, records)

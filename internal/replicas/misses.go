@@ -34,6 +34,8 @@ type coverage struct {
 	otherList replicaSet
 	// unknown holds the replicas that can have cast a vote that the reports lack.
 	unknown replicaSet
+	// retained holds the replicas that have had their present store since before the slot.
+	retained replicaSet
 	// forked holds a replica that has attested in the slot only under other roots than a quorum of others. That refutes
 	// its proposal, for which the others have no duty of the same type to agree on.
 	forked replicaSet
@@ -55,7 +57,9 @@ func getOutcome(status duty.Status, reason duty.Reason, root duty.Root) outcome 
 // evidence collects the reports of one duty that lacks two votes.
 type evidence struct {
 	named, possibleVotes replicaSet
-	reasons              []Answer[duty.Reason]
+	// fenced holds the replicas whose miss has duty.ReasonHistoryUnknown.
+	fenced  replicaSet
+	reasons []Answer[duty.Reason]
 	// isAnnounced is true if an upcoming notice has named the duty, which is then assigned to this slot.
 	isAnnounced bool
 }
@@ -71,6 +75,9 @@ func (e *evidence) addReport(added *report) {
 	if added.isVote() || added.Status == duty.Unconfirmed || isHistoryLoss(added.Event) {
 		e.possibleVotes.add(added.Index)
 	}
+	if added.Reason == duty.ReasonHistoryUnknown {
+		e.fenced.add(added.Index)
+	}
 	if added.Status == duty.Missed {
 		e.reasons = append(e.reasons, Answer[duty.Reason]{added.Voter, added.Reason})
 	}
@@ -85,7 +92,10 @@ func (e *evidence) isReorgOfOneReplica() bool {
 func (e *evidence) getOutcome(known coverage, root duty.Root) outcome {
 	reason, _ := findAgreement(e.reasons, isIdentical)
 	result := outcome{duty.Missed, cmp.Or(reason, duty.ReasonNoQuorum), root}
-	if !known.isObserved && (e.possibleVotes | known.unknown).hasQuorum() {
+	possibleVotes := e.possibleVotes | known.unknown
+	// Two replicas that have kept their stores give that reason for an added validator. One can have lost a vote in a
+	// rollback that looks like a reboot.
+	if !known.isObserved && possibleVotes.hasQuorum() && !(e.fenced & known.retained).hasQuorum() {
 		result.status = duty.Unconfirmed
 	}
 	return result
