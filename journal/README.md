@@ -54,6 +54,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Notices](notices.md) | Notices are present state, not log records; one interface for the library and the client |
 | [Beacon API](beacon-api.md) | Stock clients: a verified root for forwarded duties, head events after the vote, and requests that wait for their firing |
 | [Load on the Beacon API](beacon-api-load.md) | Shares of connections, memory and processors by client and route, and the time of 120,000 duties |
+| [Random histories of the Beacon API](beacon-api-histories.md) | What overlapping faults can be required to leave intact, and the bugs that they showed |
 | [The gate's signatures](gate-signatures.md) | Unsynced digests in the runtime directory, and why a refusal or a late answer releases nothing |
 | [Classes of Beacon API routes](beacon-api-classes.md) | One forwarding rule each for reads, signed messages and settings, and what the gate cannot do |
 | [Gloas](gloas.md) | Proposer preferences and payloads are notices; the port to Lodestar 2.2.0 |

@@ -42,7 +42,6 @@ These come from reading, unless a run is named. None has been rechecked since th
 Nine further models each tried one area's fixes for about 30 minutes. The fixes that they wrote had a shorter trial or none.
 
 - A damaged `.released` file fails `dutyd backup` until the next handover.
-- Three random histories of the Beacon API had stale or missing heads.
 - Seed 92100243 (`--replicas --wrong-clocks --slots 100`) has `unresolved_without_cause`, and passes in 0.4.0. Seed 92100168
   repeats a duty in both.
 - With 1,000 slots, seeds 85000001 to 85000300 have no repeat, lost record or wrong result after the fixes. Ten fail, and are not

@@ -22,13 +22,15 @@ type standing struct {
 	lagSlots   duty.Slot
 	// flagOrder is 1 if the upstream has last reported an optimistic head.
 	flagOrder int
+	// streamOrder is 1 without an open event stream, because the upstream can have restarted at an older head.
+	streamOrder int
 	// feeOrder is 1 if the call builds a block and the upstream lacks a fee recipient.
 	feeOrder int
 }
 
 func compareStandings(a, b standing) int {
 	return cmp.Or(a.buildOrder-b.buildOrder, int(a.rank-b.rank), cmp.Compare(a.lagSlots, b.lagSlots),
-		a.flagOrder-b.flagOrder, a.feeOrder-b.feeOrder)
+		a.flagOrder-b.flagOrder, a.streamOrder-b.streamOrder, a.feeOrder-b.feeOrder)
 }
 
 func (c *candidate) isBuilder() bool { return c.standing.buildOrder == 0 }
@@ -51,6 +53,9 @@ func (h *handler) listCandidates(view *View, c *call) (candidates []candidate) {
 			s.lagSlots = view.Head.Slot - min(upstream.HeadSlot, view.Head.Slot)
 			if upstream.HasOptimisticFlag {
 				s.flagOrder = 1
+			}
+			if !upstream.StreamOpen {
+				s.streamOrder = 1
 			}
 		}
 		if c.isProduction && h.settings.lacksFeeRecipient(upstream.Client) {

@@ -103,6 +103,10 @@ func (h *handler) serveDuties(writer http.ResponseWriter, request *http.Request,
 		select {
 		case <-view.Superseded:
 		case result := <-forwarded:
+			if errors.Is(result.err, errDutiesResolved) {
+				forwarded = nil
+				continue
+			}
 			h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return result.reply, result.err })
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/tmaxmax/go-sse"
 
@@ -34,6 +35,12 @@ type eventFilter struct {
 	// head is the winning head, and released holds the kinds of its events that have passed.
 	head     duty.Root
 	released []headEventKind
+	// isHeadRepeated is true if head had been on the winning branch before it became the head.
+	isHeadRepeated bool
+	// headSince is when it became the head.
+	headSince time.Time
+	// lastHeadSlot is the slot of the last head event that has passed.
+	lastHeadSlot duty.Slot
 	// winningBlocks holds the last blocks that have been on the winning branch.
 	winningBlocks []duty.Root
 	reorgs        []*relayedReorg
@@ -56,6 +63,8 @@ type relayedEvent struct {
 	sender *beaconhttp.Client
 	// isOutvoted is true if sender has been off the winning branch while the event was pending.
 	isOutvoted bool
+	// isReverted is true if sender has itself left a later head for this block.
+	isReverted bool
 }
 
 // eventFields holds the members of the events that the filter can hold.
@@ -153,6 +162,8 @@ func (f *eventFilter) releaseEvents(s *filterState) (events []*relayedEvent) {
 	if f.head != s.Head.Root {
 		f.head = s.Head.Root
 		f.released = f.released[:0]
+		f.headSince = time.Now()
+		f.isHeadRepeated = slices.Contains(f.winningBlocks, f.head)
 		f.winningBlocks = appendBounded(f.winningBlocks, f.head)
 	}
 	for _, e := range f.pendingHeads {
@@ -167,12 +178,21 @@ func (f *eventFilter) releaseEvents(s *filterState) (events []*relayedEvent) {
 	}
 }
 
+// isOldHead is true for a block of an earlier slot than the last relayed one, at which its sender has only arrived late.
+// The vote falls back to such a block while the other upstreams differ, or are between a chain_reorg and its head.
+func (f *eventFilter) isOldHead(e *relayedEvent, s *filterState) bool {
+	if e.Slot >= f.lastHeadSlot || e.isReverted {
+		return false
+	}
+	return f.isHeadRepeated || s.Spec == nil || time.Since(f.headSince) < s.getHedgeDelay()
+}
+
 // canPass lets only the reader announce that the winning head has gained its payload.
 func (f *eventFilter) canPass(e *relayedEvent, s *filterState) bool {
 	isUpdate := slices.ContainsFunc(f.released, func(kind headEventKind) bool {
 		return kind.topic == e.Type && kind.payloadStatus != e.PayloadStatus
 	})
-	return e.Block == f.head && !s.isOverruled(e) && (!isUpdate || e.sender == s.reader)
+	return e.Block == f.head && !f.isOldHead(e, s) && !s.isOverruled(e) && (!isUpdate || e.sender == s.reader)
 }
 
 // takeSenderEvents removes the pending event at lastIndex, and the earlier ones of its sender.
@@ -199,6 +219,7 @@ func (f *eventFilter) appendBranchEvents(events, branch []*relayedEvent) []*rela
 			}
 		case index == len(branch)-1 && !slices.Contains(f.released, kind):
 			events = append(events, e)
+			f.lastHeadSlot = e.Slot
 			f.released = appendBounded(f.released, kind)
 			kind.isOptimistic = true // That is no news after a verified event.
 			f.released = appendBounded(f.released, kind)

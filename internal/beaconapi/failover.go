@@ -22,6 +22,8 @@ const (
 
 var errNoUpstream = newError(http.StatusServiceUnavailable, "no beacon node is known to be on the winning branch")
 
+var errDutiesResolved = errors.New("the scheduler has fetched the duties")
+
 // attempt is the outcome of one request to one upstream. It has a reply or an error.
 type attempt struct {
 	index int
@@ -35,6 +37,8 @@ func (a *attempt) isFinal() bool {
 	return a.err == nil && a.reply.statusCode < 500 && !slices.Contains(retriedCodes, a.reply.statusCode)
 }
 
+func (a *attempt) hasStatus(code int) bool { return a.err == nil && a.reply.statusCode == code }
+
 func (a *attempt) isSuccess() bool {
 	return a.err == nil && a.reply.statusCode < http.StatusMultipleChoices
 }
@@ -46,6 +50,10 @@ func (h *handler) sendWithFailover(ctx context.Context, c *call) (*reply, error)
 			return nil, err
 		}
 		defer release()
+		// The refetch cancels the requests that hold permits, which would otherwise pass them to all that wait.
+		if view := h.Node.GetView(); c.duties.findAnswer(&view) != nil {
+			return nil, errDutiesResolved
+		}
 	}
 	hasUpstream := func(v *View) bool { return v.Spec != nil && len(v.listUpstreams(c.lastRank)) > 0 }
 	view, ok := h.waitForView(ctx, voteTimeout, hasUpstream)

@@ -64,6 +64,10 @@ type upstreamStream struct {
 	headSlot duty.Slot
 	// behindSince is zero unless the scheduler knows a later head of the upstream than headSlot.
 	behindSince time.Time
+	// connectionSlot is the slot of the present connection's last head, and revertedTo the last block to which the
+	// upstream has gone back or reorganized.
+	connectionSlot duty.Slot
+	revertedTo     duty.Root
 }
 
 // feedInput is an event, or the outcome of a connection attempt if event is nil.
@@ -202,6 +206,9 @@ func (f *feed) processInput(input feedInput) {
 	if event == nil {
 		return
 	}
+	if slices.Contains(headTopics, event.Type) {
+		stream.markReversion(event)
+	}
 	if event.Type == f.headTopic {
 		stream.lastHead = &event.eventFields
 		stream.headSlot = event.Slot
@@ -212,7 +219,16 @@ func (f *feed) processInput(input feedInput) {
 	}
 }
 
+func (s *upstreamStream) markReversion(e *relayedEvent) {
+	if e.isReorg() || e.Slot < s.connectionSlot {
+		s.revertedTo = e.Block
+	}
+	s.connectionSlot = e.Slot
+	e.isReverted = e.Block == s.revertedTo
+}
+
 func (s *upstreamStream) recordConnection(view *View, err error) {
+	s.connectionSlot = 0
 	switch failure, hasStatus := errors.AsType[*upstream.StatusError](err); {
 	case err == nil:
 		s.state = streamOpen

@@ -53,6 +53,7 @@ const (
 	rankAtHead    upstreamRank = iota // It is on the winning branch, answers, and has the winning head.
 	rankLagging                       // It is on the winning branch, answers, and is under quorum.OutOfSyncSlots slots behind.
 	rankOnBranch                      // It is like rankLagging, but slow, unreachable, optimistic or frozen.
+	rankOtherHead                     // It answers and has the winning dependent root, but its head is beside the winning one.
 	rankSameChain                     // It has shown this chain.
 	rankUnusable
 )
@@ -61,6 +62,8 @@ func (v *View) getRank(upstream *Upstream) upstreamRank {
 	switch {
 	case upstream.State == duty.UpstreamOtherChain, upstream.Spec == nil && upstream.DependentRoot.IsZero():
 		return rankUnusable
+	case !upstream.OnWinningBranch && v.hasOtherHead(upstream):
+		return rankOtherHead
 	case !upstream.OnWinningBranch, upstream.HeadSlot+quorum.OutOfSyncSlots <= v.Head.Slot:
 		return rankSameChain
 	case upstream.State != duty.UpstreamVoting:
@@ -69,6 +72,22 @@ func (v *View) getRank(upstream *Upstream) upstreamRank {
 		return rankLagging
 	}
 	return rankAtHead
+}
+
+// hasOtherHead is true for the only upstream that has seen a reorg, while a hung one still wins the tie on the head. It
+// is false beside a majority that answers.
+func (v *View) hasOtherHead(upstream *Upstream) bool {
+	hasWinningRoot, votingCount := false, 0
+	for index := range v.Upstreams {
+		if other := &v.Upstreams[index]; other.OnWinningBranch {
+			hasWinningRoot = hasWinningRoot || other.DependentRoot == upstream.DependentRoot
+			if other.State == duty.UpstreamVoting {
+				votingCount++
+			}
+		}
+	}
+	isCurrent := upstream.State == duty.UpstreamVoting && upstream.HeadSlot+1 >= v.Head.Slot
+	return isCurrent && hasWinningRoot && votingCount <= 1
 }
 
 // listUpstreams returns the upstreams of lastRank or better, by rank and then by preference.

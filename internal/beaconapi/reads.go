@@ -179,7 +179,10 @@ func (r *read) hasBetterPendingAttempt(view *View, answer *attempt) bool {
 		}
 		order := compareStandings(r.findStanding(view, index), r.candidates[answer.index].standing)
 		winsTie := !answer.isSuccess() || (r.preferenceEnd != nil && index < answer.index)
-		if order < 0 || (order == 0 && winsTie) || r.isRefusedDataToSign(answer) {
+		// A chain_reorg lowers its sender's standing until the next head or probe.
+		wasBetter := compareStandings(r.candidates[index].standing, r.candidates[answer.index].standing) < 0
+		isBetter := wasBetter || order < 0 || (order == 0 && winsTie)
+		if isBetter || r.isRefusedDataToSign(answer) {
 			return true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestBlockOnAnOldParentWaitsForHalfASlot(t *testing.T) {
@@ -47,4 +48,66 @@ func TestDataToSignFailsOverAfterAnyErrorStatus(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSecondUpstreamSuppliesDataAfterAReorgThatAHungFirstHasMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		f.sleepUntil(startSlot+3, 4*time.Second)
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultHang, Start: f.getElapsed()})
+		f.upstreams[0].overridePath("/eth/", hangRequest)
+		for _, u := range f.upstreams {
+			require.NoError(t, u.InjectReorg(beacontest.Reorg{At: f.getElapsed() + 5*time.Second, Depth: 1}))
+		}
+		f.sleepUntil(startSlot+4, 0)
+		for _, path := range []string{getBlockPath(startSlot + 4), dataPath, rootPath} {
+			f.expectResponseWithin(3*hedgeDelay, path, "", "beacon1.test")
+		}
+	})
+}
+
+func TestRestartedUpstreamSuppliesNoDataBeforeItsHeadIsKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		f.sleepUntil(startSlot+3, 4*time.Second)
+		now := f.getElapsed()
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultCutOff, Start: now, End: now + time.Second})
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultRestarted, Depth: 6, Start: now, End: now + slotDuration})
+		time.Sleep(time.Second)
+		f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon1.test")
+	})
+}
+
+func TestUpstreamThatCatchesUpAfterARestartSuppliesNoDataOrHeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		events := f.openEvents("head")
+		f.sleepUntil(startSlot+9, 4*time.Second)
+		start := f.getChain().GetSlotStart(startSlot+10) + 6*time.Second
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultCutOff, Start: start - slotDuration, End: start})
+		f.addFault(
+			0,
+			beacontest.Fault{Kind: beacontest.FaultRestarted, Depth: 8, Start: start, End: start + 5*slotDuration/2},
+		)
+		for f.sleepUntil(startSlot+10, 0); f.getElapsed() < start+3*slotDuration/2; time.Sleep(time.Second) {
+			f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon1.test")
+		}
+		f.sleepUntil(startSlot+14, 0)
+		f.expectCanonicalHeads(events, startSlot+2, startSlot+13)
+	})
+}
+
+func TestHeadEventFollowsAReorgToALowerSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		events := f.openEvents("head")
+		f.sleepUntil(startSlot+5, 6*time.Second)
+		takeEvents(events)
+		for _, reorg := range []beacontest.Reorg{{Depth: 1, LowerHead: true}, {Revert: true}, {Revert: true}} {
+			reorg.At = f.getElapsed()
+			require.NoError(t, f.upstreams[0].InjectReorg(reorg))
+			time.Sleep(time.Second)
+			f.expectCanonicalHeads(events, startSlot+5, startSlot+5)
+		}
+	})
 }

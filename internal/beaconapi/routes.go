@@ -91,11 +91,14 @@ func (r *route) getPolicy(method string) policy {
 		return policy{lastRank: rankOnBranch, isMerged: strings.HasSuffix(r.path, "/finality_checkpoints")}
 	case "validator/attestation_data", "validator/payload_attestation_data", "validator/aggregate_attestation",
 		"validator/sync_committee_contribution":
-		return policy{lastRank: rankOnBranch, isUrgent: true}
-	case "beacon/blocks": // A sync committee message signs the head's root.
+		return policy{lastRank: rankOtherHead, isUrgent: true}
+	case "beacon/blocks":
+		if strings.HasSuffix(r.path, "/head/root") { // A sync committee message signs it.
+			return policy{lastRank: rankOtherHead, isUrgent: true}
+		}
 		return policy{lastRank: rankOnBranch, isUrgent: strings.HasSuffix(r.path, "/root")}
 	case "validator/blocks", "validator/blinded_blocks":
-		return policy{lastRank: rankOnBranch, isProduction: true}
+		return policy{lastRank: rankOtherHead, isProduction: true}
 	case "validator/execution_payload_envelopes": // The path names the block's root.
 		return policy{lastRank: rankSameChain, isSelfVerifying: true, followsProduction: true}
 	}

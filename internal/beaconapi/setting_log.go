@@ -3,7 +3,6 @@ package beaconapi
 import (
 	"bytes"
 	"maps"
-	"net/http"
 	"slices"
 	"sort"
 	"sync"
@@ -147,21 +146,23 @@ func (l *settingLog) removeExpired() bool {
 	return l.hasWorker
 }
 
-// recordAttempt reports whether a repetition is useless. generation is the client's disconnect count before the attempt.
-func (l *settingLog) recordAttempt(s *setting, client *beaconhttp.Client, generation uint64, result *attempt) bool {
+// recordAttempt ends an attempt. generation is the client's disconnect count before it.
+func (l *settingLog) recordAttempt(
+	s *setting, client *beaconhttp.Client, generation uint64, result *attempt, isSettled bool,
+) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	s.attemptCounts[client]--
 	if s.attemptCounts[client] == 0 {
 		delete(s.attemptCounts, client)
 	}
-	if !isSettled(s.call, result) {
+	if !isSettled {
 		delete(s.generations, client)
-		return false
+		return
 	}
 	s.generations[client] = generation
 	if !result.isSuccess() {
-		return true
+		return
 	}
 	s.isAccepted = true
 	for _, later := range slices.Backward(l.entries) { // s can have overridden those that the upstream took before it.
@@ -172,18 +173,6 @@ func (l *settingLog) recordAttempt(s *setting, client *beaconhttp.Client, genera
 			delete(later.generations, client)
 		}
 	}
-	return true
-}
-
-// isSettled is true after a success, and at an upstream without the route. It is also true after a refusal, since an
-// upstream refuses a signed setting that it has from gossip, and a subscription whose slot has passed.
-func isSettled(c *call, result *attempt) bool {
-	if result.err != nil {
-		return false
-	}
-	lacksRoute := slices.Contains([]int{http.StatusNotFound, http.StatusNotImplemented}, result.reply.statusCode)
-	isRefusal := result.isFinal() && c.getResource() != preparationResource
-	return result.isSuccess() || lacksRoute || isRefusal
 }
 
 // startReplay counts an attempt for the first selected entry after sequence, and returns it, or nil.

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/beacontest"
 )
 
 func TestSlowSettingRepeatsOnlyLaterSettingsOfItsValidators(t *testing.T) {
@@ -79,4 +81,28 @@ func TestClientLearnsThatOneUpstreamRefusesSSZ(t *testing.T) {
 			t.Errorf("the response beside a hung upstream took %s, expected %s", actual.duration, hedgeDelay)
 		}
 	})
+}
+
+func TestSettingIsRepeatedAfterARefusalDuringARestart(t *testing.T) {
+	for path, statusCode := range map[string]int{
+		preparationPath: http.StatusNotFound, "/eth/v1/validator/register_validator": http.StatusNotFound,
+		"/eth/v1/validator/proposer_preferences": http.StatusBadRequest,
+	} {
+		runSubtest(t, path, func(t *testing.T) {
+			f := newFixture(t, 2, nil).startAndResolveDuties()
+			f.expectResponse(f.sendRequest(path, "setting"), http.StatusOK, "")
+			time.Sleep(time.Second)
+			f.upstreams[0].overridePath(path, respondWith(statusCode, ""))
+			now := f.getElapsed()
+			f.addFault(0, beacontest.Fault{Kind: beacontest.FaultCutOff, Start: now, End: now + 3*time.Second})
+			f.addFault(0, beacontest.Fault{Kind: beacontest.FaultRestarted, Depth: 4, Start: now, End: now + slotDuration})
+			time.Sleep(slotDuration / 2)
+			f.upstreams[0].override.Store(nil)
+			f.upstreams[0].takeRequests("")
+			time.Sleep(3 * slotDuration)
+			if count := len(f.upstreams[0].takeRequests(path)); count != 1 {
+				t.Errorf("the upstream has received the setting %d times after its refusals, expected once", count)
+			}
+		})
+	}
 }

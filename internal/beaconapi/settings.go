@@ -37,13 +37,26 @@ func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidat
 	completions := make(chan attempt, len(candidates))
 	for index, candidate := range candidates {
 		go func() {
-			generation := candidate.Client.GetDisconnectCount()
-			result := h.sendDetachedAttempt(c, candidate.Upstream, index)
-			h.settings.recordAttempt(entry, candidate.Client, generation, &result)
+			result, _ := h.sendSettingAttempt(entry, candidate.Upstream, index)
 			completions <- result
 		}()
 	}
 	return waitForSettingAnswer(ctx, c, view, completions)
+}
+
+// sendSettingAttempt also reports whether a repetition is useless. That is so after a success, and after most refusals:
+// an upstream can lack the route, and refuses a signed setting that it has from gossip, or a subscription whose slot has
+// passed. But the refusal of one that is down or behind can be its proxy's, or concern a block that it lacks.
+func (h *handler) sendSettingAttempt(entry *setting, upstream *Upstream, index int) (_ attempt, isSettled bool) {
+	generation, view := upstream.Client.GetDisconnectCount(), h.Node.GetView()
+	current := view.findUpstream(upstream.Client)
+	isAtHead := current != nil && current.StreamOpen && view.getRank(current) == rankAtHead
+	result := h.sendDetachedAttempt(entry.call, upstream, index)
+	lacksRoute := result.hasStatus(http.StatusNotFound) || result.hasStatus(http.StatusNotImplemented)
+	isRefused := (result.isFinal() || lacksRoute) && entry.resource != preparationResource
+	isSettled = result.isSuccess() || (isRefused && isAtHead)
+	h.settings.recordAttempt(entry, upstream.Client, generation, &result, isSettled)
+	return result, isSettled
 }
 
 // waitForSettingAnswer returns the first success of the cap(completions) attempts. For a body in SSZ it first waits up
@@ -59,7 +72,7 @@ func waitForSettingAnswer(ctx context.Context, c *call, view *View, completions 
 			switch {
 			case result.isSuccess() && !isSSZ(c.header):
 				return result.reply, nil
-			case result.err == nil && result.reply.statusCode == http.StatusUnsupportedMediaType && isSSZ(c.header):
+			case result.hasStatus(http.StatusUnsupportedMediaType) && isSSZ(c.header):
 				return result.reply, nil
 			case success != nil:
 			case result.isSuccess():
@@ -145,9 +158,8 @@ func (h *handler) replayResource(
 			return isComplete
 		}
 		sequence = entry.sequence
-		generation := upstream.Client.GetDisconnectCount()
-		result := h.sendDetachedAttempt(entry.call, upstream, 0)
-		isComplete = h.settings.recordAttempt(entry, upstream.Client, generation, &result) && isComplete
+		result, isSettled := h.sendSettingAttempt(entry, upstream, 0)
+		isComplete = isComplete && isSettled
 		if result.err != nil {
 			break
 		}

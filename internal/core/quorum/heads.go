@@ -18,6 +18,13 @@ type HeadVoter struct {
 
 func (v *HeadVoter) getHead() duty.Block { return v.Branch[len(v.Branch)-1] }
 
+// isDistantDescendant reports whether v has had ancestor and another head before block. An upstream that catches up after a
+// restart is at such an ancestor, but IsLagging is false for it, because its head advances.
+func (v *HeadVoter) isDistantDescendant(block, ancestor duty.Block) bool {
+	index := slices.Index(v.Branch, ancestor)
+	return index >= 0 && slices.Index(v.Branch, block) > index+1
+}
+
 // ChooseHead returns the newest block that most voters have had as their head. A tie goes to the first voter that has
 // not lagging. If no block wins, the result is the first voter's head. It is zero without voters.
 func ChooseHead(voters []HeadVoter) (winner duty.Block) {
@@ -50,7 +57,8 @@ func winsHeadVote(voters []HeadVoter, proposedBy *HeadVoter, block duty.Block) b
 			vote = 0
 		}
 		balance += vote
-		if tieVote == 0 && (!v.IsLagging || vote > 0) {
+		isLagging := v.IsLagging || proposedBy.isDistantDescendant(block, v.getHead())
+		if tieVote == 0 && (!isLagging || vote > 0) {
 			tieVote = vote
 		}
 	}
