@@ -110,15 +110,15 @@ func (l *Log) DropUndecidedSlots() {
 	}
 }
 
-// dropInconclusiveSlots makes a new cursor of a gateway ask the replicas again. The cursors that are already open share
+// dropInconclusiveSlots makes a new cursor of a gateway ask the replicas again for its own slots. The cursors that are already open share
 // such a result, because each would otherwise wait for the same timeout in turn. A result that no cursor has
 // loaded stays, or a subscriber whose connections are shorter than that timeout would never get one. A
 // cursor inside a decided slot asks again only if the rebuild has not waited for the replica that can prove the order.
 func (c *slotCache) dropInconclusiveSlots(opened *Cursor) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, element := range c.undecided {
-		if element.Value.(slotEvents).hasReader.Load() {
+	for slot, element := range c.undecided {
+		if opened.requested.slot <= slot && slot <= opened.lastSlot && element.Value.(slotEvents).hasReader.Load() {
 			c.removeElement(element)
 		}
 	}

@@ -137,3 +137,21 @@ func TestRebuildHasOneOrderWhicheverReplicasAnswer(t *testing.T) {
 			"101 missed deadline", "attester expired [1]", "attester expired [2]", "attester expired [3]")
 	}
 }
+
+// The cursors that are open share an undecided rebuild, which only a new cursor that reads its slot discards.
+func TestUndecidedRebuildOutlastsASubscriptionOfOtherSlots(t *testing.T) {
+	f, ownSlot := startFixture(t, slot+2), duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)}
+	f.histories = []replicas.SlotHistory{
+		newHistory(0, duty.ReasonDeadline, newVote(1)),
+		newHistory(1, duty.ReasonDeadline),
+	}
+	first, second := f.subscribe(ownSlot), f.subscribe(ownSlot)
+	undecided := []string{"101 missed deadline", "attester unconfirmed no_quorum [1]"}
+	expectEvents(t, first, undecided...)
+	f.histories = append(f.histories, newHistory(2, duty.ReasonDeadline, newVote(1)))
+	f.subscribe(duty.SubscribeOptions{})
+	f.subscribe(duty.SubscribeOptions{FromSlot: new(slot + 1)})
+	f.subscribe(duty.SubscribeOptions{FromSlot: new(slot - 1), ToSlot: new(slot - 1)})
+	expectEvents(t, second, undecided...)
+	expectEvents(t, f.subscribe(ownSlot), "101 missed deadline", "attester expired [1]")
+}
