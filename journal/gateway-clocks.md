@@ -38,6 +38,9 @@ early beside fast replicas, which loses the duties of a restart. A gateway's own
 At first that applied to every attestation. Seed 143000239 then lost one: a replica's clock stepped back by 1.2 s while another was down. A replica whose
 stream has been open since before the epoch cannot have been wiped in it, so the rule now needs a newer stream, or a vote that precedes its epoch.
 
+Seed 143001480 then showed that a withheld attestation breaks the order: the same two replicas fired a sync message, the gateway was killed, and the signer's cursor
+followed the attestation in the rebuilt slot. The model has one duty, and could not show that. Such a pair now fires nothing more in that slot.
+
 The model has the default offset of 4 s. With an offset of 0, an error that the partner's interval still overlaps can fence the wrong epoch, as at
 [a single node](indistinguishable-clock-cases.md). A replica whose clock is corrected later moves its own fence.
 

@@ -113,6 +113,22 @@ func TestReplicaWithAWrongClockVotesIfItHasRunSinceBeforeTheEpoch(t *testing.T) 
 	expectOneFiring(t, countFirings(t, f.cursor))
 }
 
+func TestNoDutyOvertakesAnAttestationOfConflictingClocks(t *testing.T) {
+	f := newFixture(t)
+	f.reportClocks(-2*time.Second, 0, 0)
+	f.receive(0, newVote(1))
+	f.receive(1, newVote(1))
+	f.reportClocks(0, 0, 0)
+	for index := range replicas.Count {
+		if index == 2 {
+			f.expectEvents()
+			f.receive(index, newVote(1))
+		}
+		f.receive(index, withType(newVote(1), duty.Aggregator))
+	}
+	f.expectEvents("attester fired [1]", "aggregator fired [1]")
+}
+
 func TestAttestationFiresAtAGatewayWhoseOwnClockIsWrong(t *testing.T) {
 	f := newFixture(t)
 	f.reportClocks(-3*time.Second, -3*time.Second)

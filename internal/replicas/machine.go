@@ -170,6 +170,12 @@ func (m *Machine) addReport(sender *replica, added *report) {
 		m.markSpentAttestations(counted, added)
 		added.conflictingClocks = m.listConflictingVoters(added)
 	}
+	// A later firing of the same two would be a cursor after the attestations in a rebuilt slot's order.
+	for _, attestation := range state.tallies[duty.Attester].reports {
+		if attestation.Index == added.Index {
+			added.conflictingClocks |= attestation.conflictingClocks
+		}
+	}
 	fired, lag := counted.addReport(added)
 	m.recordFiredAttestations(fired)
 	state.unpublished = append(state.unpublished, fired...)

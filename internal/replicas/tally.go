@@ -20,7 +20,8 @@ type report struct {
 	// isOutdated is true in an upcoming notice if the replica's validator list has changed since. No notice replaces one
 	// whose slot has begun, so it can name removed validators.
 	isOutdated bool
-	// conflictingClocks holds, in a vote for attestations, the result of Machine.listConflictingVoters at its receipt.
+	// conflictingClocks holds the results of Machine.listConflictingVoters for the replica's attestations of the slot, up
+	// to this report.
 	conflictingClocks replicaSet
 }
 
