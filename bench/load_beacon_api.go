@@ -284,6 +284,8 @@ func (r *floodRun) sendRequest(ctx context.Context, connection net.Conn, reader 
 		r.refusedCount.Add(1)
 	case response.StatusCode == http.StatusBadRequest && r.path == attestationsPath: // None of their duties has fired.
 		r.servedCount.Add(1)
+	case response.StatusCode == http.StatusAccepted && strings.HasPrefix(r.path, registrationPath): // It is queued.
+		r.servedCount.Add(1)
 	case response.StatusCode != http.StatusOK:
 		fatal.ExitOnError(fmt.Errorf("the response to %s has status %s", r.path, response.Status))
 	case strings.HasPrefix(r.path, headStreamPath):
