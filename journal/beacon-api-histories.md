@@ -16,7 +16,7 @@ while the healthy upstreams must win. The first version required that whenever o
 | Winning against a majority that lags | Empty slots, and a minority's fork |
 | Winning against the first of two that has missed a reorg | A healthy first, and a second on a fork |
 | The right head while a reorg spreads beside a fork | Three heads that differ |
-| Avoiding an optimistic upstream before its next block, or a restarted one in the round trip after it has reconnected | No event or probe shows it |
+| Avoiding an optimistic upstream before its next block | No event or probe shows it |
 
 Three cases are excluded although better evidence exists. A hung upstream keeps its vote on the head for about two slots, so head events can be missing. An optimistic first can keep a deep fork in conflict with the
 only healthy upstream, and data to sign then gets 503. And dutyd knows a head's ancestors only from the heads that an upstream has reported since its last reorg.
@@ -30,6 +30,8 @@ only healthy upstream, and data to sign then gets 503. And dutyd knows a head's 
 | The check no longer excuses a restarted first because some reorg was near | 31 of 240 |
 | An upstream that is two heads back loses a tie, and the check excludes the first two of those cases | 3 of 240 |
 | An earlier head must win for a twelfth of a slot, and the check excludes the third case and the round trip | 3 of 500 |
+
+The round trip after a reconnect then proved to be no such case: dutyd knows that it has not seen the head since. It now ranks that upstream lower, and the check no longer excludes it.
 
 The check changed between the rows, so they do not compare the fixes. No run had a cancelled publication, a late answer or a lost `chain_reorg`.
 

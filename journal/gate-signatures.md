@@ -36,6 +36,18 @@ That is from the source of `submitPoolAttestationsV2`. An earlier attempt can al
 node that has missed a fork calls a valid signature invalid. Only dutyd's own verification would tell them apart. It needs BLS and the signing root of every fork's block,
 and was not built.
 
+## Held sync messages are still lost at a restart
+
+A client sends them when it has the block, and the gate holds them until their offset. Lodestar does not repeat the request.
+
+| Option | Result |
+|-|-|
+| Publish them at the stop | Their duty has not fired, and nothing may after a cancellation |
+| Publish them without the wait | The gate would pass the messages of a fenced or unlisted member |
+| Store them, and let the next process publish them | After a downtime of 1 s or more, the fence blocks every duty that is due within 5 s of the start, and so these. After a shorter one it would work, but publish for a token that the restart may have revoked. |
+
+None was built. The loss is one slot's sync messages, and only for a restart between the block and a third of the slot.
+
 ## A late answer stays refused
 
 The deadline is the slot's end on the latest clock that `max-drift` permits. An answer 250 ms before the end on dutyd's clock is inside the slot if that clock is right, and

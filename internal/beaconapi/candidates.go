@@ -22,7 +22,7 @@ type standing struct {
 	lagSlots   duty.Slot
 	// flagOrder is 1 if the upstream has last reported an optimistic head.
 	flagOrder int
-	// streamOrder is 1 without an open event stream, because the upstream can have restarted at an older head.
+	// streamOrder is 1 unless the upstream has HasLiveHead.
 	streamOrder int
 	// feeOrder is 1 if the call builds a block and the upstream lacks a fee recipient.
 	feeOrder int
@@ -54,7 +54,7 @@ func (h *handler) listCandidates(view *View, c *call) (candidates []candidate) {
 			if upstream.HasOptimisticFlag {
 				s.flagOrder = 1
 			}
-			if !upstream.StreamOpen {
+			if !upstream.HasLiveHead {
 				s.streamOrder = 1
 			}
 		}

@@ -39,8 +39,6 @@ type faultHistory struct {
 
 	mutex  sync.Mutex
 	events []timedEvent
-	// subscriptions has the requests for an upstream's events. Their topic is its host.
-	subscriptions []timedEvent
 }
 
 type timedEvent struct {
@@ -156,11 +154,6 @@ func (h *faultHistory) planFaults(index int) {
 func (h *faultHistory) serveValidatorRoutes(u *upstream, feeSlot *atomic.Int64, delay time.Duration) {
 	u.override.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
 		path := request.URL.Path
-		if strings.HasSuffix(path, "/events") {
-			h.mutex.Lock()
-			h.subscriptions = append(h.subscriptions, timedEvent{at: u.Now(), topic: u.host})
-			h.mutex.Unlock()
-		}
 		if !strings.Contains(path, "/validator/blocks/") && !strings.HasSuffix(path, "attestation_data") &&
 			path != envelopePath && path != preparationPath {
 			return false
@@ -257,17 +250,9 @@ func (h *faultHistory) wasHung(host string, at time.Duration) bool {
 	return state.HasFault(beacontest.FaultHang)
 }
 
-// isAnnounced reports whether the upstream at host has a fault that its events can have shown. An optimistic flag causes
-// no event before the next block, and an upstream's head is known only one round trip after it has reconnected.
+// isAnnounced reports whether the upstream at host has a fault that its events can have shown. An optimistic flag
+// causes no event before the next block.
 func (h *faultHistory) isAnnounced(host string, at time.Duration) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if slices.ContainsFunc(
-		h.subscriptions,
-		func(e timedEvent) bool { return e.topic == host && (at-e.at).Abs() < 10*latency },
-	) {
-		return false
-	}
 	index := h.findUpstreamIndex(host)
 	return slices.ContainsFunc(h.faults[index], func(fault beacontest.Fault) bool {
 		announcedAt := fault.Start

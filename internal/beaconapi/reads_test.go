@@ -72,9 +72,11 @@ func TestRestartedUpstreamSuppliesNoDataBeforeItsHeadIsKnown(t *testing.T) {
 		f.sleepUntil(startSlot+3, 4*time.Second)
 		now := f.getElapsed()
 		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultCutOff, Start: now, End: now + time.Second})
-		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultRestarted, Depth: 6, Start: now, End: now + slotDuration})
-		time.Sleep(time.Second)
-		f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon1.test")
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultRestarted, Depth: 2, Start: now, End: now + 9*slotDuration})
+		f.upstreams[0].overridePath("/headers/", hangRequest)
+		for time.Sleep(time.Second); f.getElapsed() < now+6*time.Second; time.Sleep(10 * latency) {
+			f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon1.test")
+		}
 	})
 }
 

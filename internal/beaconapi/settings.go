@@ -50,7 +50,7 @@ func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidat
 func (h *handler) sendSettingAttempt(entry *setting, upstream *Upstream, index int) (_ attempt, isSettled bool) {
 	generation, view := upstream.Client.GetDisconnectCount(), h.Node.GetView()
 	current := view.findUpstream(upstream.Client)
-	isAtHead := current != nil && current.StreamOpen && view.getRank(current) == rankAtHead
+	isAtHead := current != nil && current.HasLiveHead && view.getRank(current) == rankAtHead
 	result := h.sendDetachedAttempt(entry.call, upstream, index)
 	lacksRoute := result.hasStatus(http.StatusNotFound) || result.hasStatus(http.StatusNotImplemented)
 	isRefused := (result.isFinal() || lacksRoute) && entry.resource != preparationResource

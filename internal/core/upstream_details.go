@@ -12,6 +12,9 @@ type UpstreamDetails struct {
 	Spec *duty.ChainSpec
 	// HasOptimisticFlag is true from the first event or probe with that flag, which precedes duty.UpstreamSyncing.
 	HasOptimisticFlag bool
+	// HasLiveHead is true while the event stream is open, once the head has been observed since it opened. Otherwise
+	// the upstream can have restarted at an older head.
+	HasLiveHead bool
 }
 
 // ListUpstreamDetails is parallel to the upstreams of GetStatus.
@@ -22,6 +25,8 @@ func (m *Machine) ListUpstreamDetails() []UpstreamDetails {
 			details[index].Spec = m.identity.GetUpstreamSpec(index)
 		}
 		details[index].HasOptimisticFlag = m.getAttesterRoot(index).Optimism != chainview.Validated
+		isOpen := m.upstreams[index].stream.state == streamOpen
+		details[index].HasLiveHead = isOpen && m.views != nil && m.views.HasHeadSinceStreamChange(index)
 	}
 	return details
 }

@@ -5,7 +5,7 @@
   a reorg could release an old head event.
 - **Cause:** There were three. The first node wins a tie on the head unless it is lagging, and one whose head advances did not count as that. A node with a closed stream kept the standing of its
   last head. And the winning head falls back for an instant between two nodes' `chain_reorg` and their next head, which released a slow third's pending event.
-- **Fix:** A node that is two heads back on another's branch has no vote in a tie. A closed stream ranks below an open one. A head of an earlier slot passes only if its sender went back itself, or
+- **Fix:** A node that is two heads back on another's branch has no vote in a tie. A node ranks lower until its stream is open and its head has been seen since. A head of an earlier slot passes only if its sender went back itself, or
   if it is new and has won for a twelfth of a slot.
 - **Cost:** A first node without an event stream is asked after an equal one with a stream. After two empty slots, a second node's fork of two blocks wins the head sooner.
 - **Test:** `TestUpstreamThatCatchesUpAfterARestartSuppliesNoDataOrHeads`, `TestRestartedUpstreamSuppliesNoDataBeforeItsHeadIsKnown` and `TestRandomHistoryWithOverlappingFaults` in `internal/beaconapi`.
