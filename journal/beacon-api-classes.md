@@ -92,7 +92,7 @@ to that slot, and after an aggregate makes it larger. Promise 2 forbids the late
 
 The same explains the suite's test. With both beacon nodes paused for 630 ms from 1.3 s into two slots, it failed on the refusal of a contribution and
 lost no duty. With 0.4.0 it failed on the attestations of both following slots. Without a pause it passed 6 of 6 subtests at load averages of 35 to 90.
-Neither rule passes such a stall, so the test needs idle processors or longer slots.
+Neither rule passes such a stall, so the test now has 4 s slots, with the same duties and checks.
 
 ## What the gate cannot do
 

@@ -47,7 +47,6 @@ Nine further models each tried one area's fixes for about 30 minutes. The fixes 
 - With 1,000 slots, seeds 85000001 to 85000300 have no repeat, lost record or wrong result after the fixes. Ten fail, and are not
   traced: 85000047, -079, -090, -098, -107, -117, -136, -143, -265 and -285. Nor are 79000233 and 79000315, which fail in 0.4.0 too.
 - A second upstream that changes its fork in every slot causes up to 50% more requests to the healthy first.
-- `TestStockClientLosesNoDutyWhileABeaconNodeIsKilled` fails if both beacon nodes stall for 630 ms, as in 0.4.0.
 - A gateway's firings have no `fired_at`, which a checker of clients' histories must accept.
 
 **From a review of the changed checks**

@@ -26,33 +26,42 @@ const (
 	slotsPerEpoch  = 32
 	slotDuration   = 2 * time.Second
 	genesisDelay   = 25 * time.Second
+	// With longSlotDuration, the validator client keeps its duties through a stall of the host of about 1 s.
+	longSlotDuration = 4 * time.Second
 )
 
 // dutyObject is a duty as generic JSON, so that the comparison shares no type or decoder with dutyd.
 type dutyObject map[string]any
 
-// beaconNode is a Lodestar process on loopback, which discovers no peers.
-type beaconNode struct {
-	url         string
-	genesisTime time.Time
-	gloasEpoch  int
-	process     *harness.Process
+// chainConfig holds what the nodes and the validator clients of one chain share. Fulu starts at genesis.
+type chainConfig struct {
+	genesisTime  time.Time
+	slotDuration time.Duration
+	gloasEpoch   int
+	// preset is mainnet, or minimal for epochs of 8 slots.
+	preset string
 }
 
-// listChainArguments returns the flags that a node and a validator client of one chain share. Fulu starts at genesis.
-func listChainArguments(gloasEpoch int) []string {
-	return []string{
-		"--params.SLOT_DURATION_MS", fmt.Sprint(slotDuration.Milliseconds()),
-		"--params.SECONDS_PER_SLOT", fmt.Sprint(slotDuration.Seconds()),
-		"--params.GLOAS_FORK_EPOCH", strconv.Itoa(gloasEpoch),
-	}
+// beaconNode is a Lodestar process on loopback, which discovers no peers.
+type beaconNode struct {
+	chainConfig
+	url     string
+	process *harness.Process
+}
+
+func computeGenesisTime(delay time.Duration) time.Time {
+	return time.Now().Add(delay).Truncate(time.Second)
 }
 
 // newLodestarCommand runs in an empty directory, because a node writes genesis.ssz there and reuses it.
-func newLodestarCommand(t *testing.T, arguments ...string) *exec.Cmd {
-	command := exec.Command(*lodestarPath, arguments...)
+func (c chainConfig) newLodestarCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.Command(*lodestarPath, slices.Concat(arguments, []string{
+		"--params.SLOT_DURATION_MS", fmt.Sprint(c.slotDuration.Milliseconds()),
+		"--params.SECONDS_PER_SLOT", fmt.Sprint(c.slotDuration.Seconds()),
+		"--params.GLOAS_FORK_EPOCH", strconv.Itoa(c.gloasEpoch),
+	})...)
 	command.Dir = t.TempDir()
-	command.Env = append(os.Environ(), "LODESTAR_PRESET=mainnet")
+	command.Env = append(os.Environ(), "LODESTAR_PRESET="+c.preset)
 	return command
 }
 
@@ -60,27 +69,25 @@ func startBeaconNode(
 	t *testing.T, cancel context.CancelCauseFunc, gloasEpoch int, extraArguments ...string,
 ) beaconNode {
 	t.Helper()
-	return startBeaconNodeAt(t, cancel, time.Now().Add(genesisDelay).Truncate(time.Second), gloasEpoch, extraArguments...)
+	chain := chainConfig{computeGenesisTime(genesisDelay), slotDuration, gloasEpoch, "mainnet"}
+	return chain.startNode(t, cancel, extraArguments...)
 }
 
-// startBeaconNodeAt starts a node of the chain that genesisTime and gloasEpoch define.
-func startBeaconNodeAt(
-	t *testing.T, cancel context.CancelCauseFunc, genesisTime time.Time, gloasEpoch int, extraArguments ...string,
-) beaconNode {
+func (c chainConfig) startNode(t *testing.T, cancel context.CancelCauseFunc, extraArguments ...string) beaconNode {
 	t.Helper()
 	port := getPort(harness.FindFreeAddress(t))
-	node := beaconNode{url: "http://127.0.0.1:" + port, genesisTime: genesisTime, gloasEpoch: gloasEpoch}
+	node := beaconNode{chainConfig: c, url: "http://127.0.0.1:" + port}
 	arguments := slices.Concat([]string{
 		"dev", "--dataDir", "node",
-		"--genesisTime", strconv.FormatInt(genesisTime.Unix(), 10), "--genesisValidators", strconv.Itoa(validatorCount),
+		"--genesisTime", strconv.FormatInt(c.genesisTime.Unix(), 10), "--genesisValidators", strconv.Itoa(validatorCount),
 		"--rest.address", "127.0.0.1", "--rest.port", port, "--rest.namespace", "all",
 		"--listenAddress", "127.0.0.1", "--port", getPort(harness.FindFreeAddress(t)),
 		"--targetPeers", "1", "--discv5", "false", "--quic", "false",
-	}, listChainArguments(gloasEpoch), extraArguments)
+	}, extraArguments)
 	if !slices.Contains(arguments, "--server") { // The validator client in the process must not use its default address.
 		arguments = append(arguments, "--server", node.url)
 	}
-	command := newLodestarCommand(t, arguments...)
+	command := c.newLodestarCommand(t, arguments...)
 	preloadPath, err := filepath.Abs("empty_blobs.js")
 	require.NoError(t, err)
 	command.Env = append(command.Env, fmt.Sprintf("NODE_OPTIONS=--import=%q", preloadPath))
@@ -88,8 +95,8 @@ func startBeaconNodeAt(
 	return node
 }
 
-func (n beaconNode) getCurrentSlot() int {
-	return int(max(time.Since(n.genesisTime), 0) / slotDuration)
+func (c chainConfig) getCurrentSlot() int {
+	return int(max(time.Since(c.genesisTime), 0) / c.slotDuration)
 }
 
 func (n beaconNode) waitForSlot(ctx context.Context, t *testing.T, slot int) {
@@ -97,7 +104,7 @@ func (n beaconNode) waitForSlot(ctx context.Context, t *testing.T, slot int) {
 	select {
 	case <-ctx.Done():
 		t.Fatalf("wait for slot %d: %v", slot, context.Cause(ctx))
-	case <-time.After(time.Until(n.genesisTime.Add(time.Duration(slot) * slotDuration))):
+	case <-time.After(time.Until(n.genesisTime.Add(time.Duration(slot) * n.slotDuration))):
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -31,10 +30,10 @@ func TestStockClientLosesNoDutyWhileABeaconNodeIsKilled(t *testing.T) {
 func runUnmodifiedClient(t *testing.T, killSlot int, daemonArguments ...string) {
 	t.Parallel()
 	const forkEpoch, endSlot = 1, 2 * slotsPerEpoch
-	ctx, startCtx, cancel := newRunContexts(t, endSlot)
-	genesisTime := time.Now().Add(2 * genesisDelay).Truncate(time.Second) // The client starts after the nodes.
-	first := startBeaconNodeAt(t, func(error) {}, genesisTime, forkEpoch)
-	second := startBeaconNodeAt(t, cancel, genesisTime, forkEpoch)
+	ctx, startCtx, cancel := newRunContexts(t, endSlot*longSlotDuration/slotDuration)
+	// The client starts after the nodes.
+	chain := chainConfig{computeGenesisTime(2 * genesisDelay), longSlotDuration, forkEpoch, "mainnet"}
+	first, second := chain.startNode(t, func(error) {}), chain.startNode(t, cancel)
 	connectPeers(startCtx, t, first, second)
 
 	var indices []string
@@ -50,10 +49,10 @@ func runUnmodifiedClient(t *testing.T, killSlot int, daemonArguments ...string) 
 		"--beacon-nodes", first.url+","+second.url, "--beacon-api-listen", apiAddress, "--max-drift", "100ms",
 		"--access-file", harness.WriteFile(t, directory, "access.yaml", grants),
 		"--validators", harness.WriteFile(t, directory, "validators.txt", strings.Join(indices, ",alpha\n")+",alpha"))...)
-	client := startMonitoredProcess(t, newLodestarCommand(t, slices.Concat([]string{
+	client := startMonitoredProcess(t, chain.newLodestarCommand(t,
 		"validator", "--network", "dev", "--dataDir", "client", "--beaconNodes", apiURL,
 		"--interopIndexes", fmt.Sprintf("0..%d", validatorCount-1),
-	}, listChainArguments(forkEpoch))...), cancel)
+	), cancel)
 
 	runCommand := func(arguments ...string) string {
 		flags := []string{"--url", daemonURL, "--auth-token-file", "reader"}
@@ -69,7 +68,7 @@ func runUnmodifiedClient(t *testing.T, killSlot int, daemonArguments ...string) 
 		}
 		if slot+1 == killSlot {
 			// By then the node has sent its peer all that it has accepted in this slot.
-			time.Sleep(time.Until(genesisTime.Add(time.Duration(killSlot)*slotDuration - 100*time.Millisecond)))
+			time.Sleep(time.Until(chain.genesisTime.Add(time.Duration(killSlot)*chain.slotDuration - 100*time.Millisecond)))
 			first.process.Kill()
 		}
 	}
