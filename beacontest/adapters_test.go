@@ -56,6 +56,10 @@ func recordSession(t *testing.T, node *beacontest.Node, client upstream.Client) 
 			return client.(upstream.BlockRootProvider).GetBlockRoot(c, node.GetChain().GetHead(90*slotDuration).Slot)
 		},
 		func(c ctx) (any, error) { return client.(upstream.BlockRootProvider).GetBlockRoot(c, 1_000_000) },
+		func(c ctx) (any, error) {
+			root := node.GetChain().GetHead(90 * slotDuration).Root
+			return client.(upstream.SyncAggregateProvider).GetSyncCommitteeBits(c, root)
+		},
 		func(c ctx) (any, error) { return client.GetSyncStatus(c) },
 		func(c ctx) (any, error) { return client.GetFinalityCheckpoints(c) },
 		func(c ctx) (any, error) { return nil, client.PostValidators(c, ids, addValidator) },

@@ -196,6 +196,16 @@ func (c *client) GetBlockRoot(ctx context.Context, slot duty.Slot) (duty.Root, e
 	})
 }
 
+func (c *client) GetSyncCommitteeBits(ctx context.Context, root duty.Root) ([]byte, error) {
+	return fetch(ctx, c, EndpointBlocks, 0, func(s nodeState) ([]byte, error) {
+		block, err := s.findImportedBlock(root)
+		if err != nil {
+			return nil, err
+		}
+		return packBits(s.listSyncVotes(block)), nil
+	})
+}
+
 func (c *client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {
 	return fetch(ctx, c, EndpointSyncing, 0, func(s nodeState) (upstream.SyncStatus, error) {
 		return s.getSyncStatus(), nil

@@ -16,6 +16,7 @@ const (
 	domainAttester
 	domainSync
 	domainPayload
+	domainParticipation
 )
 
 // mixBits is one step of SplitMix64.

@@ -11,7 +11,8 @@ import (
 )
 
 // LostVote keeps a validator's attestation, sync message and payload attestation of one slot out of all blocks. Any
-// other vote is in the next block that can have it.
+// other vote is in the next block that can have it, except that few sync messages are for a block that was not the
+// canonical head when they were due, or are sent in a Period.
 type LostVote struct {
 	Validator duty.ValidatorIndex `json:"validator"`
 	Slot      duty.Slot           `json:"slot"`
@@ -118,14 +119,16 @@ func (c *Chain) listCommittees(dutyType duty.Type, slot duty.Slot, block Block) 
 }
 
 // encodeBits returns an SSZ bit vector in hex.
-func encodeBits(bits []bool) string {
+func encodeBits(bits []bool) string { return "0x" + hex.EncodeToString(packBits(bits)) }
+
+func packBits(bits []bool) []byte {
 	encoded := make([]byte, (len(bits)+7)/8)
 	for index, isSet := range bits {
 		if isSet {
 			encoded[index/8] |= 1 << (index % 8)
 		}
 	}
-	return "0x" + hex.EncodeToString(encoded)
+	return encoded
 }
 
 // listVotes returns, for each member of committees, whether block has its vote of slot.
@@ -188,14 +191,12 @@ func buildBlockBody(s nodeState, r *http.Request) (object, error) {
 		return nil, err
 	}
 	c, slot := s.chain, max(block.Slot, 1)-1
-	encodeVotes := func(dutyType duty.Type) string {
-		return encodeBits(c.listVotes(block, slot, c.listCommittees(dutyType, slot, block)...))
-	}
-	body := object{"sync_aggregate": object{"sync_committee_bits": encodeVotes(duty.SyncMessage)}}
+	body := object{"sync_aggregate": object{"sync_committee_bits": encodeBits(s.listSyncVotes(block))}}
 	if c.GetEpoch(block.Slot) >= c.config.GloasEpoch {
 		attestations := []object{}
 		if c.GetParent(block).Slot == slot && c.GetEpoch(slot) >= c.config.GloasEpoch {
-			attestations = []object{{"aggregation_bits": encodeVotes(duty.PayloadAttester), "data": object{"slot": slot}}}
+			votes := c.listVotes(block, slot, c.listCommittees(duty.PayloadAttester, slot, block)...)
+			attestations = []object{{"aggregation_bits": encodeBits(votes), "data": object{"slot": slot}}}
 		}
 		body["payload_attestations"] = attestations
 	}

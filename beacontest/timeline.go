@@ -47,6 +47,8 @@ type view struct {
 	from, until time.Duration
 	chain       *Chain
 	head        Block
+	// canonicalChain is what the network follows. It differs from chain on a fork.
+	canonicalChain *Chain
 	// chainTime is the time at which head was the head of chain.
 	chainTime time.Duration
 	// endedForks holds the faults under which any backend has followed a fork before.
@@ -79,7 +81,7 @@ func (v *view) addChange(changeTime time.Duration) {
 }
 
 func (t *timeline) computeView(endpoint Endpoint, backend int, at time.Duration) *view {
-	v := &view{from: at, until: Never, chain: t.chain, isUniform: true}
+	v := &view{from: at, until: Never, chain: t.chain, canonicalChain: t.chain, isUniform: true}
 	v.addChange(t.config.UpgradeTime)
 	for index := range t.faults {
 		fault := &t.faults[index]
@@ -102,6 +104,9 @@ func (t *timeline) computeView(endpoint Endpoint, backend int, at time.Duration)
 				v.chain = fault.chain
 			}
 		}
+	}
+	if v.hasFault(FaultOtherChain) {
+		v.canonicalChain = v.chain
 	}
 	v.chainTime = t.getChainTime(v, at)
 	v.head = v.chain.GetHead(v.chainTime)

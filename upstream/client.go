@@ -86,6 +86,14 @@ type BlockRootProvider interface {
 	GetBlockRoot(ctx context.Context, slot duty.Slot) (duty.Root, error)
 }
 
+// SyncAggregateProvider is an optional extension of Client, under the same rules. While the upstreams are on different
+// branches, the scheduler uses it to find the one that the network follows.
+type SyncAggregateProvider interface {
+	// GetSyncCommitteeBits is GET /eth/v2/beacon/blocks/{root}. It returns the SSZ bit vector
+	// sync_aggregate.sync_committee_bits, which is empty before Altair.
+	GetSyncCommitteeBits(ctx context.Context, root duty.Root) ([]byte, error)
+}
+
 // StateLookupProvider is an optional extension of Client, under the same rules. With it, the scheduler can distinguish
 // a validator without a deposit from one that the frozen backend of a load balancer lacks.
 type StateLookupProvider interface {

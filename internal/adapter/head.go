@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/upstream"
@@ -64,6 +65,22 @@ func (a *attempt) fetchBoundaryRoot(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (a *attempt) fetchParticipation(ctx context.Context) error {
+	provider, isProvider := a.client.(upstream.SyncAggregateProvider)
+	if !isProvider {
+		return fmt.Errorf("the client has no method GetSyncCommitteeBits: %w", upstream.ErrUnsupported)
+	}
+	committeeBits, err := provider.GetSyncCommitteeBits(ctx, a.request.BlockRoot)
+	if err == nil && len(committeeBits) == 0 {
+		return fmt.Errorf("block %s has no sync aggregate: %w", a.request.BlockRoot, upstream.ErrUnsupported)
+	}
+	for _, octet := range committeeBits {
+		a.response.Participation += float64(bits.OnesCount8(octet))
+	}
+	a.response.Participation /= float64(8 * max(len(committeeBits), 1))
+	return err
 }
 
 func validateHeader(header *upstream.Header) error {

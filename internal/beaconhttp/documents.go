@@ -1,7 +1,9 @@
 package beaconhttp
 
 import (
+	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"time"
@@ -59,6 +61,20 @@ func (c *Client) GetBlockRoot(ctx context.Context, slot duty.Slot) (root duty.Ro
 	call := httpCall{path: fmt.Sprintf("/eth/v1/beacon/blocks/%d/root", uint64(slot))}
 	err = c.fetchDocument(ctx, call, newObjectMember("data", newTextMember("root", &root)))
 	return root, err
+}
+
+// GetSyncCommitteeBits implements upstream.SyncAggregateProvider. The route of blinded blocks ends with Gloas.
+func (c *Client) GetSyncCommitteeBits(ctx context.Context, root duty.Root) (bits []byte, err error) {
+	aggregate := newObjectMember("sync_aggregate", newScalarMember("sync_committee_bits", func(text []byte) (err error) {
+		bits, err = hex.AppendDecode(nil, bytes.TrimPrefix(text, []byte("0x")))
+		return err
+	}))
+	data := newObjectMember("data", newObjectMember("message", newObjectMember("body", makeOptional(aggregate))))
+	err = c.fetchJSON(ctx, httpCall{path: "/eth/v2/beacon/blocks/" + root.String()}, 0, func(body *responseBody) []member {
+		body.extraByteCount = maxBlockBytes
+		return []member{data}
+	})
+	return bits, err
 }
 
 func (c *Client) fetchHeader(ctx context.Context, blockID string) (header upstream.Header, err error) {

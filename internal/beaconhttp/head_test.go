@@ -91,3 +91,28 @@ func TestClientWithoutGetHeaderRefusesHeadersByRoot(t *testing.T) {
 	request := exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: duty.Root{1}}
 	checkFailure(t, adapter.Execute(t.Context(), client, request, nil), 501, "no method GetHeader")
 }
+
+func TestParticipationIsCountedInAFullBlock(t *testing.T) {
+	payload := `"execution_payload":{"transactions":["0x` + strings.Repeat("ab", 10<<20) + `"]}`
+	for _, test := range []struct {
+		body               string
+		expectedShare      float64
+		expectedStatusCode int
+	}{
+		{body: payload + `,"sync_aggregate":{"sync_committee_bits":"0xff0f00ff"}`, expectedShare: 0.625},
+		{body: `"sync_aggregate":{"sync_committee_bits":"0xfg"}`, expectedStatusCode: exchange.StatusInvalidResponse},
+		{body: `"attestations":[]`, expectedStatusCode: exchange.StatusNotImplemented},
+	} {
+		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/eth/v2/beacon/blocks/"+(duty.Root{1}).String() {
+				fmt.Fprint(w, `{"data":{"message":{"body":{`, test.body, `}}}}`)
+			}
+		})
+		response := adapter.Execute(t.Context(), client,
+			exchange.Request{Kind: exchange.FetchParticipation, BlockRoot: duty.Root{1}}, nil)
+		if response.Participation != test.expectedShare || response.StatusCode != test.expectedStatusCode {
+			t.Errorf("body %.60s: share %g, status %d and error %v, expected share %g and status %d", test.body,
+				response.Participation, response.StatusCode, response.Err, test.expectedShare, test.expectedStatusCode)
+		}
+	}
+}

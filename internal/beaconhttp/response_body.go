@@ -17,6 +17,8 @@ const (
 	maxRowBytes       = 2 << 10
 	// maxUnparsedBytes bounds the input between two rows, and thereby what the decoder buffers for one value.
 	maxUnparsedBytes = 1 << 20
+	// maxBlockBytes is added to both for a block. Gossip permits 10 MiB, which JSON doubles.
+	maxBlockBytes = 32 << 20
 
 	maxReadBufferBytes = 64 << 10
 )
@@ -27,6 +29,8 @@ func getMaxBodySize(maxRowCount int) int64 { return baseResponseBytes + int64(ma
 type responseBody struct {
 	reader      io.Reader
 	maxRowCount int
+	// extraByteCount raises both limits.
+	extraByteCount int64
 	// rowReader is between Read and the decoder if the body has rows. Otherwise its source is nil.
 	rowReader rowAlignedReader
 	// byteCount counts the bytes read. lastRowByteCount is its value at the last row.
@@ -42,10 +46,10 @@ func (b *responseBody) Read(buffer []byte) (count int, err error) {
 	}
 	count, err = io.ReadAtLeast(b.reader, buffer, 1)
 	b.byteCount += int64(count)
-	switch maxByteCount := getMaxBodySize(b.maxRowCount); {
+	switch maxByteCount := getMaxBodySize(b.maxRowCount) + b.extraByteCount; {
 	case b.byteCount > maxByteCount:
 		b.err = fmt.Errorf("response body exceeds the limit of %d bytes", maxByteCount)
-	case b.byteCount-b.lastRowByteCount > maxUnparsedBytes:
+	case b.byteCount-b.lastRowByteCount > maxUnparsedBytes+b.extraByteCount:
 		b.err = fmt.Errorf("response body exceeds the limit of %d bytes between two rows", maxUnparsedBytes)
 	case !errors.Is(err, io.EOF):
 		b.err = err

@@ -43,6 +43,8 @@ const (
 	// FetchBoundaryRoot reads R(Epoch) by its slot into Response.Root, on the branch of a head in HeadSlot. That root is
 	// zero if the epoch before Epoch has no block.
 	FetchBoundaryRoot
+	// FetchParticipation counts the sync aggregate of the block BlockRoot into Response.Participation.
+	FetchParticipation
 
 	// RequestKindCount is the number of kinds.
 	RequestKindCount
@@ -51,7 +53,7 @@ const (
 func (k RequestKind) String() string {
 	return [...]string{
 		"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root", "state_lookup",
-		"block_root",
+		"block_root", "block",
 	}[k]
 }
 
@@ -79,7 +81,7 @@ type Request struct {
 	// response for all validators of Registry. The upstream is then asked only for those members, unless it contradicts
 	// them.
 	Committee *dutyset.Set
-	// BlockRoot is the argument of FetchHeaderByRoot.
+	// BlockRoot is the argument of FetchHeaderByRoot and FetchParticipation.
 	BlockRoot duty.Root
 	// HeadSlot is the argument of FetchBoundaryRoot.
 	HeadSlot duty.Slot

@@ -47,6 +47,8 @@ type Response struct {
 	Set        *dutyset.Set
 	// ProposerV1 is true if Set came from the v1 proposer endpoint, whose dependent root is R(epoch).
 	ProposerV1 bool
+	// Participation is the share of the sync committee's seats in a block's sync aggregate, from 0 to 1.
+	Participation float64
 }
 
 // IsUnsupported reports whether the upstream, or a proxy before it, refuses the route itself. Besides 404 and 405, that

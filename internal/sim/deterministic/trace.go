@@ -100,7 +100,7 @@ func (p *process) traceRequest(request *exchange.Request) {
 		if request.Kind == exchange.FetchDuties {
 			description = fmt.Sprint(request.Endpoint, " ", description)
 		}
-		if request.Kind == exchange.FetchHeaderByRoot {
+		if request.Kind == exchange.FetchHeaderByRoot || request.Kind == exchange.FetchParticipation {
 			description += " " + p.formatRoot(request.BlockRoot)
 		}
 		p.writeLine("  request #%d to u%d: %s, epoch %d, fallback %t",
@@ -133,6 +133,8 @@ func (s *simulation) formatResponse(response *exchange.Response) string {
 		return fmt.Sprintf("status %d, %v", response.StatusCode, response.Err)
 	case response.Set != nil:
 		return "duties under " + s.formatRoot(response.Set.DependentRoot)
+	case response.Participation > 0:
+		return fmt.Sprintf("participation %.2f", response.Participation)
 	case !response.Root.IsZero():
 		return "root " + s.formatRoot(response.Root)
 	case !response.Header.Block.IsZero():
