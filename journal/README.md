@@ -99,6 +99,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Lower heads and empty slots](lower-heads.md) | The causes of ten wrong seeds and of the late firings, and what each rule for liveness costs in wrong firings |
 | [The vote on rows](row-votes.md) | Why a set waits for a second upstream, what that costs, and the retries of a failing route |
 | [Dissent and support](dissent-and-support.md) | Why a discounted dissent no longer elects a root, and each cause's rate in aimed plans |
+| [Sync aggregates in a split](sync-aggregates.md) | How the blocks show which branch the network follows, with each cause's rate |
 | [Indistinguishable inputs](indistinguishable-inputs.md) | The two situations of each wrong answer that remains |
 
 ## Requests to upstreams

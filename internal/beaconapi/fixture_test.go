@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,10 @@ type receivedRequest struct {
 }
 
 func (u *upstream) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if isBlockRead, _ := path.Match("/eth/v2/beacon/blocks/0x*", request.URL.Path); isBlockRead {
+		u.Node.ServeHTTP(writer, request) // The scheduler sends it in a split, and its path contains publishPath.
+		return
+	}
 	body, _ := io.ReadAll(request.Body)
 	request.Body = io.NopCloser(strings.NewReader(string(body)))
 	u.mutex.Lock()

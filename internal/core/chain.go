@@ -119,6 +119,7 @@ func (m *Machine) replaceChain(wasBound bool) {
 	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ClearLookups(), m.random.Float64())
 	m.schedule.ResetUpstreams(len(m.upstreams))
 	m.views, m.votes, m.bufferedInputs, m.justification = nil, nil, nil, justification{}
+	m.blockSamples = nil
 	for index := range m.upstreams {
 		m.closeStream(index)
 		m.upstreams[index].head = reportedHead{}

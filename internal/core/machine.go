@@ -96,6 +96,7 @@ type Machine struct {
 	// for it.
 	blocks         blocktree.Tree
 	headerRequests []headerRequest
+	blockSamples   []blockSample
 
 	upstreams      []upstreamState
 	bufferedInputs []bufferedInput

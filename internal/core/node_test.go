@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -134,6 +135,41 @@ type node struct {
 	lacksHeaderByRoot bool
 	// retainsBlocks makes a move to a lower slot a reorg instead of a restart behind.
 	retainsBlocks bool
+	// signedBranches says which branch the sync committee signs from which slot on. Without it, blocks are refused.
+	signedBranches []signedBranch
+}
+
+type signedBranch struct {
+	firstSlot duty.Slot
+	branch    byte
+	share     float64
+}
+
+// parseSignedBranches reads a list such as a0,b342@0.4. The share is 0.95 by default.
+func parseSignedBranches(text string) (branches []signedBranch) {
+	for entry := range strings.SplitSeq(text, ",") {
+		name, share, _ := strings.Cut(entry, "@")
+		branches = append(branches, signedBranch{
+			duty.Slot(parseInt(name[1:])), name[0], mustGetValue(strconv.ParseFloat(cmp.Or(share, "0.95"), 64)),
+		})
+	}
+	return branches
+}
+
+// buildParticipationResponse gives a tenth of the seats to a block whose parent's branch the committee has not signed.
+func (n *node) buildParticipationResponse(root duty.Root) exchange.Response {
+	b := n.findBlock(root)
+	if b == nil || n.signedBranches == nil {
+		return newFailure(exchange.StatusNotFound)
+	}
+	for _, signed := range slices.Backward(n.signedBranches) {
+		if signed.firstSlot < b.slot && signed.branch == b.parent.branch {
+			return exchange.Response{Participation: signed.share}
+		} else if signed.firstSlot < b.slot {
+			break
+		}
+	}
+	return exchange.Response{Participation: 0.1}
 }
 
 func (n *node) setOption(key, value string, blocks blockTree) {
@@ -165,6 +201,8 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		n.routedHead = blocks.getBlock(value)
 	case "routed-epoch":
 		n.routedEpoch = parseEpoch()
+	case "signed":
+		n.signedBranches = parseSignedBranches(value)
 	case "rejects-in-sync":
 		n.rejectedSyncIndex = duty.ValidatorIndex(parseInt(value))
 	case "exited":
@@ -216,21 +254,26 @@ func (n *node) setHead(head *block) {
 	n.head, n.dutyHead = head, nil
 }
 
-// buildHeaderResponse serves any block that is or was an ancestor of one of the node's heads.
-func (n *node) buildHeaderResponse(root duty.Root) exchange.Response {
-	if n.lacksHeader || n.lacksHeaderByRoot {
-		return newFailure(exchange.StatusNotFound)
-	}
+// findBlock returns any block that is or was an ancestor of one of the node's heads, or nil.
+func (n *node) findBlock(root duty.Root) *block {
 	for _, b := range append([]*block{n.head, n.dutyHead, n.routedHead}, n.replacedHeads...) {
 		for ; b != nil; b = b.parent {
 			if b.getRoot() == root {
-				return exchange.Response{Header: exchange.BlockHeader{
-					Slot: b.slot, Block: root, Parent: b.parent.getRoot(), State: root, IsOptimistic: n.isOptimistic,
-				}}
+				return b
 			}
 		}
 	}
-	return newFailure(exchange.StatusNotFound)
+	return nil
+}
+
+func (n *node) buildHeaderResponse(root duty.Root) exchange.Response {
+	b := n.findBlock(root)
+	if b == nil || n.lacksHeader || n.lacksHeaderByRoot {
+		return newFailure(exchange.StatusNotFound)
+	}
+	return exchange.Response{Header: exchange.BlockHeader{
+		Slot: b.slot, Block: root, Parent: b.parent.getRoot(), State: root, IsOptimistic: n.isOptimistic,
+	}}
 }
 
 // hasState reports whether the node serves the state of an ancestor of its head. A block's root stands for that of its
@@ -313,6 +356,8 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		}}
 	case kind == exchange.FetchHeaderByRoot:
 		return n.buildHeaderResponse(request.BlockRoot)
+	case kind == exchange.FetchParticipation:
+		return n.buildParticipationResponse(request.BlockRoot)
 	case kind == exchange.FetchBoundaryRoot:
 		if b := n.head.findLastBefore(n.spec.FirstSlot(request.Epoch)); n.spec.EpochOf(b.slot)+1 == request.Epoch {
 			return exchange.Response{Root: b.getRoot()}

@@ -96,6 +96,10 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		m.applyBoundaryRoot(attempt, response)
 		return
 	}
+	if attempt.Kind == exchange.FetchParticipation {
+		m.applyParticipation(attempt, response)
+		return
+	}
 	if attempt.Kind == exchange.LookUpInState {
 		m.applyStateLookup(attempt, response)
 		return

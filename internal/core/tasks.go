@@ -52,6 +52,7 @@ func (m *Machine) listTasks() []dispatch.Task {
 	m.addFinalityTask()
 	m.addHeaderTasks()
 	m.addBoundaryRootTasks()
+	m.addParticipationTasks()
 	return list.tasks
 }
 

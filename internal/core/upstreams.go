@@ -16,7 +16,7 @@ type ReplaceUpstreams struct{ Names []string }
 func (m *Machine) replaceUpstreams(names []string) {
 	m.config.UpstreamNames, m.upstreams, m.bufferedInputs = names, make([]upstreamState, len(names)), nil
 	m.dispatcher, m.justification.retries = dispatch.New(len(names), m.random), make([]finalityRetry, len(names))
-	m.headerRequests = nil
+	m.headerRequests, m.blockSamples = nil, nil
 	m.restoreRefutedClaim()
 	m.blocks.RemoveLinks(blocktree.AllUpstreams)
 	m.identity.ResetUpstreams(len(names), m.now.Elapsed)

@@ -22,6 +22,9 @@ type rootVote struct {
 	unrefutedRoot     duty.Root
 	// hasRefutedRoot is true once that request has refuted a root. Each later root then needs it too.
 	hasRefutedRoot bool
+	// signedBlocks holds the samples that count in the election, and sampledBlocks their block roots.
+	signedBlocks  []quorum.SignedBlock
+	sampledBlocks []duty.Root
 }
 
 func newVote(boundary duty.Epoch, upstreamCount int) rootVote {
@@ -70,7 +73,10 @@ func (m *Machine) countVotes() {
 				e.Reports[upstream] = chainview.UpstreamRoot{}
 			}
 		}
-		*e = quorum.Election{Reports: e.Reports, Previous: v.choice, Now: m.now.Elapsed, Slot: m.getSlot()}
+		m.updateSignedBlocks(v)
+		*e = quorum.Election{
+			Reports: e.Reports, Previous: v.choice, SignedBlocks: v.signedBlocks, Now: m.now.Elapsed, Slot: m.getSlot(),
+		}
 		if index > 0 {
 			e.EarlierReports, e.Earlier = m.votes[index-1].election.Reports, m.votes[index-1].choice
 		}
@@ -101,6 +107,7 @@ func (m *Machine) countVotes() {
 		}
 		m.views.UpdateLaggingBranches(v.boundary, rootInUse, v.choice.State == quorum.Verified)
 	}
+	m.sampleHeads()
 }
 
 // getFinalRoot returns the root in use of boundary if it is final and not orphaned, or else zero.

@@ -81,6 +81,7 @@ func TestFiredDutiesEqualListedDuties(t *testing.T) {
 	expected := listExpectedDuties(ctx, t, node, indices, firstSlot)
 	require.NoError(t, subscriber.Wait())
 	checkPayloadNotices()
+	checkBlockRoutes(ctx, t, node, firstSlot)
 	compareDuties(t, "event stream", received, expected)
 	compareDuties(t, "records", readRecords(t, dataDirectory, firstSlot), expected)
 }

@@ -72,6 +72,8 @@ type Choice struct {
 	LeaseEnd clock.Instant
 	// VotesFor holds the leased views that vote for Root, and Voters all that vote.
 	VotesFor, Voters UpstreamSet
+	// Outweighed holds the views whose branch the sync aggregates show the network not to follow. They have no vote.
+	Outweighed UpstreamSet
 	// winnerHeadSlot is the slot of the winning views' newest head.
 	winnerHeadSlot duty.Slot
 	// isContradicted is true if, during this evidence conflict, a view has left Root or its ancestor, or the vote has
@@ -99,15 +101,16 @@ type Election struct {
 	EarlierReports []chainview.UpstreamRoot
 	Earlier        Choice
 	Previous       Choice
-	Now            clock.Instant
-	Slot           duty.Slot
+	// SignedBlocks holds the blocks that have been read during a split, in the order of their slots.
+	SignedBlocks []SignedBlock
+	Now          clock.Instant
+	Slot         duty.Slot
 	// silentVoters holds the unreachable views that RetainUnreachableVotes has given a vote. They can have been
 	// stopped.
 	silentVoters UpstreamSet
 }
 
-// ChooseRoot returns the next choice.
-func (e *Election) ChooseRoot() Choice {
+func (e *Election) chooseByVotes() Choice {
 	var buffer [32]vote
 	votes := e.collectVotes(buffer[:0])
 	winner := e.selectWinner(votes)

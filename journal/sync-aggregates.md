@@ -1,0 +1,67 @@
+# Sync aggregates in a split
+
+## Problem
+
+The vote counted upstreams, so it could not tell a frozen upstream beside a reorg from a healthy one beside a fork. A forked
+first upstream or majority was followed for as long as it lasted. A frozen first upstream stopped all firing for 8 slots
+after a reorg. More rules on the same input had [stopped helping](dissent-and-support.md).
+
+## Decision
+
+While views hold different roots, dutyd reads their heads' blocks and counts `sync_committee_bits`. The
+[rules](../internal/core/README.md#sync-aggregates) remove a view from the vote, and change no other rule of it.
+
+- **Over half of the seats is positive evidence.** A member signs once per slot, so two branches cannot both have it. It
+  counts only if it was signed in a later slot than the other view's move: the old branch's last block and the new one's
+  first were both signed before a reorg.
+- **A low share is no evidence by itself.** A late parent, a reorg's first block and an outage of validators all give one.
+  So weak blocks only keep the root in use, and need three in a row. A chain without an endorsed block gets the former rules.
+- **The route is the full block.** Blinded blocks end with Gloas, and light client events are not portable. A response is
+  streamed, and can have 32 MiB. Lodestar 2.2.0 served it and the block root by slot before, at and after Gloas, with shares of
+  0.75 to 1 (`checkBlockRoutes`). No real fork was tried.
+
+## Rates
+
+The simulated committee signs the canonical head. A fork has up to 30%, a block after a late one up to 70%, and a period
+with a block in every n-th slot 1/n. Each cause has 200 drawn plans of 28 slots, none of which was traced; 50 others
+were. They vary the slot duration, latency, Fulu, empty and late blocks, and 15% have no streams. Each cell is before → after.
+
+| Faults | Canonical firings | Under another root | Stale answers | Requests |
+|-|-|-|-|-|
+| The first of two forks | 60,806 → 100,582 | 41,161 → 3,372 | 57,944 → 11,066 | 172,695 → 196,175 |
+| The second of two forks | 104,061 → 104,064 | 0 → 0 | 0 → 0 | 142,761 → 160,471 |
+| Two of three fork, and may then fail | 71,973 → 99,997 | 28,908 → 3,686 | 20,096 → 8,544 | 290,524 → 276,056 |
+| The first of two freezes before a reorg | 94,381 → 99,380 | 2,127 → 713 | 191 → 187 | 301,240 → 251,557 |
+| Two of three freeze before a reorg | 69,382 → 99,201 | 6,527 → 632 | 439 → 463 | 992,574 → 378,401 |
+| A fork beside 8 to 20 empty slots | 86,377 → 96,051 | 16,978 → 7,571 | 20,552 → 10,579 | 190,420 → 205,941 |
+| A fork, and all others fail | 69,339 → 83,577 | 29,177 → 14,472 | 34,471 → 21,581 | 270,702 → 318,738 |
+| One of two forks, and the other freezes | 64,034 → 72,069 | 35,911 → 25,093 | 42,509 → 30,029 | 216,282 → 226,156 |
+| The same with an optimistic fork | 75,047 → 89,489 | 1,843 → 1,843 | 5 → 15 | 543,234 → 380,574 |
+| A reorg, its revert, and a frozen or lagging upstream | 100,478 → 101,596 | 317 → 205 | 454 → 428 | 226,641 → 218,919 |
+| A reorg into low participation, and a failed or frozen upstream | 100,857 → 100,962 | 635 → 633 | 179 → 162 | 249,988 → 255,450 |
+| A reorg into a third to a fifth of the blocks, and a frozen first | 91,553 → 91,560 | 7,795 → 7,786 | 151 → 153 | 244,010 → 250,451 |
+| A reorg | 102,750 → 102,750 | 34 → 34 | 139 → 139 | 151,348 → 151,237 |
+| None, for three epochs | 249,240 → 249,240 | 0 → 0 | 0 → 0 | 348,374 → 348,374 |
+
+5 → 3 of the 2,800 plans break a rule of the checker, and none is wrong by those rules. No firing is outside its slot.
+
+SEEDS
+
+The simulated fork has a block in every slot in two thirds of the plans. A real one has blocks in proportion to its share,
+so the rule of three weak blocks will decide fewer real splits than these rows suggest.
+
+## What failed
+
+| Attempt | Result |
+|-|-|
+| Removing an outweighed view, and nothing else | A frozen upstream's old head became the next boundary's verified root: 3 → 498 stale answers in 50 plans. It now has a view conflict. |
+| An evidence conflict for such a head instead | It missed the optimistic forks (472), and cost 155 canonical firings beside empty slots. |
+| Retrying a failed request for a block | 1,642 requests to two failing upstreams in 28 slots. A failure now ends that block's requests there. |
+
+## What stays undecided
+
+Weak blocks do not undo a move of the first upstream or of a majority. Two situations give the same blocks, headers and
+aggregates: that upstream is on a fork with a fifth of the validators and the other is frozen, or it has followed a reorg
+after which a fifth is online. Attestations and finality show the same shares. The manual promises that a healthy first
+upstream suffices, so it wins. That is most of what remains in the rows with a freeze, a failure or empty slots. The rest is
+the two slots before the first block that was signed after the move.
