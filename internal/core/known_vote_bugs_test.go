@@ -25,7 +25,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"unresolved-without-headers":               `at 352\+600ms: actual \[unresolved unverified\]`,
 		"first-sync-committee-is-late":             `at 352\+10s: actual \[unresolved fetching\]`,
 		"forked-majority-fails":                    `at 346\+2s: actual \[\]`,
-		"optimistic-flag-elects-an-old-head":       `actual \[340=b280`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {

@@ -180,9 +180,9 @@ func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant
 	case event.Kind == exchange.Head:
 		m.views.ApplyHeadEvent(event, earliestEnd, m.now.GetInstant(m.now.Earliest, slotEnd))
 	case receivedAt < m.resumeAt:
-		m.views.ApplyReorgEvent(event, earliestEnd)
+		m.views.ApplyReorgEvent(event, earliestEnd, earliestEnd)
 	default:
-		m.views.ApplyReorgEvent(event, m.now.Elapsed)
+		m.views.ApplyReorgEvent(event, m.now.Elapsed, earliestEnd)
 	}
 }
 

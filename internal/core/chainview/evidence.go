@@ -80,8 +80,9 @@ func (s *Views) leaveContradictedRoots(v *view, head *Head) {
 
 // ApplyReorgEvent ends the lease on each root that the new head is not known to have, whatever the event's depth.
 // Its head event precedes it, follows it, or never comes.
-// Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
-func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
+// Its slot does not show its age, so observedAt is now, unless it was buffered during a pause. A proxy can have buffered
+// it too, so its lease starts at earliestEnd, the end of its slot, or with the upstream's last lease.
+func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt, earliestEnd clock.Instant) {
 	v := &s.views[event.Upstream]
 	s.recordEvent(v, event.Slot)
 	head, _ := s.resolveHead(event.Upstream, event.Slot, event.Block, duty.Root{})
@@ -156,6 +157,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
 	}), observedBlock{event.OldHead, s.now})
 	v.reorg, v.probeMovedHeadAt = observedBlock{head.Block, observedAt}, 0
+	v.reorgLeaseStart = max(earliestEnd, v.lastLeaseStart)
 	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), false)
 	v.missedBlock = importedBlock{} // The upstream has chosen this head over its children.
 	v.setOptimistic(event.IsOptimistic, s.now, false)
@@ -517,6 +519,10 @@ func (s *Views) applyRoot(
 	if from == fromDuties && v.headObservedAt != 0 {
 		leaseStart = min(observedAt, v.headObservedAt) // Repeated fetches must not replace the probes, which show the head.
 	}
+	if from == fromEvent && v.head.Block == v.reorg.block {
+		leaseStart = min(observedAt, v.reorgLeaseStart)
+	}
+	v.lastLeaseStart = max(v.lastLeaseStart, leaseStart)
 	if observedAt >= e.inconsistentUntil {
 		e.inconsistentUntil = 0
 	}

@@ -88,6 +88,9 @@ type view struct {
 	bufferedBlock duty.Root
 	// reorg is the last chain_reorg. It timestamps the head event of the same block.
 	reorg observedBlock
+	// lastLeaseStart is the start of the newest lease on any root. reorgLeaseStart is the latest start of a lease by
+	// the events for the block of reorg.
+	lastLeaseStart, reorgLeaseStart clock.Instant
 	// reorgShownAt is when a header first showed the head of that chain_reorg, or zero.
 	reorgShownAt clock.Instant
 	// missedBlock is a block of the branch of head that the view has not imported in time, or zero.

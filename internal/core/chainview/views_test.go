@@ -60,7 +60,7 @@ func applyInput(t *testing.T, views *chainview.Views, input string) {
 	case "reorg":
 		event.Kind = exchange.ChainReorg
 		event.Depth = 1
-		views.ApplyReorgEvent(&event, timestamp)
+		views.ApplyReorgEvent(&event, timestamp, timestamp)
 	case "header":
 		header := exchange.HeadHeader{Slot: slot, Block: event.Block, Parent: getRoot(branch, slot-1)}
 		views.ApplyHeader(upstream, &header, timestamp)

@@ -150,3 +150,14 @@ func (e *Election) replacesUnreachableHealthyView(next *Choice) bool {
 		return isAhead || (isOptimistic && r.Optimism != chainview.Optimistic)
 	})
 }
+
+// isBehindOptimisticView reports whether next would replace a final root by a minority's head that is OutOfSyncSlots
+// slots behind a view which has validated that root, and has lost its vote only by the optimistic flag.
+func (e *Election) isBehindOptimisticView(next *Choice) bool {
+	isMinority := 2*next.VotesFor.countUpstreams() <= len(e.Reports)
+	return isMinority && e.Previous.IsFinal && next.Root != e.Previous.Root &&
+		slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+			hasValidatedRoot := r.Root == e.Previous.Root && r.WasValidated && !r.IsOrphaned
+			return hasValidatedRoot && r.Optimism == chainview.Optimistic && next.winnerHeadSlot+OutOfSyncSlots <= r.HeadSlot
+		})
+}

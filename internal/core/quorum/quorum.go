@@ -124,7 +124,7 @@ func (e *Election) chooseByVotes() Choice {
 		e.Slot < winnerHeadSlot+OutOfSyncSlots
 	isOnlyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged && !replacesOrphan
 	isUndecidable := e.lacksRequiredVotes(votes, &next) || e.isChangeUndecidable(&next, isOnlyBehind) ||
-		e.replacesUnreachableHealthyView(&next)
+		e.replacesUnreachableHealthyView(&next) || e.isBehindOptimisticView(&next)
 	switch {
 	case isUndecidable, isOnlyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.

@@ -70,9 +70,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"sole_upstream_leaves_a_fork_by_a_slow_restart": {
 		bugName: "lower-head-in-a-reconnect", ruleNames: lostFiringRules,
 	},
-	"buffered_reorg_event_renews_a_lease": {
-		bugName: "late-reorg-event-renews-a-lease", ruleNames: "P3/stale_answer",
-	},
 	"upstreams_that_restart_behind_return_to_their_root": {
 		bugName: "slow-catch-up-after-a-restart", ruleNames: lostFiringRules,
 	},
