@@ -56,6 +56,7 @@ so the rule of three weak blocks will decide fewer real splits than these rows s
 |-|-|
 | Removing an outweighed view, and nothing else | A frozen upstream's old head became the next boundary's verified root: 3 → 498 stale answers in 50 plans. It now has a view conflict. |
 | An evidence conflict for such a head instead | It missed the optimistic forks (472), and cost 155 canonical firings beside empty slots. |
+| Returning the vote as soon as a head is 8 slots past the blocks that were read | A sparse fork won for the 6 ms in which its new head was read, and one proposal fired (seed 141000085). That head now has 3 s. |
 | Retrying a failed request for a block | 1,642 requests to two failing upstreams in 28 slots. A failure now ends that block's requests there. |
 
 ## What stays undecided

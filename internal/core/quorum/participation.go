@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 )
 
@@ -44,21 +45,30 @@ func (e *Election) FindEndorsedBlock() SignedBlock {
 	return SignedBlock{}
 }
 
-// findOutweighedViews returns the views on a branch that the network does not follow.
-func (e *Election) findOutweighedViews() UpstreamSet {
+// findOutweighedViews returns the views on a branch that the network does not follow. One whose head has moved past the
+// blocks that show this stays among them for AnswerTimeout from unreadSince, in which that head is read.
+func (e *Election) findOutweighedViews() (outweighed UpstreamSet, unreadSince clock.Instant) {
 	outweighed, endorsed := e.Earlier.Outweighed, e.FindEndorsedBlock()
 	for index := 0; index < len(e.Reports) && !endorsed.Root.IsZero(); index++ {
 		root := e.Reports[index].Root
-		if !root.IsZero() && root != endorsed.Root && e.isRootOutweighed(root, &endorsed) {
+		if root.IsZero() || root == endorsed.Root {
+			continue
+		}
+		isIgnored, isHeadCovered := e.compareRoot(root, &endorsed)
+		if isIgnored && !isHeadCovered && e.Previous.Outweighed.Contains(index) {
+			unreadSince = cmp.Or(e.Previous.unreadSince, e.Now)
+			isHeadCovered = e.Now < unreadSince.Add(chainview.AnswerTimeout)
+		}
+		if isIgnored && isHeadCovered {
 			outweighed |= 1 << index
 		}
 	}
-	return outweighed
+	return outweighed, unreadSince
 }
 
-// isRootOutweighed reports whether the network has not followed the views that hold root, since the last of them moved
-// there and up to their newest head.
-func (e *Election) isRootOutweighed(root duty.Root, endorsed *SignedBlock) bool {
+// compareRoot reports whether the network has ignored root since the last view moved there, and whether the blocks that
+// show this reach the newest head of those views.
+func (e *Election) compareRoot(root duty.Root, endorsed *SignedBlock) (isIgnored, isHeadCovered bool) {
 	var movedSlot, headSlot duty.Slot
 	maxUnreadSlotCount := duty.Slot(1)
 	for index := range e.Reports {
@@ -67,14 +77,14 @@ func (e *Election) isRootOutweighed(root duty.Root, endorsed *SignedBlock) bool 
 			continue
 		}
 		if r.IsOrphaned {
-			return false // It can be the first to follow a further reorg.
+			return false, false // It can be the first to follow a further reorg.
 		}
 		movedSlot, headSlot = max(movedSlot, r.AdoptedSlot), max(headSlot, r.HeadSlot)
 		if r.Candidate.Root != endorsed.Root {
 			movedSlot = max(movedSlot, r.Candidate.Slot)
 		}
 		if e.Previous.Outweighed.Contains(index) {
-			maxUnreadSlotCount = OutOfSyncSlots - 1 // The vote does not return while each new head is being read.
+			maxUnreadSlotCount = OutOfSyncSlots - 1 // A decided split has only some of its blocks read.
 		}
 	}
 	lastWeakSlot, weakCount := endorsed.Slot, 0
@@ -92,19 +102,19 @@ func (e *Election) isRootOutweighed(root duty.Root, endorsed *SignedBlock) bool 
 		}
 	}
 	// Weak blocks alone can be those of a canonical branch with few validators online, so they change no root in use.
-	isIgnored := endorsed.isSignedAfter(movedSlot) || (weakCount >= minWeakBlockCount && endorsed.Root == e.Previous.Root)
-	return isIgnored && headSlot <= lastWeakSlot+maxUnreadSlotCount
+	isIgnored = endorsed.isSignedAfter(movedSlot) || (weakCount >= minWeakBlockCount && endorsed.Root == e.Previous.Root)
+	return isIgnored, headSlot <= lastWeakSlot+maxUnreadSlotCount
 }
 
 // ChooseRoot returns the next choice. An outweighed view counts as an upstream that has never answered.
 func (e *Election) ChooseRoot() Choice {
-	outweighed := e.findOutweighedViews()
+	outweighed, unreadSince := e.findOutweighedViews()
 	if outweighed == 0 {
 		return e.chooseByVotes()
 	}
 	remaining := e.removeViews(outweighed)
 	next := remaining.chooseByVotes()
-	next.Outweighed = outweighed
+	next.Outweighed, next.unreadSince = outweighed, unreadSince
 	hasChosenRoot := func(r chainview.UpstreamRoot) bool { return r.Root == next.Root && !r.Root.IsZero() }
 	// A weak branch shows nothing about the blocks that a frozen view has missed before the boundary.
 	isOldHead := next.VotesFor != 0 && e.matchesAll(next.VotesFor, func(r *chainview.UpstreamRoot) bool {
