@@ -63,9 +63,9 @@ and the 200 longer seeds showed neither.
 
 ## Open
 
-- **Seed 61000503:** a fork wins beside 22 empty slots and two inconsistent balancers, in 24 of 30 runs.
 - **Seeds 61000755 and 61000944:** `empty-committee-of-a-lagging-backend`. The balancer contradicts nothing, so only
   repeated requests could show it, and every list without a seat would pay for those.
 - **Seed 77000174:** beside a balancer's forked backend, each new dissent can cost a firing with 2 s slots. The checker
   excuses only the first.
-- The branches' sync aggregates were not tried.
+
+Seed 61000503, a fork beside 22 empty slots and two inconsistent balancers, needed the [sync aggregates](sync-aggregates.md).

@@ -15,7 +15,7 @@ While views hold different roots, dutyd reads their heads' blocks and counts `sy
   counts only if it was signed in a later slot than the other view's move: the old branch's last block and the new one's
   first were both signed before a reorg.
 - **A low share is no evidence by itself.** A late parent, a reorg's first block and an outage of validators all give one.
-  So weak blocks only keep the root in use, and need three in a row. A chain without an endorsed block gets the former rules.
+  So weak blocks only keep a root out of use, and need three in a row. A chain without an endorsed block gets the former rules.
 - **The route is the full block.** Blinded blocks end with Gloas, and light client events are not portable. A response is
   streamed, and can have 32 MiB. Lodestar 2.2.0 served it and the block root by slot before, at and after Gloas, with shares of
   0.75 to 1 (`checkBlockRoutes`). No real fork was tried.
@@ -45,7 +45,9 @@ were. They vary the slot duration, latency, Fulu, empty and late blocks, and 15%
 
 5 → 3 of the 2,800 plans break a rule of the checker, and none is wrong by those rules. No firing is outside its slot.
 
-SEEDS
+400 generated seeds of 200 slots from 141010001 have 1,919,337 → 1,926,136 canonical firings, 45,443 → 39,595 under another root and
+68,902 → 61,159 stale answers. 2,205 → 2,216 firings are early and 136 → 120 late, and the same four seeds fail. Both
+measurements precede the two corrections below that name a seed.
 
 The simulated fork has a block in every slot in two thirds of the plans. A real one has blocks in proportion to its share,
 so the rule of three weak blocks will decide fewer real splits than these rows suggest.
@@ -57,6 +59,7 @@ so the rule of three weak blocks will decide fewer real splits than these rows s
 | Removing an outweighed view, and nothing else | A frozen upstream's old head became the next boundary's verified root: 3 → 498 stale answers in 50 plans. It now has a view conflict. |
 | An evidence conflict for such a head instead | It missed the optimistic forks (472), and cost 155 canonical firings beside empty slots. |
 | Returning the vote as soon as a head is 8 slots past the blocks that were read | A sparse fork won for the 6 ms in which its new head was read, and one proposal fired (seed 141000085). That head now has 3 s. |
+| Weak blocks only keep the endorsed root itself | A reorg in the empty slots returned the fork's vote. The plan of seed 61000503 was wrong with 18 of 30 seeds before the aggregates, with 13 under this rule, and is with none now. |
 | Retrying a failed request for a block | 1,642 requests to two failing upstreams in 28 slots. A failure now ends that block's requests there. |
 
 ## What stays undecided

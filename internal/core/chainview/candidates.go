@@ -81,7 +81,7 @@ func (s *Views) setCandidate(v *view, e *evidence, root duty.Root, headSlot duty
 		candidate.firstFinalSlot = e.candidate.firstFinalSlot
 	}
 	announcedRoot := s.getAnnouncedRoot(v.head.Block, e.boundary)
-	if !v.isHeadAnnounced && !announcedRoot.IsZero() && announcedRoot != root {
+	if isResponse := reportedAt != 0; isResponse && !v.isHeadAnnounced && cmp.Or(announcedRoot, root) != root {
 		candidate.MayBeOldHead = true // Another upstream's event shows that the header is of another branch.
 	}
 	isOtherFinalRoot := !candidate.IsProvisional && !candidate.MayBeOldHead && root != e.root

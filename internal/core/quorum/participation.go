@@ -101,8 +101,9 @@ func (e *Election) compareRoot(root duty.Root, endorsed *SignedBlock) (isIgnored
 			weakCount++
 		}
 	}
-	// Weak blocks alone can be those of a canonical branch with few validators online, so they change no root in use.
-	isIgnored = endorsed.isSignedAfter(movedSlot) || (weakCount >= minWeakBlockCount && endorsed.Root == e.Previous.Root)
+	// Weak blocks alone can be those of a canonical branch with few validators online, so they end no root's use.
+	isOutOfUse := cmp.Or(e.Previous.Root, root) != root
+	isIgnored = endorsed.isSignedAfter(movedSlot) || (weakCount >= minWeakBlockCount && isOutOfUse)
 	return isIgnored, headSlot <= lastWeakSlot+maxUnreadSlotCount
 }
 

@@ -1,0 +1,8 @@
+# A new root in a buffered event left the other leases in force
+
+- **Found by** the plan `buffered_event_opposes_the_leases_of_unreachable_upstreams` with seed 303.
+- **Symptom:** Three of four upstreams had just failed, and the fourth announced a reorg right after a reconnect. Queries named the orphan for 190 ms, until that upstream had shown the genesis again.
+- **Cause:** Its last probe had named no block. The event's root differed from that of the former head, and so counted as the old head of another backend, which ends no lease. That test is for responses: an event's roots belong to its own block.
+- **Fix:** Only a response's root is compared with the head.
+- **Cost:** None measured.
+- **Tests:** That plan, which now runs with 40 seeds.
