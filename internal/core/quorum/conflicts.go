@@ -253,3 +253,12 @@ func (e *Election) hasViewLeftRoot(root duty.Root) bool {
 		return hasRewound || (!mayPrecede(&r, root) && cmp.Or(r.Root, root) != root)
 	})
 }
+
+// precedesUnresolvedReorg reports whether a view awaits the roots of a chain_reorg that is newer than the evidence of
+// each of upstreams. The event's depth can be too small, and their streams can be silent.
+func (e *Election) precedesUnresolvedReorg(upstreams UpstreamSet) bool {
+	return slices.ContainsFunc(e.Reports, func(reorged chainview.UpstreamRoot) bool {
+		return reorged.IsOrphaned && reorged.LeaseState == chainview.Pending &&
+			e.matchesAll(upstreams, func(r *chainview.UpstreamRoot) bool { return r.ObservedAt < reorged.InvalidatedAt })
+	})
+}

@@ -141,6 +141,8 @@ func (e *Election) chooseByVotes() Choice {
 		} else if recheckAt != clock.Never && e.isConfirmedByMajority(&next, 0) {
 			next.RecheckAt = recheckAt
 		}
+	case next.VotesFor != 0 && e.precedesUnresolvedReorg(next.VotesFor):
+		next.State = ViewConflict
 	case next.VotesFor != 0:
 		next.State = Verified
 	case hasPendingVote:

@@ -135,7 +135,6 @@ func TestDrawnPlansPassWithOtherSeeds(t *testing.T) {
 		ruleNames string
 	}{
 		{"time_does_not_end_the_inconsistency_of_a_hung_first", 101, "overlapping-faults-use-an-orphan", wrongRootRules},
-		{"buffered_event_opposes_the_leases_of_unreachable_upstreams", 303, "overlapping-faults-use-an-orphan", wrongRootRules},
 	} {
 		t.Run(test.planName, func(t *testing.T) {
 			t.Parallel()

@@ -200,3 +200,21 @@ func TestPrimaryThatSeesTheRootOfItsStandbyRepeatsNothing(t *testing.T) {
 			unannouncedCount, seedCount)
 	}
 }
+
+// These plans were wrong with only some seeds.
+func TestDrawnPlansUseNoOrphanWithOtherSeeds(t *testing.T) {
+	for planName, firstSeed := range map[string]uint64{
+		"buffered_event_opposes_the_leases_of_unreachable_upstreams": 303,
+		"buffered_reorg_event_renews_a_lease":                        15972,
+	} {
+		t.Run(planName, func(t *testing.T) {
+			t.Parallel()
+			scenario, err := plan.Load("testdata/drawn/" + planName + ".yaml")
+			require.NoError(t, err)
+			for offset := range uint64(maxLimitSeedCount) {
+				scenario.Seed = firstSeed + offset
+				require.NoError(t, runChecked(scenario))
+			}
+		})
+	}
+}
