@@ -51,7 +51,7 @@ func listVoteMutants() []mutant {
 		newMutant("lagging view wins a tie", scriptsTest, quorum, "isWinnerLagging && !isLagging",
 			"isWinnerLagging && false"),
 		newMutant("out-of-sync view votes", seeds, votes, "return rankOutOfSync", "return rankCurrent"),
-		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", votes,
+		newMutant("final majority is demoted", "TestPlans/dense_fork_without_blocks", votes,
 			"2*count > len(reports)", "false"),
 		newMutant("optimistic view votes", cases, votes, "return rankOptimistic", "return rankCurrent"),
 		newMutant("provisional root replaces a final one", scriptsTest, quorum, "!isReorged && !replacesOrphan\n",
