@@ -203,6 +203,9 @@ func (s *Views) ApplyBufferedEvent(event *exchange.Event) {
 			// A stream delivers its events in order, so the next one overrides this candidate root whatever its
 			// timestamp.
 			s.setCandidate(v, e, root, headSlot, 0)
+			if cmp.Or(e.root, root) != root {
+				e.observedAt = s.now // An older response can be buffered too, and must not renew the lease.
+			}
 		}
 	}
 }
