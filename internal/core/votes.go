@@ -100,7 +100,9 @@ func (m *Machine) countVotes() {
 		m.views.ResumeLag(v.boundary, v.choice.Root)
 		rootInUse := v.choice.Root
 		if v.choice.State == quorum.EvidenceConflict {
-			rootInUse = duty.Root{}
+			if e.IsOpposed(rootInUse) {
+				rootInUse = duty.Root{}
+			}
 			if v.choice.IsFinal {
 				m.views.RecordEvidenceConflict(v.boundary, v.choice.Root)
 			}

@@ -274,7 +274,7 @@ func (s *Views) mayLeaveLaggingBranch(v *view, block duty.Root) bool {
 }
 
 // UpdateLaggingBranches records the branch of each lagging or out-of-sync view that holds another root of boundary than
-// rootInUse, which is zero while it has an evidence conflict. The branch of rootInUse is removed if isVerified.
+// rootInUse, which is zero while another branch blocks it. The branch of rootInUse is removed if isVerified.
 func (s *Views) UpdateLaggingBranches(boundary duty.Epoch, rootInUse duty.Root, isVerified bool) {
 	s.laggingBranches = slices.DeleteFunc(s.laggingBranches, func(b stored.LaggingBranch) bool {
 		return isVerified && b.Boundary == boundary && b.Root == rootInUse

@@ -73,18 +73,18 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		}
 	}
 	// An event of the same burst can make the probe unnecessary.
-	probe.IsHeaderNeeded = probe.IsNeeded && (probe.Boundaries == nil || v.mayHaveRestartedSinceHeader()) &&
+	probe.IsHeaderNeeded = probe.IsNeeded && (probe.Boundaries == nil || v.mayHaveMovedSinceHeader()) &&
 		s.now >= v.invalidatedAt.Add(BurstDuration)
 	return probe
 }
 
-// mayHaveRestartedSinceHeader reports whether a round of responses since the last header has reported one candidate
-// root for both boundaries, as the old head of a node that has restarted behind is. Only a new header can show that.
-func (v *view) mayHaveRestartedSinceHeader() bool {
-	e := &v.evidence[0]
-	isOldHead := e.candidate.Root == e.servedRoot && v.isReportedForBoth(e, e.servedRoot)
-	return isOldHead && !e.candidate.IsProvisional && e.agreeingCount >= minRepeatedCount &&
-		v.headObservedAt < e.servedSince
+// mayHaveMovedSinceHeader reports whether a round of responses since the last header has reported one candidate root
+// that does not fit it. The node can have restarted behind or have reorged since, which only a new header can show.
+func (v *view) mayHaveMovedSinceHeader() bool {
+	return slices.ContainsFunc(v.evidence, func(e evidence) bool {
+		isUnpaired := e.candidate.Root == e.servedRoot && e.candidate.MayBeOldHead && !e.candidate.IsProvisional
+		return isUnpaired && e.agreeingCount >= minRepeatedCount && v.headObservedAt < e.servedSince
+	})
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {

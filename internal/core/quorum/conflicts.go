@@ -262,3 +262,10 @@ func (e *Election) precedesUnresolvedReorg(upstreams UpstreamSet) bool {
 			e.matchesAll(upstreams, func(r *chainview.UpstreamRoot) bool { return r.ObservedAt < reorged.InvalidatedAt })
 	})
 }
+
+// IsOpposed reports whether a view has left root, or has a candidate against it, other than for an old head.
+func (e *Election) IsOpposed(root duty.Root) bool {
+	return e.hasViewLeftRoot(root) || slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+		return r.IsOrphaned || (cmp.Or(r.Candidate.Root, root) != root && !r.Candidate.IsProvisional)
+	})
+}

@@ -70,9 +70,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"sole_upstream_leaves_a_fork_by_a_slow_restart": {
 		bugName: "lower-head-in-a-reconnect", ruleNames: lostFiringRules,
 	},
-	"upstreams_that_restart_behind_return_to_their_root": {
-		bugName: "slow-catch-up-after-a-restart", ruleNames: lostFiringRules,
-	},
 	"first_without_headers_returns_to_an_older_head": {
 		bugName: "lower-head-in-a-reconnect", ruleNames: lostFiringRules,
 	},
