@@ -82,6 +82,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Start time](start-time.md) | From exec to the first firing |
 | [Restart time](restart-time.md) | A cache of the validator lookup, a radix sort, and a port that opens first |
 | [Indistinguishable restarts](indistinguishable-restarts.md) | The repeats around a restart that were fixed, the pairs behind the others, and four wider fences |
+| [Standbys and wrong clocks](standbys-and-wrong-clocks.md) | The causes of the remaining repeats, three rejected rules, and evidence that is not used |
 | [Restarts on machines](restarts-on-machines.md) | Real power loss, a restart without upstreams, and the upgrade from 0.1.0 |
 
 ## The vote among upstreams

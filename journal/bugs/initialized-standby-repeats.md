@@ -1,7 +1,7 @@
 # A standby that was prepared with `init` repeated attestations after a reorg
 
 - **Found by** the restart model, and by a model that reviewed [the pairs of restarts](../indistinguishable-restarts.md#review).
-- **Symptom:** `dutyd init` runs on a standby, the primary attests, a reorg moves that duty, and the standby's first start attests again.
+- **Symptom:** `dutyd init` runs on a standby, the primary attests, a reorg moves that duty, and the standby's first start attests again. On real processes, 51 attestations repeat before the fix, and none after it.
 - **Cause:** A first start trusted any root for an epoch after `init`. Inside one epoch it had no limit at all.
 - **Fix:** The declaration of `init` expires after two slots, and not before 4 s. A later first start blocks its epoch's attestations. The model's case "expired init, any roots" is safe in 11.1 million states, and has a repeat under all earlier rules, those of 0.3.0 too.
 - **Cost:** A new node that starts 24 s or more after `init` loses the rest of that epoch's attestations.

@@ -53,7 +53,7 @@ func (t *Tracker) UpdateSlotTime(now *clock.Reading) record.SlotTime {
 	if !t.isBound || !t.isSlotDurationProven || t.precedesSlotTime(now) {
 		return t.slotTime
 	}
-	if !now.Confirmed {
+	if !now.Confirmed || t.hasScheduleConflict { // No slot is published.
 		if !t.hasSlotTime() && t.config.StoredHeadSlot > 0 { // A reboot has deleted it, and a wipe can follow.
 			t.slotTime = record.NewSlotTime(t.spec, t.config.StoredHeadSlot)
 		}
