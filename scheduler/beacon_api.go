@@ -70,6 +70,8 @@ type upstreamView struct {
 	pool    *upstreamPool
 	status  *duty.NodeStatus
 	details []core.UpstreamDetails
+	// head is the result of beaconapi.SelectHead.
+	head duty.Block
 }
 
 // changeSignal wakes any number of readers. Its zero value is ready for use.
@@ -98,7 +100,7 @@ type beaconAPINode struct{ *Scheduler }
 func (n beaconAPINode) GetView() beaconapi.View {
 	view := beaconapi.View{Superseded: n.viewChange.getChannel(), Clock: n.actor.ReadClock()}
 	if current := n.upstreamView.Load(); current != nil {
-		view.Head = current.status.Head
+		view.Head = current.head
 		for index, status := range current.status.Upstreams {
 			if client, isHTTP := current.pool.clients[index].(*beaconhttp.Client); isHTTP {
 				upstream := beaconapi.Upstream{UpstreamStatus: status, Client: client, UpstreamDetails: current.details[index]}

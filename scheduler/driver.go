@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
+	"bifrost.internal/dutyd/internal/beaconapi"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
@@ -38,6 +40,7 @@ type driver struct {
 	pool          atomic.Pointer[upstreamPool]
 	cancelRequest map[uint64]context.CancelFunc
 	cancelStream  map[int]context.CancelFunc
+	relayedHead   duty.Block
 	// payloads belongs to the goroutine of reportObservations.
 	payloads *payloadStreams
 }
@@ -162,7 +165,8 @@ func (d *driver) ObserveStep(_ core.Input, effects *core.Effects) {
 		d.coverage.fences.Store(fences)
 		d.coverage.earlier.Store(d.actor.GetEarlierAttestations(d.coverage.earlier.Load()))
 		d.status.Store(&status)
-		d.upstreamView.Store(&upstreamView{d.pool.Load(), &status, d.actor.ListUpstreamDetails()})
+		d.relayedHead = beaconapi.SelectHead(d.relayedHead, &status)
+		d.upstreamView.Store(&upstreamView{d.pool.Load(), &status, d.actor.ListUpstreamDetails(), d.relayedHead})
 		d.observations.wakeup.wakeWorker()
 	}
 }

@@ -116,7 +116,10 @@ func TestRebootAfterAFiringReportsTheSlotsFencedAttestations(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(slot+3, 0)
 		filter := store.Filter{Slot: new(slot), Type: new(duty.Attester)}
-		if !slices.ContainsFunc(f.listStoredEvents(filter), func(event duty.Event) bool { return len(event.Validators) == 0 }) {
+		if !slices.ContainsFunc(
+			f.listStoredEvents(filter),
+			func(event duty.Event) bool { return len(event.Validators) == 0 },
+		) {
 			f.requireNamedValidators(filter, f.listAssigned(duty.Attester, slot, f.getChain().GetSlotStart(slot)))
 		}
 	})

@@ -39,6 +39,18 @@ type View struct {
 	Superseded <-chan struct{}
 }
 
+// SelectHead returns View.Head after status, whose winning head can fall back to an ancestor while upstreams catch up.
+// previous then stays for as long as a healthy upstream of the winning branch has reached it.
+func SelectHead(previous duty.Block, status *duty.NodeStatus) duty.Block {
+	isBehind := !status.Head.Root.IsZero() && status.Head.Slot < previous.Slot
+	if isBehind && slices.ContainsFunc(status.Upstreams, func(u duty.UpstreamStatus) bool {
+		return u.State == duty.UpstreamVoting && u.OnWinningBranch && u.HeadSlot >= previous.Slot
+	}) {
+		return previous
+	}
+	return status.Head
+}
+
 // Upstream is a beacon node and its standing in the vote.
 type Upstream struct {
 	duty.UpstreamStatus

@@ -99,6 +99,21 @@ func TestUpstreamThatCatchesUpAfterARestartSuppliesNoDataOrHeads(t *testing.T) {
 	})
 }
 
+func TestMajorityThatCatchesUpDoesNotMoveTheHeadBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, nil).startAndResolveDuties()
+		f.sleepUntil(startSlot+9, 5*time.Second)
+		now := f.getElapsed()
+		for index := range 2 {
+			f.addFault(index, beacontest.Fault{Kind: beacontest.FaultRestarted, Depth: 5, Start: now, End: now + slotDuration})
+		}
+		for range 6 {
+			time.Sleep(time.Second)
+			f.expectResponse(f.sendRequest(dataPath, ""), http.StatusOK, "beacon2.test")
+		}
+	})
+}
+
 func TestHeadEventFollowsAReorgToALowerSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, nil).startAndResolveDuties()

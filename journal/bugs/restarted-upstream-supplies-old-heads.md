@@ -7,5 +7,6 @@
   last head. And the winning head falls back for an instant between two nodes' `chain_reorg` and their next head, which released a slow third's pending event.
 - **Fix:** A node that is two heads back on another's branch has no vote in a tie. A node ranks lower until its stream is open and its head has been seen since. A head of an earlier slot passes only if its sender went back itself, or
   if it is new and has won for a twelfth of a slot.
+  A model tester then showed the head stepping back by one block, or by five if two of three nodes catch up. So the Beacon API keeps a head that has won while a healthy node of the winning branch has it.
 - **Cost:** A first node without an event stream is asked after an equal one with a stream. After two empty slots, a second node's fork of two blocks wins the head sooner.
-- **Test:** `TestUpstreamThatCatchesUpAfterARestartSuppliesNoDataOrHeads`, `TestRestartedUpstreamSuppliesNoDataBeforeItsHeadIsKnown` and `TestRandomHistoryWithOverlappingFaults` in `internal/beaconapi`.
+- **Test:** `TestMajorityThatCatchesUpDoesNotMoveTheHeadBack`, `TestUpstreamThatCatchesUpAfterARestartSuppliesNoDataOrHeads`, `TestRestartedUpstreamSuppliesNoDataBeforeItsHeadIsKnown` and `TestRandomHistoryWithOverlappingFaults` in `internal/beaconapi`.
