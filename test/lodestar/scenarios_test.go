@@ -108,14 +108,14 @@ func startScenario(
 	t.Parallel()
 	ctx, _, cancel := newRunContexts(t, scenarioTimeout/slotDuration/2)
 	s := &scenario{t: t, ctx: ctx}
-	chain := chainConfig{computeGenesisTime(genesisDelay), longSlotDuration, gloasEpoch, "minimal"}
+	chain := chainConfig{computeGenesisTime(2 * genesisDelay), longSlotDuration, gloasEpoch, "minimal"}
 	const clientSize = validatorCount / 2
 	startNode := func(index int, arguments ...string) beaconNode {
 		client := &clientProxy{scenario: s, isSecondWorse: isSecondWorse, apiURL: "http://" + harness.FindFreeAddress(t)}
 		s.clients[index] = client
 		return chain.startNode(t, cancel, append(arguments, "--server", serveUntilCleanup(t, client),
 			"--startValidators", fmt.Sprintf("%d..%d", index*clientSize, (index+1)*clientSize-1),
-			"--suggestedFeeRecipient", feeRecipient, "--payloadLocal=false")...)
+			"--suggestedFeeRecipient", feeRecipient, "--payloadLocal=false", "--sync.slotImportTolerance", "1000")...)
 	}
 	s.first, s.second = startNode(0), startNode(1, secondArguments...)
 	s.firstProxy, s.secondProxy = startFaultProxy(t, "first", s.first.url), startFaultProxy(t, "second", s.second.url)
@@ -128,6 +128,17 @@ func startScenario(
 			"--beacon-api-listen", strings.TrimPrefix(client.apiURL, "http://"), fmt.Sprint("--beacon-api-gate=", index == 1),
 			"--max-drift", "100ms", "--validators", harness.WriteFile(t, t.TempDir(), "validators.txt", list.String()))
 		client.api = newReverseProxy(t, client.apiURL)
+	}
+	// A node without peers never gets a block that was published before dutyd knew it.
+	for _, client := range s.clients {
+		waitUntil(ctx, t, func() error {
+			if upstreams := client.fetchUpstreams(); upstreams[0].DependentRoot.IsZero() || upstreams[1].DependentRoot.IsZero() {
+				return fmt.Errorf("dutyd has the upstreams %+v, expected a dependent root of each", upstreams)
+			}
+			return nil
+		})
+	}
+	for _, client := range s.clients {
 		client.isServing.Store(true)
 	}
 	t.Cleanup(func() { // It precedes the end of the processes, which cancels their requests.
@@ -213,7 +224,7 @@ func (s *scenario) waitForCompleteSlots(count int) {
 		s.first.waitForSlot(s.ctx, s.t, slot+2)
 		completeCount++
 		if err := s.checkSlot(slot); err != nil {
-			s.t.Logf("slot %d is incomplete: %v", slot, err)
+			s.t.Logf("slot %d is incomplete: %.200v", slot, err)
 			completeCount = 0
 		}
 	}
