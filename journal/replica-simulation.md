@@ -87,6 +87,27 @@ With 2 s slots every loss is of class `no_window`, and needs no fault. Two of th
 slot, and the deadline of a gateway with a right clock is 1,500 ms. One node with any of these clocks would have fired, so at 2 s slots
 replicas need a smaller spread of clocks than `max-drift` permits.
 
+## Later ranges
+
+These have 200 slots, and replicas 1 to 25 ms away in three of four seeds. The causes are model-labelled.
+
+| Seeds | Failed | At the gateway | In a node, not traced |
+|-|-|-|-|
+| 50,001,001 to 50,002,000, again | 2 | None. The four earlier failures are gone, so I could not trace them. | 50001558, 50001976: `unresolved_without_cause` |
+| 143,000,001 to 143,001,000 | 4 | 143000255 | 143000169: the same. 143000525: `miss_not_reported` on a wrong clock. 143000087 was [the driver's error](bugs/checker-ignores-the-return-of-a-reload.md). |
+| 143,001,001 to 143,002,000 | 5 | 143001480, [a regression](gateway-clocks.md#a-replica-that-votes-twice) that is fixed | 143001061, 143001127, 143001153 (a store without its key table), 143001794 |
+| 143,003,001 to 143,004,000, after all of these fixes | 10 | 143003698 | 143003382, -433, -889. Six more lose duties to `history_unknown` and passed before: -187, -327, -461, -566, -578, -984. The first three [delete the marker during a pause](bugs/deleted-marker-hides-a-process.md). |
+
+- In 143000255 and 143003698 no gateway had a quorum on a branch that a later reorg orphaned, and the replay names the new branch's duties. That is the design limit "An orphaned duty has no event", which the
+  checker does not excuse there.
+- On the second range, [the replicas' clocks](gateway-clocks.md) halved the losses of class `no_window`, from 120,184 to 60,063. The signer performed 1,228,304 duties instead of 1,166,578.
+- Of 200 seeds from 143002001 with `--wrong-clocks --slots 100`, 11 failed before these changes and 11 after. In the only new one, 143002025, a replica's clock is corrected inside a slot while another replica is
+  down, and its aggregation [stays withheld](gateway-clocks.md#a-replica-that-votes-twice).
+- 143002141 fails before and after. A replica's standby votes, and the replica then reports that slot as its downtime, so a performed proposal replays as `missed`. A replica must have no standby.
+
+Recorded histories of real processes, with and without overlapping faults, showed [one wait of 30 s](bugs/gateway-list-waits-for-two-hung-replicas.md). With 2 s slots and clocks at ±500 ms, none of 68,611 events was
+`fired` after its slot's end. In the two losses that I traced there, one replica was paused or had a stalled disk.
+
 ## Changed tests
 
 | Test | Change | Kind |

@@ -46,6 +46,8 @@ A slot is `no_record` if two replicas do not send it in time. I tried waiting fo
 but the checker requires no catching up without two replicas. A signer that resumes would get no slot and no miss for the whole outage, and never if two hosts
 are lost. I kept the timeout: the answer says that the slot is unknown, and is not cached for a later replay.
 
+I checked the other evidence again. The chain shows whether a signer has performed the duty, but not whether it has had two votes, and a gateway process that has seen the votes already serves them from memory.
+
 ## Two restored replicas
 
 Replicas 0 and 1 were down in a slot, as replica 2 was, and are restored from their own backups. Each then sends the miss `downtime`. They send the same
