@@ -18,20 +18,43 @@ An earlier note rejected the replacement of a set in use, because the fences see
 wrong guess for one process: the firer knows an attestation by its validator, and the epoch lock names a set's digest
 (`replaced_rows_repeat_no_attestation`). A start that has lost its records fetches the right rows whether or not they were replaced before.
 
+## Aimed plans
+
+Generated plans of 120 slots with two to four upstreams kept their reorgs, restarts and clock faults. Their upstream faults were replaced by one
+upstream, not the first of two, that always serves another shuffling under the right root. That took a patched `beacontest`, which is not kept.
+
+| Version | Plans with a wrong duty or answer |
+|-|-|
+| The first version | 13 of 120 |
+| It also waits for an upstream that has not imported the reorg yet, and for v1 proposers that are not keyed yet | 6 of 120 |
+| The 3 s start at the last vote, a prefetch is hedged in them, and one overdue response does not end the wait | 7 of 240 |
+| It also waits for an upstream that votes only on the earlier boundary | 3 of those 7 |
+| 150 plans that nobody debugged: before any vote; the last version | 107; 1 |
+
+A first upstream that is two blocks behind then delayed an epoch's first proposal, which two scripts found. The current epoch no longer waits for it.
+Applying that to the next epoch too changed the draws of `lagging_upstreams_are_no_final_majority`, which then had a stale answer: six probes in a row
+reached a load balancer's lagging backend. That is `balancers-outvote-a-healthy-upstream`, and other seeds of the plan show it in 2 of 60 runs before
+these changes and in 1 of 60 after.
+
+In two of those three, a healthy upstream took the whole 3 s. The third, and the one of the 150, are not traced. No plan had a repeat.
+
 ## Cost
 
-All figures are from the deterministic simulator.
+On real processes, the median reorg of `link-plain-slow` took 1,142 ms instead of 881, in one run of four reorgs each. The other figures are from the
+deterministic simulator.
 
 | Figure | Before | After |
 |-|-|-|
 | Duty requests per epoch before Gloas, with one or two upstreams | 2.5 | 2.5 |
 | The same with three | one per set | 5.5, two per set |
-| 100 nodes with three upstreams: median start, median reorg | about 1,130 and 135 ms | 1,355 and 205 ms |
+| 100 nodes with three upstreams: median start, median reorg | about 1,130 and 135 ms | 1,355 and 215 ms |
 | Seeds 142000001 to 142000400, 200 slots: requests | 2,461,183 | 2,488,797 |
 | The same: canonical firings | 1,889,230 | 1,888,726 |
 | The same: firings under another root; stale answers | 50,092; 99,550 | 50,001; 103,083 |
+| Seeds 142020001 to 142020300, which nobody debugged: canonical firings; failed seeds | 1,418,706; 4 | 1,418,257; 5 |
+| The same: firings under another root; stale answers | 43,352; 86,295 | 43,273; 86,192 |
 
-Seed 142000221 has 2,498 of the further stale answers. Six other draws of it gave 30,716 to 33,492 before, and 31,186 to 34,136 after.
+The last two rows include other changes of the same day. Seed 142000221 has 2,498 of the further stale answers. Six other draws of it gave 30,716 to 33,492 before, and 31,186 to 34,136 after.
 Stale answers rose in 121 seeds and fell in 103. No seed is wrong. Two more lose a duty: 142000326 to a dissent just before the deadline, and
 142000237, whose shrunk plan fails with 7 of 40 other draws before and 3 after.
 
@@ -53,12 +76,23 @@ required the fastest, and is replaced by `TestMedianReorgOfTheCollectiveTakesOne
 | Always wait for the first, and confirm at once | 13.45 | 4.30 |
 | Ask the second only after the first has failed | 13.50 | 4.40 |
 | No confirmation at all | 12.90 | 4.15 |
-| **Neither wait for an upstream nor ask it to confirm, for a lease after its 429** (four seeds) | 12.55 to 13.40 | 3.70 to 3.85 |
+| **Neither wait for an upstream nor ask it to confirm, for a lease after its 429** or overdue response (four seeds) | 12.55 to 13.40 | 3.70 to 3.85 |
 | That, and ask the second only after the first has failed (three seeds) | 12.75 to 13.15 | 3.60 to 3.85 |
 | That, and no hedge at an upstream that rejects and is slow | 13.10 to 13.50 | 4.05 to 4.85 |
 | That, and a success ends the other duty requests' backoff | 12.80 to 12.95 | 3.60 to 3.90 |
 
-A backoff of at most 375 ms after a 429 in a reorg changed nothing. So the backoff is not that tail's cause, and the test still has no margin.
+A backoff of at most 375 ms after a 429 in a reorg changed nothing, so the backoff is not that tail's cause. Hedges are: the queue of up to 0.5 s
+exceeds the hedge delay, and each accepted duplicate adds 0.6 s. These variants of the last version have four seeds, and the chosen one six:
+
+| Least hedge delay | Start | Reorg | Requests per process in the reorg |
+|-|-|-|-|
+| Unchanged | 12.70 to 13.00 | 3.55 to 4.00 | 10.3 to 11.5 |
+| 500 ms after a rejection | 12.70 to 13.15 | 3.60 to 3.75 | 9.8 to 10.6 |
+| 800 ms after a rejection | 12.75 to 13.55 | 3.35 to 3.70 | 8.2 to 8.7 |
+| 500 ms for the next epoch | 12.70 to 13.00 | 3.45 to 3.70 | 10.1 to 10.8 |
+| **750 ms for the sets of a reorg, after a rejection in it** | 12.70 to 13.00 | 3.45 to 3.75 | 8.9 to 9.9 |
+
+The test's own seed then takes 12.75 and 3.45 s. Its margin is still within the spread of other seeds.
 
 ## The retries of a failing route
 

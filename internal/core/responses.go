@@ -46,8 +46,9 @@ type upstreamState struct {
 	validatedBlock duty.Root
 	// emptyCommittees is indexed by the epoch's parity.
 	emptyCommittees [2]emptyCommittee
-	// overloadedUntil is one lease duration after the last response with status 429, or that was overdue.
-	overloadedUntil clock.Instant
+	// rateLimitedUntil is one lease duration after the last response with status 429. overloadedUntil also follows one
+	// that was overdue.
+	rateLimitedUntil, overloadedUntil clock.Instant
 	// probeBudgetFullAt is when its budget of probes has been refilled.
 	probeBudgetFullAt clock.Instant
 	// claimsUnconfirmedUntil is one lease duration after its headers last refuted the root of a duty response. It is
@@ -83,6 +84,9 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	isSlow := m.now.Elapsed > max(attempt.SentAt, m.resumeAt).Add(chainview.AnswerTimeout)
 	if (response.StatusCode == exchange.StatusTooManyRequests || isSlow) && m.views != nil {
 		m.upstreams[attempt.Upstream].overloadedUntil = m.now.Elapsed.Add(m.views.GetLeaseDuration())
+	}
+	if u := &m.upstreams[attempt.Upstream]; response.StatusCode == exchange.StatusTooManyRequests {
+		u.rateLimitedUntil = u.overloadedUntil
 	}
 	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.
 		m.applyHeaderResponse(attempt, response)

@@ -100,22 +100,34 @@ func (m *Machine) recordMissingRows(attempt *dispatch.Attempt, response *exchang
 func (m *Machine) listRowSources(request *exchange.Request) (upstreams, emptySources quorum.UpstreamSet) {
 	v := m.findVote(m.getRequestBoundary(request))
 	for upstream := 0; v != nil && upstream < len(m.upstreams); upstream++ {
-		isOverloaded := m.now.Elapsed < m.upstreams[upstream].overloadedUntil
-		// In a reorg, an upstream whose lease has ended is about to report the new root too.
-		mayFollow := v.election.Reports[upstream].LeaseState == chainview.Pending
-		if (m.mayBeSource(upstream, v) || mayFollow) && !m.dispatcher.IsUnresponsive(upstream) && !isOverloaded {
+		isRateLimited := m.now.Elapsed < m.upstreams[upstream].rateLimitedUntil
+		isAnswering := !m.dispatcher.IsUnresponsive(upstream) && !isRateLimited
+		if isAnswering && (m.mayBeSource(upstream, v) || m.mayImportRoot(upstream, v, request.Epoch)) {
 			upstreams |= 1 << upstream
 		}
 	}
 	return upstreams, m.listEmptyCommitteeSources(request)
 }
 
+// mayImportRoot reports whether the upstream can be healthy, and import the root of v later than the others. In a deep
+// reorg it votes only on the earlier boundary until then. The duties of epoch do not wait for one that lacks two blocks
+// before the boundary, unless that epoch is still ahead.
+func (m *Machine) mayImportRoot(upstream int, v *rootVote, epoch duty.Epoch) bool {
+	report := &v.election.Reports[upstream]
+	hasVote := (v.choice.Voters | m.votes[0].choice.Voters).Contains(upstream)
+	isBehind := !report.IsFinal && m.views.GetHead(upstream).Slot+1 < m.getNewestHead(v.choice.VotesFor).Slot
+	if isBehind && epoch <= m.getEpoch() {
+		return false
+	}
+	return hasVote && report.LeaseState != chainview.Unreachable
+}
+
 // canConfirmRows reports whether the upstream is asked for its vote on a set that is in use under the root of v. That
 // request would add to an overload, and each further incorrect root would extend the conflict of the untested ones.
 func (m *Machine) canConfirmRows(upstream int, v *rootVote) bool {
 	u := &m.upstreams[upstream]
-	m.tasks.deadline = m.tasks.deadline.GetNext(m.now.Elapsed, u.overloadedUntil)
-	return v.choice.VotesFor.Contains(upstream) && m.now.Elapsed >= u.overloadedUntil && u.claimsUnconfirmedUntil == 0
+	m.tasks.deadline = m.tasks.deadline.GetNext(m.now.Elapsed, u.rateLimitedUntil)
+	return v.choice.VotesFor.Contains(upstream) && m.now.Elapsed >= u.rateLimitedUntil && u.claimsUnconfirmedUntil == 0
 }
 
 // mayBeSource reports whether the upstream answers and holds the root of v, or has yet to report its first root.

@@ -47,6 +47,8 @@ type controller struct {
 	tokens           float64
 	hedgeCount       int
 	concurrencyLimit int
+	// rejectedAt is the time of the last response with status 429 or 503.
+	rejectedAt clock.Instant
 	// pollInterval is the least delay between two polls, which is drawn up to twice as long. A rejection doubles it,
 	// and a success takes off a sixteenth, so the processes that share a rate limit leave most of it unused.
 	pollInterval time.Duration
@@ -82,7 +84,8 @@ func (c *controller) addSuccess(latency time.Duration) {
 	c.pollInterval = max(c.pollInterval*15/16, MinBackoff)
 }
 
-func (c *controller) addRejection() {
+func (c *controller) addRejection(now clock.Instant) {
+	c.rejectedAt = now
 	c.concurrencyLimit = max(c.concurrencyLimit/2, 1)
 	c.pollInterval = min(2*c.pollInterval, maxPollInterval)
 }

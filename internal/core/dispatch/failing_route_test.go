@@ -40,3 +40,18 @@ func TestBackoffEndsAtTheNextSlotUnlessTheUpstreamLimitsTheRate(t *testing.T) {
 		}
 	}
 }
+
+func TestSetOfAReorgIsHedgedLaterAfterARejection(t *testing.T) {
+	for isReorg, expectedCount := range map[bool]int{false: 2, true: 1} {
+		f := newFixture(1)
+		f.setTasks(newTask(1, 0))
+		f.completeRequest(0, 429)
+		task := newTask(2, 0)
+		if isReorg {
+			task.MayLagUntil = f.now.Add(time.Minute)
+		}
+		f.setTasks(task)
+		f.advanceBy(300 * time.Millisecond)
+		f.assertSentCount(t, expectedCount)
+	}
+}

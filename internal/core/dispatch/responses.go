@@ -117,7 +117,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 			other.isSuperseded = other.isSuperseded || isDuplicateHead
 		}
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
-		c.addRejection()
+		c.addRejection(now)
 	}
 	if response.StatusCode == exchange.StatusTooManyRequests {
 		c.addRateLimit(now, d.random, &attempt.Request)

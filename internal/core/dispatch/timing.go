@@ -37,6 +37,11 @@ func (d *Dispatcher) getAttemptTime(
 		cost = min(cost, exchange.MaxLookupIDCount*costPerValidator)
 	}
 	delay := min(d.controllers[upstream].getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost))
+	// After a reorg all processes fetch at once. A rejection since then shows a queue that the latencies do not show yet.
+	rejectedAt := max(d.controllers[upstream].rejectedAt, d.controllers[last.Upstream].rejectedAt)
+	if now < task.MayLagUntil && rejectedAt > task.Scope.Since {
+		delay = max(delay, maxPollInterval)
+	}
 	freeAt := max(allowedAt, min(lostAt, d.getRepeatTime(j, last, delay)))
 	if freeAt <= now || !d.canHedge(task, j, upstream) {
 		return freeAt, false

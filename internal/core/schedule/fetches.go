@@ -83,7 +83,7 @@ func (s *Schedule) AppendFetches(
 			fetches = s.appendSyncFetches(fetches, s.newFetch(duties, now), duties.syncVotes)
 		default:
 			fetch := s.newFetch(duties, now)
-			if s.addressRowVoters(duties, &fetch); fetch.IsConfirmation {
+			if s.addressRowVoters(duties, &fetch, now.Elapsed); fetch.IsConfirmation {
 				fetch.DueAt = getInstant(now, s.getEpochTime(1)) // It yields to the missing sets, and is not hedged early.
 			}
 			fetches = append(fetches, fetch)
@@ -107,7 +107,8 @@ func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 	default:
 		// A first set is requested beside the probes. If it arrives first, they still decide whether it is canonical.
 		choice := s.chain.GetChoice(duties.Boundary)
-		return duties.sets == nil || choice.CanFire(choice.Root)
+		hasResponse := duties.sets != nil || (len(duties.rowVotes.responses) > 0 && !choice.Root.IsZero())
+		return !hasResponse || choice.CanFire(choice.Root)
 	}
 }
 

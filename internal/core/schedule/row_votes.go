@@ -28,7 +28,7 @@ type rowVotes struct {
 
 type rowVote struct {
 	*keyedSet
-	receivedAt clock.Instant
+	timeoutAt clock.Instant
 	// isSample is true if the set covers only a sample of the validators, so that it can only support another.
 	isSample bool
 	// isConfirmation is true for a vote on the set in use, and not on its missing validators.
@@ -48,13 +48,11 @@ func (s *Schedule) AddRowVote(request *exchange.Request, set *dutyset.Set, isPro
 	}
 	v, voter := &duties.rowVotes, quorum.UpstreamSet(1)<<request.Upstream
 	added := &rowVote{
-		keyedSet:   &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < request.Epoch, voters: voter},
-		receivedAt: now, isSample: request.IsSample, isConfirmation: s.needsConfirmation(duties), base: request.Base,
+		keyedSet:  &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < request.Epoch, voters: voter},
+		timeoutAt: now.Add(chainview.AnswerTimeout), base: request.Base,
+		isSample: request.IsSample, isConfirmation: s.needsConfirmation(duties),
 	}
 	s.keySet(duties, added.keyedSet)
-	if added.isUnkeyed {
-		v.failed |= voter
-	}
 	if isDecisive(voter, s.upstreamCount) && !request.IsSample && !s.hasUnconfirmedSet(duties) {
 		s.addKeyedSet(duties, added.keyedSet)
 		if !added.isUnkeyed && added.DependentRoot == s.getVotedRoot(duties) {
@@ -68,7 +66,7 @@ func (s *Schedule) AddRowVote(request *exchange.Request, set *dutyset.Set, isPro
 	// The repeated answers of one upstream must not extend the wait for the others.
 	if index := slices.IndexFunc(v.responses, func(r *rowVote) bool { return r.voters == voter }); index >= 0 {
 		if previous := v.responses[index]; previous.DependentRoot == set.DependentRoot {
-			added.receivedAt = previous.receivedAt
+			added.timeoutAt = previous.timeoutAt
 		}
 		v.responses = slices.Delete(v.responses, index, index+1)
 		v.agreements = nil
@@ -131,7 +129,8 @@ type rowCount struct {
 	votesFor, voters quorum.UpstreamSet
 	// sampleVoters is the part of voters that has not supplied a whole set.
 	sampleVoters quorum.UpstreamSet
-	firstVoteAt  clock.Instant
+	// timeoutAt is chainview.AnswerTimeout after the last response, at which the next upstream was asked.
+	timeoutAt clock.Instant
 }
 
 // outvotes reports whether a has more upstreams than b, or as many and the earliest one.
@@ -162,12 +161,11 @@ func (s *Schedule) countRowVotes(duties *epochDuties, root duty.Root) (count row
 	v := &duties.rowVotes
 	var votes []*rowVote
 	if k := duties.activeSet; s.needsConfirmation(duties) {
-		votes = append(votes, &rowVote{keyedSet: k, receivedAt: clock.Never, sample: k.sample})
+		votes = append(votes, &rowVote{keyedSet: k, sample: k.sample})
 	}
 	votes = slices.DeleteFunc(append(votes, v.responses...), func(r *rowVote) bool {
 		return r.isUnkeyed || r.DependentRoot != root
 	})
-	count.firstVoteAt = clock.Never
 	for _, candidate := range votes {
 		var votesFor quorum.UpstreamSet
 		for _, other := range votes {
@@ -183,7 +181,7 @@ func (s *Schedule) countRowVotes(duties *epochDuties, root duty.Root) (count row
 			count.sampleVoters |= candidate.voters
 		}
 		count.voters |= candidate.voters
-		count.firstVoteAt = min(count.firstVoteAt, candidate.receivedAt)
+		count.timeoutAt = max(count.timeoutAt, candidate.timeoutAt)
 	}
 	return count
 }
@@ -202,7 +200,7 @@ func (s *Schedule) getVotedRoot(duties *epochDuties) duty.Root {
 
 // ElectSets adds the winner of each vote on rows. listSources returns the upstreams that can be expected to answer a
 // request, and those that have answered it with a payload committee without rows. Each of the former is waited for
-// until chainview.AnswerTimeout after the first vote. It returns when that next ends.
+// until chainview.AnswerTimeout after the last vote. It returns when that next ends.
 func (s *Schedule) ElectSets(
 	now clock.Instant, listSources func(request *exchange.Request) (sources, emptySources quorum.UpstreamSet),
 ) (nextDeadline clock.Instant) {
@@ -231,10 +229,10 @@ func (s *Schedule) ElectSets(
 			continue
 		}
 		opponents := (count.voters | emptySources) &^ count.votesFor
-		if timeoutAt := count.firstVoteAt.Add(chainview.AnswerTimeout); count.firstVoteAt != clock.Never && now < timeoutAt {
+		if now < count.timeoutAt {
 			expected := sources &^ (count.voters | emptySources | v.failed)
 			if expected != 0 && outvotes(opponents|expected, count.votesFor) {
-				nextDeadline = min(nextDeadline, timeoutAt)
+				nextDeadline = min(nextDeadline, count.timeoutAt)
 				continue
 			}
 		}
@@ -275,12 +273,15 @@ func (s *Schedule) addRowWinner(duties *epochDuties, count *rowCount) {
 }
 
 // addressRowVoters restricts fetch to the upstreams that have not voted, and to a sample while that can decide.
-func (s *Schedule) addressRowVoters(duties *epochDuties, fetch *Fetch) {
+func (s *Schedule) addressRowVoters(duties *epochDuties, fetch *Fetch, now clock.Instant) {
 	if len(duties.rowVotes.responses) == 0 && !s.hasUnconfirmedSet(duties) {
 		return
 	}
 	count := s.countRowVotes(duties, s.getVotedRoot(duties))
 	fetch.IsConfirmation = s.needsConfirmation(duties)
+	if count.timeoutAt > now {
+		fetch.DueAt = min(fetch.DueAt, count.timeoutAt) // A slow prefetch is hedged before the wait ends.
+	}
 	switch {
 	case count.leader == nil:
 	case count.leader.isSample:
