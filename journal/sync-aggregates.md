@@ -14,6 +14,9 @@ While views hold different roots, dutyd reads their heads' blocks and counts `sy
 - **Over half of the seats is positive evidence.** A member signs once per slot, so two branches cannot both have it. It
   counts only if it was signed in a later slot than the other view's move: the old branch's last block and the new one's
   first were both signed before a reorg.
+- **Two majorities in one slot void the evidence.** After an inactivity leak each branch fills its own committee, and the
+  root would change with each block. No signature is verified, so an upstream that invents a full aggregate wins until the
+  right branch has a block in the same slot.
 - **A low share is no evidence by itself.** A late parent, a reorg's first block and an outage of validators all give one.
   So weak blocks only keep a root out of use, and need three in a row. A chain without an endorsed block gets the former rules.
 - **The route is the full block.** Blinded blocks end with Gloas, and light client events are not portable. A response is

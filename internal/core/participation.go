@@ -85,9 +85,13 @@ func (m *Machine) findBlockSample(block duty.Root) *blockSample {
 	return nil
 }
 
+func (m *Machine) isSamplePending(s *blockSample) bool {
+	return !s.isRead && s.holders&^s.failed != 0 && m.getSlot() < s.endSlot
+}
+
 func (m *Machine) addParticipationTasks() {
 	for _, s := range m.blockSamples {
-		if s.isRead || s.endSlot <= m.getSlot() {
+		if !m.isSamplePending(&s) {
 			continue
 		}
 		task := dispatch.Task{Request: exchange.Request{Kind: exchange.FetchParticipation, BlockRoot: s.Root}}
@@ -117,6 +121,11 @@ func (m *Machine) updateSignedBlocks(v *rootVote) {
 		isAfterBoundary := s.Slot > m.spec.FirstSlot(v.boundary)
 		if !s.isRead || s.endSlot <= m.getSlot() || !isAfterBoundary || slices.Contains(v.sampledBlocks, s.Root) {
 			continue
+		}
+		if slices.ContainsFunc(m.blockSamples, func(other blockSample) bool {
+			return other.Slot == s.Slot && m.isSamplePending(&other)
+		}) {
+			continue // The other block of its slot can have a majority too.
 		}
 		// Only a root that a view holds is known to be of this chain.
 		root := m.resolveSampleRoot(&s, v.boundary)

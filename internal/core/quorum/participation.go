@@ -32,17 +32,35 @@ type SignedBlock struct {
 	Participation float64
 }
 
+func (b *SignedBlock) isEndorsed() bool { return b.Participation > 0.5 }
+
 // isSignedAfter reports whether the block's sync messages were sent after slot had ended.
 func (b *SignedBlock) isSignedAfter(slot duty.Slot) bool { return b.Slot > slot+1 }
 
 // FindEndorsedBlock returns the last endorsed one of SignedBlocks, or zero.
 func (e *Election) FindEndorsedBlock() SignedBlock {
 	for _, block := range slices.Backward(e.SignedBlocks) {
-		if block.Participation > 0.5 {
+		if block.isEndorsed() {
 			return block
 		}
 	}
 	return SignedBlock{}
+}
+
+// hasTwoMajorities reports whether two roots have an endorsed block in one slot. The branches then have different
+// committees, as after an inactivity leak, or an upstream is wrong about its block.
+func (e *Election) hasTwoMajorities() bool {
+	var last SignedBlock
+	for _, block := range e.SignedBlocks {
+		if !block.isEndorsed() {
+			continue
+		}
+		if block.Slot == last.Slot && block.Root != last.Root {
+			return true
+		}
+		last = block
+	}
+	return false
 }
 
 // findOutweighedViews returns the views on a branch that the network does not follow. One whose head has moved past the
@@ -109,6 +127,12 @@ func (e *Election) compareRoot(root duty.Root, endorsed *SignedBlock) (isIgnored
 
 // ChooseRoot returns the next choice. An outweighed view counts as an upstream that has never answered.
 func (e *Election) ChooseRoot() Choice {
+	// The next boundary's first blocks need not share a slot, so the earlier vote's contradiction counts for it too.
+	if hasTwoMajorities := e.hasTwoMajorities(); hasTwoMajorities || e.Earlier.hasTwoMajorities {
+		next := e.chooseByVotes()
+		next.hasTwoMajorities = hasTwoMajorities
+		return next
+	}
 	outweighed, unreadSince := e.findOutweighedViews()
 	if outweighed == 0 {
 		return e.chooseByVotes()

@@ -74,6 +74,8 @@ type Choice struct {
 	VotesFor, Voters UpstreamSet
 	// Outweighed holds the views whose branch the sync aggregates show the network not to follow. They have no vote.
 	Outweighed UpstreamSet
+	// hasTwoMajorities is true if the sync aggregates of this boundary contradict each other.
+	hasTwoMajorities bool
 	// unreadSince is when the head of an outweighed view moved past the blocks that have been read, or zero.
 	unreadSince clock.Instant
 	// winnerHeadSlot is the slot of the winning views' newest head.
