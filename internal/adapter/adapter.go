@@ -53,17 +53,18 @@ func (a *attempt) executeRequest(ctx context.Context) exchange.Response {
 	request := &a.request
 	a.response.RequestID = request.ID
 	err := [...]func(*attempt, context.Context) error{
-		exchange.FetchParticipation: (*attempt).fetchParticipation,
-		exchange.FetchGenesis:       (*attempt).fetchGenesis,
-		exchange.FetchSpec:          (*attempt).fetchSpec,
-		exchange.FetchHead:          (*attempt).fetchHead,
-		exchange.FetchFinality:      (*attempt).fetchFinality,
-		exchange.FetchHeaderByRoot:  (*attempt).fetchHeaderByRoot,
-		exchange.FetchBoundaryRoot:  (*attempt).fetchBoundaryRoot,
-		exchange.ProbeRoot:          (*attempt).probeRoot,
-		exchange.LookUpValidators:   (*attempt).lookUpValidators,
-		exchange.LookUpInState:      (*attempt).lookUpValidators,
-		exchange.FetchDuties:        (*attempt).fetchDuties,
+		exchange.FetchParticipation:   (*attempt).fetchParticipation,
+		exchange.FetchExecutionStatus: (*attempt).fetchExecutionStatus,
+		exchange.FetchGenesis:         (*attempt).fetchGenesis,
+		exchange.FetchSpec:            (*attempt).fetchSpec,
+		exchange.FetchHead:            (*attempt).fetchHead,
+		exchange.FetchFinality:        (*attempt).fetchFinality,
+		exchange.FetchHeaderByRoot:    (*attempt).fetchHeaderByRoot,
+		exchange.FetchBoundaryRoot:    (*attempt).fetchBoundaryRoot,
+		exchange.ProbeRoot:            (*attempt).probeRoot,
+		exchange.LookUpValidators:     (*attempt).lookUpValidators,
+		exchange.LookUpInState:        (*attempt).lookUpValidators,
+		exchange.FetchDuties:          (*attempt).fetchDuties,
 	}[request.Kind](a, ctx)
 	if err == nil {
 		return a.response

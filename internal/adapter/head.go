@@ -24,6 +24,12 @@ func (a *attempt) fetchHead(ctx context.Context) error {
 	return cmp.Or(err, validateHeader(&header))
 }
 
+func (a *attempt) fetchExecutionStatus(ctx context.Context) error {
+	status, err := a.client.GetSyncStatus(ctx)
+	a.response.Head.Slot, a.response.IsExecutionOffline = status.HeadSlot, status.IsExecutionOffline
+	return err
+}
+
 func (a *attempt) fetchHeaderByRoot(ctx context.Context) error {
 	provider, isProvider := a.client.(upstream.HeaderProvider)
 	if !isProvider {

@@ -116,3 +116,11 @@ func TestParticipationIsCountedInAFullBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestExecutionStatusHasTheFlagAndItsHead(t *testing.T) {
+	response := fetchDocument(t, exchange.Request{Kind: exchange.FetchExecutionStatus},
+		`"head_slot":"71","sync_distance":"0","is_syncing":false,"el_offline":true`)
+	if !response.IsExecutionOffline || response.Head.Slot != 71 {
+		t.Errorf("response is %+v, expected el_offline with a head in slot 71", response)
+	}
+}

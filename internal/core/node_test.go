@@ -134,7 +134,8 @@ type node struct {
 	replacedHeads     []*block
 	lacksHeaderByRoot bool
 	// retainsBlocks makes a move to a lower slot a reorg instead of a restart behind.
-	retainsBlocks bool
+	retainsBlocks      bool
+	isExecutionOffline bool
 	// signedBranches says which branch the sync committee signs from which slot on. Without it, blocks are refused.
 	signedBranches []signedBranch
 }
@@ -190,7 +191,8 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"empty-committees": &n.hasEmptyCommittees, "exchanges-event-roots": &n.exchangesEventRoots,
 		"no-state-lookup": &n.lacksStateLookup, "no-head-state": &n.lacksHeadState,
 		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
-		"other-proposers": &n.hasOtherProposers, "other-attesters": &n.hasOtherAttesters,
+		"execution-offline": &n.isExecutionOffline,
+		"other-proposers":   &n.hasOtherProposers, "other-attesters": &n.hasOtherAttesters,
 	}
 	switch key {
 	case "head":
@@ -356,6 +358,8 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		}}
 	case kind == exchange.FetchHeaderByRoot:
 		return n.buildHeaderResponse(request.BlockRoot)
+	case kind == exchange.FetchExecutionStatus:
+		return exchange.Response{Head: exchange.HeadHeader{Slot: n.head.slot}, IsExecutionOffline: n.isExecutionOffline}
 	case kind == exchange.FetchParticipation:
 		return n.buildParticipationResponse(request.BlockRoot)
 	case kind == exchange.FetchBoundaryRoot:

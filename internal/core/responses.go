@@ -38,6 +38,7 @@ type upstreamState struct {
 	rootsDiscardedAt clock.Instant
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
+	execution   executionStatus
 	headerRoute headerRoute
 	headerWalks headerWalks
 	eventRoots  eventRoots
@@ -102,6 +103,10 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	}
 	if attempt.Kind == exchange.FetchParticipation {
 		m.applyParticipation(attempt, response)
+		return
+	}
+	if attempt.Kind == exchange.FetchExecutionStatus {
+		m.applyExecutionStatus(attempt, response)
 		return
 	}
 	if attempt.Kind == exchange.LookUpInState {

@@ -155,7 +155,7 @@ func parseValidators(arguments []string) (validators []duty.Validator) {
 type selector []string
 
 var termPattern = regexp.MustCompile(
-	`^(!?)(?:([\d,]+):)?(all|genesis|spec|head|header_by_root|block_root|block|state_lookup|probe|validators|finality|duties|proposer|attester|sync|ptc)(?:/(\d+))?$`,
+	`^(!?)(?:([\d,]+):)?(all|genesis|spec|head|header_by_root|block_root|block|execution_status|state_lookup|probe|validators|finality|duties|proposer|attester|sync|ptc)(?:/(\d+))?$`,
 )
 
 func (s selector) matches(request *exchange.Request) (isSelected bool) {

@@ -53,6 +53,7 @@ func (m *Machine) listTasks() []dispatch.Task {
 	m.addHeaderTasks()
 	m.addBoundaryRootTasks()
 	m.addParticipationTasks()
+	m.addExecutionStatusTasks()
 	return list.tasks
 }
 

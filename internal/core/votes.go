@@ -82,7 +82,7 @@ func (m *Machine) countVotes() {
 		}
 		e.RetainUnreachableVotes()
 		v.choice = e.ChooseRoot()
-		if m.needsRootTest(v) {
+		if m.needsRootTest(v) || m.isHeldOnlyOffline(v) {
 			e.MarkEvidenceConflict(&v.choice)
 		}
 		if v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {

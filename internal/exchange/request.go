@@ -45,6 +45,8 @@ const (
 	FetchBoundaryRoot
 	// FetchParticipation counts the sync aggregate of the block BlockRoot into Response.Participation.
 	FetchParticipation
+	// FetchExecutionStatus reads Response.IsExecutionOffline and the slot of Response.Head from the sync status.
+	FetchExecutionStatus
 
 	// RequestKindCount is the number of kinds.
 	RequestKindCount
@@ -53,7 +55,7 @@ const (
 func (k RequestKind) String() string {
 	return [...]string{
 		"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root", "state_lookup",
-		"block_root", "block",
+		"block_root", "block", "execution_status",
 	}[k]
 }
 

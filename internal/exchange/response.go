@@ -49,6 +49,8 @@ type Response struct {
 	ProposerV1 bool
 	// Participation is the share of the sync committee's seats in a block's sync aggregate, from 0 to 1.
 	Participation float64
+	// IsExecutionOffline is el_offline of the sync status.
+	IsExecutionOffline bool
 }
 
 // IsUnsupported reports whether the upstream, or a proxy before it, refuses the route itself. Besides 404 and 405, that
