@@ -52,9 +52,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 		bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault",
 	},
 
-	"first_balancer_has_a_backend_on_an_optimistic_fork": {
-		bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules,
-	},
 	"optimistic_fork_beside_a_frozen_upstream": {
 		bugName: "optimistic-fork-beside-a-frozen-upstream", missClass: "unsettled_upstream_fault",
 	},
