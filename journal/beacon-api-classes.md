@@ -75,6 +75,31 @@ beside the second of those, failed too, and lost more. The failures with these r
 which 0.4.0 would have delivered late. No run was on an idle machine. Such load could also explain the duties that earlier runs with a scoped token
 lost, but those were not traced.
 
+### All eleven scenarios
+
+A later series ran up to eight chains on six processors, which cost duties in every mode, mostly in the first slots. A cell has the lost or wrong blocks, attestations, payload votes and sync messages of one run.
+A run after a semicolon had fewer neighbours, and most of those a build with the fixes of the [random histories](beacon-api-histories.md).
+
+| Faults | Direct | Through dutyd | With the gate |
+|-|-|-|-|
+| A slow first node beside a second without peers | 3, 3, 0, 57 | 3, 3, 0, 113; 3, 1, 0, 28 | 4, 1, 0, 86; 3, 1, 0, 56 |
+| Slow envelopes | 0, 0, 0, 64 | None | None |
+| An optimistic second node | 0, 4, 0, 128 | None | 1, 0, 0, 64; none |
+| The same with late gossip | None | None | None |
+| Partitions, reorgs and late payloads | 3, 9, 0, 236 | 3, 9, 0, 266; 3, 7, 0, 97 | 3, 7, 0, 149 |
+| Kills and pauses of the beacon nodes | 2, 10, 10, 448 | 1, 0, 4, 0; 2, 0, 4, 0 | 0, 0, 4, 0 |
+| Kills and pauses of the client, and of dutyd for 7 slots in all | 6, 20, 0, 448 | 10, 28, 4, 768 | 13, 40, 6, 960 |
+| Restarts between the data and the signed attestations | Does not apply | None | None |
+| Slow duties | 0, 8, 0, 30 | 1, 16, 0, 60 | None |
+| No fault, on the minimal preset | None | None | None |
+| A reorg of over an epoch | 7, 47, 21, 260; 12, 50, 4, 90; 7, 45, 18, 260 | 9, 74, 39, 240 three times; 12, 47, 4, 80 | 9, 74, 39, 240 twice |
+
+The excess with slow duties is in slots 2 and 3, before the fault. That of the kills of dutyd was traced without the gate, to its downtime and to slots that Lodestar skipped after it. With the gate,
+two further blocks were lost near the client's kills, and were not traced.
+
+**The last row is unexplained.** In five of six runs through dutyd, and in none of three direct ones, every duty after the partition was lost. Where the logs were read, the beacon nodes had stayed at slot 33. In the one log that was
+searched, the network's next block never reached the first node, by gossip or otherwise. No request of dutyd was found to cause that. One difference is that dutyd sends the client's block to both nodes.
+
 ## Answers after the deadline
 
 A second model tester delayed one route at both beacon nodes, for four slots each, behind the gate. Slots had 4 s, and the delays are scaled to 12 s.

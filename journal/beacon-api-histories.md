@@ -35,6 +35,6 @@ The round trip after a reconnect then proved to be no such case: dutyd knows tha
 
 The check changed between the rows, so they do not compare the fixes. No run had a cancelled publication, a late answer or a lost `chain_reorg`.
 
-Seeds 363, 411 and 435 remain. In each, a reorg reaches three upstreams while the first is catching up after a restart, and the client gets one stale head event at that instant. They were not traced further.
+Seeds 363, 411 and 435 remain. In each, a reorg reaches three upstreams while the first is catching up after a restart, and the client gets one stale head event at that instant. They were not traced further, nor run again after the later fixes. Seeds 0 to 199 pass with those.
 
 Preferring whichever upstream is ahead was rejected without a run. A block that only the second has can be one that the first has found invalid, and a client on its own list would not attest to it.

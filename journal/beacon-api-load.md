@@ -115,7 +115,8 @@ The queue shows only its first entry, and accepting one needs a descriptor. A bu
 | A slot for the [burst of a sole address](bugs/connections-without-a-request.md) (chosen) | No other client is known then |
 | Borrow the HTTP API's free descriptors | Moves the limit about tenfold, but a flood here would then refuse signers there. The shipped limit of 65,536 files already gives the largest table. |
 
-Only the chosen ones were built.
+Only the chosen ones were built. In one pair of runs on a busy host, the loads `stalled`, `signing` and `hung` cost the client 35, 24 and 5 requests before them, and 25, 25 and 2 after.
+A run of all loads on a busier one cost 72, 59 and 39. So the wait behind a flood is unchanged.
 
 ## What remains
 
