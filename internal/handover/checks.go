@@ -65,16 +65,20 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 	if !slices.ContainsFunc(to.Upstreams, capacity.CanServeDuties) {
 		return errors.New("none of its beacon nodes can serve the duties")
 	}
-	if oldRoot, newRoot := getAttesterRoot(from, from.Epoch), getAttesterRoot(
-		to,
-		from.Epoch,
-	); oldRoot != newRoot && !oldRoot.IsZero() &&
-		!newRoot.IsZero() {
-		return fmt.Errorf("its attester duties of epoch %d have the dependent root %s, expected the old node's %s",
-			from.Epoch, newRoot, oldRoot)
+	if !slices.ContainsFunc(to.Upstreams, isVoting) && slices.ContainsFunc(from.Upstreams, isVoting) {
+		return errors.New("its beacon nodes are frozen, and those of the old node are not")
+	}
+	for _, epoch := range []duty.Epoch{from.Epoch, from.Epoch + 1} {
+		oldRoot, newRoot := getAttesterRoot(from, epoch), getAttesterRoot(to, epoch)
+		if oldRoot != newRoot && !oldRoot.IsZero() && !newRoot.IsZero() {
+			return fmt.Errorf("its attester duties of epoch %d have the dependent root %s, expected the old node's %s",
+				epoch, newRoot, oldRoot)
+		}
 	}
 	return checkUpstreamRoots(from, to)
 }
+
+func isVoting(upstream duty.UpstreamStatus) bool { return upstream.State == duty.UpstreamVoting }
 
 // checkUpstreamRoots covers a new node without validators, which has no duties whose root could be compared. Around an
 // epoch's start, its upstreams' root can already be that of the old node's next epoch.

@@ -21,7 +21,9 @@ func newStatus(replicaID string) duty.NodeStatus {
 			Estimate: now,
 			Latest:   now.Add(500 * time.Millisecond),
 		},
-		Epochs:      []duty.EpochStatus{{Type: duty.Attester, DependentRoot: duty.Root{1}}},
+		Epochs: []duty.EpochStatus{
+			{Type: duty.Attester, DependentRoot: duty.Root{1}}, {Epoch: 1, Type: duty.Attester, DependentRoot: duty.Root{3}},
+		},
 		Subscribers: []duty.SubscriberStatus{{Name: "signer"}},
 		Upstreams:   []duty.UpstreamStatus{{State: duty.UpstreamVoting}},
 	}
@@ -59,6 +61,8 @@ func TestChecksNameWhatIsWrongWithTheNewNode(t *testing.T) {
 			s.Upstreams = []duty.UpstreamStatus{{DependentRoot: duty.Root{1}}, {DependentRoot: duty.Root{2}}}
 			s.Upstreams[1].OnWinningBranch, s.Upstreams[1].State = true, duty.UpstreamVoting
 		}},
+		{"duties of epoch 1", func(s *duty.NodeStatus) { s.Epochs[1].DependentRoot[0]++ }},
+		{"are frozen", func(s *duty.NodeStatus) { s.Upstreams[0].State = duty.UpstreamFrozen }},
 		{"can serve the duties", func(s *duty.NodeStatus) { s.Upstreams[0].State = duty.UpstreamUnreachable }},
 		{"no signer", func(s *duty.NodeStatus) { s.Subscribers[0].Name = duty.ObserverPrefix + "watch" }},
 		{"no signer", func(s *duty.NodeStatus) {

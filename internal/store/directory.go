@@ -142,6 +142,15 @@ func (d *dataDirectory) openWriter(name string) (vfs.Writer, error) {
 	return d.locked.OpenWriter(name, false)
 }
 
+// syncFile makes a file of an earlier process durable. It would create a missing one.
+func (d *dataDirectory) syncFile(name string) error {
+	writer, err := d.openWriter(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.Sync(), writer.Close())
+}
+
 // createFile creates a new inode, in place of any file that a failed attempt left.
 func (d *dataDirectory) createFile(name string) (vfs.Writer, error) {
 	if err := d.removeFile(name); err != nil {

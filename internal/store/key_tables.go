@@ -92,11 +92,18 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 	return table, nil
 }
 
-// verifyInheritedKeyTables returns the tables of an earlier process if all of their content is intact, or else none.
+// verifyInheritedKeyTables returns the tables of an earlier process if all of their content is intact and durable, or
+// else none.
 // They are in use while their keys are verified, because inline names would delay the first firing by 30 ms at
 // 1,000,000 validators.
 func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 	tables, err := s.catalog.loadKeyTables(ids)
+	for _, table := range tables {
+		// A restore or a move has copied the file without a sync, and new records are unreadable without it.
+		if s.directory.syncFile(getKeyTableName(table.ID)) != nil {
+			return nil, nil //nolint:nilerr // The caller writes new tables.
+		}
+	}
 	s.catalog.keyTables.setCurrent(tables)
 	for _, table := range tables {
 		if err == nil {

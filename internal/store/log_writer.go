@@ -63,8 +63,7 @@ func (s *Store) syncInheritedLogs() {
 		if !s.directory.isOwned(name) { // It is pruned, and openWriter would create it.
 			continue
 		}
-		writer, err := s.directory.openWriter(name)
-		if err == nil && errors.Join(writer.Sync(), writer.Close()) == nil {
+		if s.directory.syncFile(name) == nil {
 			s.catalog.runLocked(func() { inherited.segment.DurableLength = inherited.intactLength })
 		}
 	}

@@ -227,6 +227,9 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 		case !isStateFile(entry.Name):
 		case isRetained:
 			size += entry.Size
+		// A power loss must not bring back a pruned log without its key table.
+		case strings.HasSuffix(entry.Name, keyTableExtension) && s.directory.syncEntries() != nil:
+			err = errors.Join(err, fmt.Errorf("%s is kept, because the sync of its directory has failed", entry.Name))
 		default:
 			err = errors.Join(err, s.directory.removeFile(entry.Name))
 		}

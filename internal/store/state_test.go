@@ -134,7 +134,7 @@ func TestSaveStateWritesOnlyWhatChanged(t *testing.T) {
 		change   func()
 		expected []string
 	}{
-		{func() {}, []string{"write .0", "sync .0", "sync data"}},
+		{func() {}, []string{"sync .keys", "write .0", "sync .0", "sync data"}},
 		{func() {}, nil},
 		{func() { state.HeadSlot += testSlotsPerEpoch }, []string{"write .1", "sync .1", "sync data"}},
 		{func() { state.Sets[0].IsOrphaned = true }, []string{"write .0", "sync .0"}},
