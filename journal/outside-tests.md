@@ -80,3 +80,39 @@ Seven models each tried one area's changes for about 30 minutes, and then fixed 
 - Unused TLS connections can fill the Beacon API's table for 30 s. With 1,024 open files, block production and publication share two connections.
 - With other jitter, seed 110000346 lost 8,072 firings, also before these changes.
 - Not tried: a gateway's queries with TLS, through handovers or with 1,000,000 validators; a gateway's revocations under load; a registration of 120,000 real entries.
+
+## The third test, after the work on overload
+
+Three models tested dd29cab6 for an hour each, and found 28 bugs. None repeated a duty, and one lost records.
+
+| Part | Runs | Result |
+|-|-|-|
+| A node and replicas, with an own recorder and checker | 17 runs of 150 to 270 s, 519,602 requests, 1,132 faults with 53 power losses, 167 reorgs | 7 bugs. No repeat, skipped slot or leak. The checker's other reports were only sampled. |
+| The Go client through TLS and nginx; the Beacon API with mocks and Lodestar | 108 and about 640 faults | 10 bugs, five of them in the repetition of fee recipients and registrations |
+| The commands, on nodes and replicas | 165 moves, 212 restarts, 780,059 attestations | 11 bugs, in which a command or a state promised duties that did not fire |
+
+They did not test the bound of 50 ms, systemd, Helm or the example signer. Their leads come from reading, unless a run is named.
+
+**Store and gateway**
+
+- After a restore or a move of the store, a new epoch lock or manifest can probably refer to copied set files that nothing has synced.
+- Three replicas behind one proxy host share the gateway's 256 connections for queries, which a hung one can fill.
+- A gateway's `/v1/upcoming` compares counts without roots, so a forked replica's count can confirm another's by chance.
+- In one run, a duty that a reorg had moved read `unconfirmed` with the reason `reorg` in a gateway's first slot.
+- A node answers `/v1/upcoming` with `unresolved` to a client that has half-closed its connection.
+- With three replicas on TLS, two behind nginx, and saturated cores, 97% of one run's queries were `unresolved`.
+
+**Beacon API**
+
+- In one run, two of three beacon nodes restarted behind and outvoted a healthy one: a block was built on a parent three slots old.
+- While the first of two beacon nodes misses a block, data to sign comes from it for 1 s after the second has the block.
+- With a sole beacon node, 64 publications without an answer hold their route's permits for two minutes.
+- Settings last three epochs, so a client that sends sync subscriptions once per period may lose them at a beacon node's restart.
+- Events of a beacon node that is briefly off the winning branch are dropped. One run lacked a reorg's `block` event.
+
+**Commands**
+
+- In one run, the exporter dropped a cluster whose only lister was down, while another operator listed some of its validators under another ID.
+- In one run, a hung list URL at the new node delayed the end of `dutyd handover` by 30 s.
+- A handover's trial request tests only the attester route, and not the lookup.
+- The exporter's cache of a gateway's list ignores the replicas' states. The check of the next epoch ignores sync and payload duties.

@@ -60,6 +60,7 @@ func (m *bodyMemory) reserveBytes(body countedBody, abort func()) *bodyReservati
 		if oldest.flow == body.flow || m.flowBytes[body.flow] < maxFlowBodyBytes {
 			m.removeReservation(oldest)
 			oldest.abort()
+			element = m.reservations.Front() // The other flows' bodies count once this flow is under its limit.
 		}
 	}
 	if m.flowBytes == nil {

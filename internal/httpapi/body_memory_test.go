@@ -14,6 +14,24 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
+func TestBodyAtBothLimitsAbortsItsOwnFlowsAndThenAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var memory bodyMemory
+		var abortedTenants []string
+		reserveBytes := func(tenant string, byteCount int) *bodyReservation {
+			body := countedBody{flow: lowpriority.Flow{Tenant: tenant}, byteCount: byteCount, address: new(byte)}
+			return memory.reserveBytes(body, func() { abortedTenants = append(abortedTenants, tenant) })
+		}
+		own := reserveBytes("own", maxFlowBodyBytes)
+		reserveBytes("other", maxBodyMemoryBytes)
+		memory.recordProgress([]*bodyReservation{own})
+		time.Sleep(bodyEvictionAge)
+		if reserveBytes("own", 1) == nil || !slices.Equal(abortedTenants, []string{"own", "other"}) {
+			t.Errorf("the aborted tenants are %v, expected a reservation after own and other", abortedTenants)
+		}
+	})
+}
+
 func TestStalledBodiesKeepNoMemoryFromOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var memory bodyMemory
