@@ -1,18 +1,22 @@
 package core
 
 import (
+	"math/bits"
+
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// addRewindTasks checks, for each root without a winning view, why the upstreams' heads have moved back.
+// addRewindTasks checks, for each root that is unusable or that under half of the upstreams confirm, why the
+// upstreams' heads have moved back.
 func (m *Machine) addRewindTasks() {
 	for index := range m.votes {
 		v := &m.votes[index]
-		for upstream := 0; upstream < len(m.upstreams) &&
-			(v.choice.VotesFor == 0 || v.choice.State == quorum.EvidenceConflict); upstream++ {
+		isHeldByMinority := 2*bits.OnesCount32(uint32(v.choice.VotesFor)) < len(m.upstreams)
+		needsChecks := isHeldByMinority || v.choice.State == quorum.EvidenceConflict
+		for upstream := 0; upstream < len(m.upstreams) && needsChecks; upstream++ {
 			requests := m.views.UpdateRewindCheck(upstream, v.boundary, m.getFinalRoot(v.boundary))
 			m.requestHeader(upstream, requests.Ancestor)
 			if !requests.Block.IsZero() {

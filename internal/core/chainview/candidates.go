@@ -87,7 +87,12 @@ func (s *Views) setCandidate(v *view, e *evidence, root duty.Root, headSlot duty
 	isOtherFinalRoot := !candidate.IsProvisional && !candidate.MayBeOldHead && root != e.root
 	if root == e.candidate.Root {
 		candidate.Slot = e.candidate.Slot
-	} else if isOtherFinalRoot && (root != e.dissentingRoot || 2*s.countLeases(v, e.boundary, e.root) <= len(s.views)) {
+	}
+	isNewDissent := isOtherFinalRoot && root != e.candidate.Root &&
+		(root != e.dissentingRoot || 2*s.countLeases(v, e.boundary, e.root) <= len(s.views))
+	// The header that shows a root to be no old head can arrive after the first response with that root.
+	isNewBranch := !candidate.IsProvisional && root != e.dissentingRoot && s.isSiblingOrLater(root, e)
+	if isNewDissent || isNewBranch {
 		e.dissentingRoot = root
 		s.leaveRoot(v, e, fromDuties)
 	}

@@ -74,7 +74,7 @@ func (s *Views) findRewoundBlock(v *view, boundary duty.Epoch, finalRoot duty.Ro
 	}
 }
 
-// UpdateRewindCheck starts or continues the upstream's check for a boundary whose root in use has no winning view.
+// UpdateRewindCheck starts or continues the upstream's check for a boundary whose root in use lacks winning views.
 // finalRoot is that root if it is final, or else zero.
 func (s *Views) UpdateRewindCheck(upstream int, boundary duty.Epoch, finalRoot duty.Root) RewindRequests {
 	v := &s.views[upstream]
