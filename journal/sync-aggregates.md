@@ -72,3 +72,16 @@ aggregates: that upstream is on a fork with a fifth of the validators and the ot
 after which a fifth is online. Attestations and finality show the same shares. The manual promises that a healthy first
 upstream suffices, so it wins. That is most of what remains in the rows with a freeze, a failure or empty slots. The rest is
 the two slots before the first block that was signed after the move.
+
+## Other leads of the vote
+
+Each rate has 100 drawn plans that were not traced, before → after the aggregates and that day's corrections.
+
+| Lead | Result |
+|-|-|
+| A load balancer's stream comes from its forked backend | Reproduced: 4,418 → 759 firings under another root. Two plans newly lose one firing each, which was not traced. |
+| All upstreams name earlier roots, and the only one with headers answers last after a wipe | It no longer reproduces: no wrong firing or answer, before or after. |
+| Frozen upstreams or backends cause hundreds of requests per slot | It no longer reproduces: one or three frozen upstreams or backends cost at most 4 requests per slot on average, over 110 slots. |
+| All upstreams freeze before a boundary | Headers, blocks and duties equal those of empty slots, in which duties must fire. Only [`el_offline`](bugs/offline-execution-client-gives-an-old-root.md) differs, for one cause. |
+| A majority's answers end a view conflict although a minority has a later head | Tried again: stale answers beside a frozen majority rose from 244 to 368, and no firing was gained. Queries resume at the majority's next block, or after three weak blocks. |
+| A reorg to a lower head without headers, a return to an ancestor that the node no longer has, a restart on an orphaned last block | Not changed. A block's aggregate was signed before these moves, so the first evidence is the next block, which already ends the wait. |

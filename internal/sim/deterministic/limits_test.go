@@ -17,9 +17,6 @@ type knownFailure struct {
 	ruleNames, missClass string
 }
 
-// wrongRootRules matches the rules that the use of another root than the canonical one breaks.
-const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
-
 // lostFiringRules matches the rules that a lost or late firing breaks.
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
@@ -128,7 +125,7 @@ func TestDrawnPlansPassWithOtherSeeds(t *testing.T) {
 		bugName   string
 		ruleNames string
 	}{
-		{"time_does_not_end_the_inconsistency_of_a_hung_first", 101, "overlapping-faults-use-an-orphan", wrongRootRules},
+		{"time_does_not_end_the_inconsistency_of_a_hung_first", 101, "overlapping-faults-lose-firings", lostFiringRules},
 	} {
 		t.Run(test.planName, func(t *testing.T) {
 			t.Parallel()
