@@ -46,10 +46,14 @@ type setting struct {
 	// isAccepted is true once an upstream has accepted the setting, or an equal one that it replaces. It also is for a
 	// queued one, whose client does not learn of a failure.
 	isAccepted bool
+	// isRepetition is true if it replaces an equal entry, and no entry between them has changed its fee recipients.
+	isRepetition bool
 	// generations has the disconnect count under which an upstream has taken the setting.
 	generations map[*beaconhttp.Client]uint64
 	// attemptCounts counts the attempts in progress.
 	attemptCounts map[*beaconhttp.Client]int
+	// overriddenClients has those at which an earlier entry can have overridden an attempt that is still in progress.
+	overriddenClients []*beaconhttp.Client
 }
 
 type settingOwner struct {
@@ -71,6 +75,15 @@ func isOverdue(s *setting, client *beaconhttp.Client) bool {
 
 func (s *setting) getSize() int { return max(cap(s.call.body), firstBufferBytes) }
 
+// changesFeeRecipient skips repetitions, so that a client's periodic requests cost no comparison of their targets.
+func changesFeeRecipient(s, other *setting) bool {
+	return !s.isRepetition && s.resource == preparationResource && s.canOverride(other)
+}
+
+func (s *setting) canOverride(other *setting) bool {
+	return s.resource == other.resource && !s.targets.isEmpty() && other.targets.overlaps(s.targets)
+}
+
 // addSetting replaces an equal entry, and counts an attempt for each candidate. After needsWorker, the caller must call
 // removeExpired until that returns false.
 func (l *settingLog) addSetting(
@@ -91,7 +104,11 @@ func (l *settingLog) addSetting(
 		isEqual := earlier.call.path == c.path && bytes.Equal(earlier.call.body, c.body)
 		if isEqual && earlier.isAccepted {
 			entry.isAccepted = true
+			entry.isRepetition = true
 			entry.generations = maps.Clone(earlier.generations)
+		} else if entry.isRepetition && changesFeeRecipient(earlier, entry) {
+			entry.isRepetition = false
+			clear(entry.generations)
 		}
 		return isEqual
 	})
@@ -152,25 +169,36 @@ func (l *settingLog) recordAttempt(
 ) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if isSettled && !slices.Contains(s.overriddenClients, client) {
+		s.generations[client] = generation
+	} else {
+		delete(s.generations, client)
+	}
 	s.attemptCounts[client]--
 	if s.attemptCounts[client] == 0 {
 		delete(s.attemptCounts, client)
+		s.overriddenClients = slices.DeleteFunc(s.overriddenClients, func(c *beaconhttp.Client) bool { return c == client })
 	}
-	if !isSettled {
-		delete(s.generations, client)
-		return
+	// A failed attempt can have had its effect too. If s is accepted, its replay will reset the later entries.
+	if result.isSuccess() || (!s.isAccepted && !result.isFinal()) {
+		l.resetLaterEntries(s, client)
 	}
-	s.generations[client] = generation
-	if !result.isSuccess() {
-		return
-	}
-	s.isAccepted = true
-	for _, later := range slices.Backward(l.entries) { // s can have overridden those that the upstream took before it.
+	s.isAccepted = s.isAccepted || result.isSuccess()
+}
+
+// resetLaterEntries marks as missing each entry that s can have overridden at client. That includes one in progress,
+// because the order of the responses need not be that of the effects.
+func (l *settingLog) resetLaterEntries(s *setting, client *beaconhttp.Client) {
+	for _, later := range slices.Backward(l.entries) {
 		if later.sequence <= s.sequence || s.targets.isEmpty() {
 			break
 		}
-		if later.resource == s.resource && later.targets.overlaps(s.targets) {
-			delete(later.generations, client)
+		if !s.canOverride(later) {
+			continue
+		}
+		delete(later.generations, client)
+		if later.attemptCounts[client] > 0 && !slices.Contains(later.overriddenClients, client) {
+			later.overriddenClients = append(later.overriddenClients, client)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,4 +106,79 @@ func TestSettingIsRepeatedAfterARefusalDuringARestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSettingInProgressIsRepeatedAfterAnEarlierOneEnds(t *testing.T) {
+	for _, earlierStatusCode := range []int{http.StatusOK, http.StatusInternalServerError} {
+		runSubtest(t, fmt.Sprint(earlierStatusCode), func(t *testing.T) {
+			f := newFixture(t, 1, nil).startAndResolveDuties()
+			var recipient atomic.Value
+			f.upstreams[0].overridePath(preparationPath, func(writer http.ResponseWriter, request *http.Request) {
+				if body, _ := io.ReadAll(request.Body); string(body) == "old" {
+					time.Sleep(time.Second)
+					recipient.Store("old")
+					writer.WriteHeader(earlierStatusCode)
+					return
+				}
+				recipient.Store("new")
+				time.Sleep(2 * time.Second)
+			})
+			go f.sendRequest(preparationPath, "old")
+			time.Sleep(time.Second / 2)
+			f.expectResponse(f.sendRequest(preparationPath, "new"), http.StatusOK, "")
+			time.Sleep(3 * slotDuration)
+			if count := len(f.upstreams[0].takeRequests(preparationPath)); count != 3 || recipient.Load() != "new" {
+				t.Errorf("the recipient is %v after %d requests, expected new after 3", recipient.Load(), count)
+			}
+		})
+	}
+}
+
+func TestHungRepetitionCountsAsTakenUnlessItWasOverridden(t *testing.T) {
+	const first = `[{"validator_index":"1","version":1}]`
+	const changed, unrelated = `[{"validator_index":"1","version":2}]`, `[{"validator_index":"2","version":1}]`
+	for name, c := range map[string]struct {
+		bodies          []string
+		expectedBuilder string
+	}{
+		"unchanged":         {[]string{first, unrelated}, "beacon0.test"},
+		"changed":           {[]string{first, changed}, "beacon1.test"},
+		"changed twice":     {[]string{changed, first, changed}, "beacon1.test"},
+		"changed and reset": {[]string{first, changed, first}, "beacon0.test"},
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			f := newFixture(t, 2, nil).startAndResolveDuties()
+			for _, body := range c.bodies {
+				f.expectResponse(f.sendRequest(preparationPath, body), http.StatusOK, "")
+				time.Sleep(time.Second)
+			}
+			f.upstreams[0].overridePath(preparationPath, hangRequest)
+			f.expectResponse(f.sendRequest(preparationPath, first), http.StatusOK, "")
+			f.sleepUntil(startSlot+3, 0)
+			f.expectResponse(f.sendRequest(getBlockPath(startSlot+3), ""), http.StatusOK, c.expectedBuilder)
+		})
+	}
+}
+
+func TestSoleUpstreamGetsARefusedSettingOnceItHasCaughtUp(t *testing.T) {
+	const path, lag = "/eth/v1/validator/proposer_preferences", 8 * slotDuration
+	runSubtest(t, "restart", func(t *testing.T) {
+		f := newFixture(t, 1, nil).startAndResolveDuties()
+		f.expectResponse(f.sendRequest(path, "setting"), http.StatusOK, "")
+		var acceptedCount atomic.Int32
+		now := f.getElapsed()
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultCutOff, Start: now, End: now + 3*time.Second})
+		f.addFault(0, beacontest.Fault{Kind: beacontest.FaultRestarted, Depth: 8, Start: now, End: now + lag})
+		f.upstreams[0].overridePath(path, func(writer http.ResponseWriter, _ *http.Request) {
+			if f.getElapsed() < now+lag-2*slotDuration { // The head is over two slots old.
+				writer.WriteHeader(http.StatusBadRequest)
+			} else {
+				acceptedCount.Add(1)
+			}
+		})
+		time.Sleep(lag + slotDuration/2)
+		if count := acceptedCount.Load(); count != 1 {
+			t.Errorf("the upstream has accepted the setting %d times, expected once", count)
+		}
+	})
 }

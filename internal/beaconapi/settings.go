@@ -49,14 +49,20 @@ func (h *handler) sendSetting(ctx context.Context, c *call, view *View, candidat
 // passed. But the refusal of one that is down or behind can be its proxy's, or concern a block that it lacks.
 func (h *handler) sendSettingAttempt(entry *setting, upstream *Upstream, index int) (_ attempt, isSettled bool) {
 	generation, view := upstream.Client.GetDisconnectCount(), h.Node.GetView()
-	current := view.findUpstream(upstream.Client)
-	isAtHead := current != nil && current.HasLiveHead && view.getRank(current) == rankAtHead
+	isCurrent := view.hasCurrentHead(view.findUpstream(upstream.Client))
 	result := h.sendDetachedAttempt(entry.call, upstream, index)
 	lacksRoute := result.hasStatus(http.StatusNotFound) || result.hasStatus(http.StatusNotImplemented)
 	isRefused := (result.isFinal() || lacksRoute) && entry.resource != preparationResource
-	isSettled = result.isSuccess() || (isRefused && isAtHead)
+	isSettled = result.isSuccess() || (isRefused && isCurrent)
 	h.settings.recordAttempt(entry, upstream.Client, generation, &result, isSettled)
 	return result, isSettled
+}
+
+// hasCurrentHead is false for nil. It also compares with the clock, because an old head wins if no upstream has a later
+// one. It requires a spec.
+func (v *View) hasCurrentHead(upstream *Upstream) bool {
+	return upstream != nil && upstream.HasLiveHead && v.getRank(upstream) == rankAtHead &&
+		upstream.HeadSlot+1 >= v.Spec.SlotAt(v.Clock.Earliest)
 }
 
 // waitForSettingAnswer returns the first success of the cap(completions) attempts. For a body in SSZ it first waits up
@@ -123,21 +129,24 @@ func (h *handler) replaySettings() {
 }
 
 // replayUntilComplete doubles the delay between its passes, up to an epoch, because an upstream can refuse a setting
-// permanently. It returns after a disconnect, so that a restart is followed by a pass at once.
+// permanently. A pass at an old head is repeated as soon as the upstream has caught up. It returns after a disconnect,
+// so that a restart is followed by a pass at once.
 func (h *handler) replayUntilComplete(target replayTarget) {
 	generation := target.client.GetDisconnectCount()
 	var passTime time.Time
+	var wasCurrent bool
 	for delay := time.Duration(0); target.client.GetDisconnectCount() == generation; {
 		view := h.Node.GetView()
 		upstream := view.findUpstream(target.client)
 		if upstream == nil || view.getRank(upstream) == rankUnusable {
 			return
 		}
-		if time.Since(passTime) >= delay {
+		if isCurrent := view.hasCurrentHead(upstream); time.Since(passTime) >= delay || (isCurrent && !wasCurrent) {
 			if h.replayResource(h.Lifetime, upstream, target.resource, isOverdue) {
 				return
 			}
 			passTime = time.Now()
+			wasCurrent = isCurrent
 			delay = min(max(2*delay, view.getHedgeDelay()), view.getEpochDuration())
 		}
 		if !h.sleepUnlessStopped(view.getHedgeDelay()) {
