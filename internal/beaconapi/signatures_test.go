@@ -92,6 +92,22 @@ func TestGateRefusesTheSlotsWhoseSignaturesAreLost(t *testing.T) {
 	}
 }
 
+func TestGateRefusesTheSlotsOfARunWithoutSignatures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t).startAndResolveDuties()
+		f.options.Gate = false // Release 0.4.0 does not write signatures either.
+		f.restartScheduler()
+		f.sleepUntil(signedSlot, 5*time.Second)
+		body := f.encodeSlashableMessages(signedSlot)[poolPath]
+		f.expectResponse(f.sendRequest(poolPath, body), http.StatusOK, "beacon0.test")
+		f.options.Gate = true
+		for range 2 {
+			f.restartScheduler()
+			f.expectResponse(f.sendRequest(poolPath, replaceSignature(body)), http.StatusBadRequest, "are lost")
+		}
+	})
+}
+
 func TestDiskFaultNeitherDelaysNorRepeatsAPublication(t *testing.T) {
 	for _, faults := range []string{`{"disk_full": true}`, `{"sync_stalled": true}`} {
 		runSubtest(t, faults, func(t *testing.T) {

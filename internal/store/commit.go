@@ -108,6 +108,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 		metadata, encoded = s.encodeCommit(commit, records, outcomes)
 	}
 	active := s.active.segment
+	s.signatures.signedLogs.addLogID(s.active.fileID)
 	// The frame can be read from the file even if its write or its sync fails.
 	s.catalog.runLocked(func() {
 		active.Slots.IncludeRange(encoded.header.Slots)

@@ -21,11 +21,14 @@ const (
 // signatureLog holds the first signature of each recent duty, in unsynced files of the runtime directory.
 //
 // Invariant: a file whose header is of this boot and this store has every accepted signature of its slots from
-// firstSlot on. Without such a file, the slots of the earlier processes' records are unknown.
+// firstSlot on, if signedLogs names the store's newest log. Without such a file, the slots of the earlier processes'
+// records are unknown.
 type signatureLog struct {
-	// storeID and inheritedEndSlot are set by Open. No earlier process has a record of inheritedEndSlot or later.
-	storeID          uint64
-	inheritedEndSlot duty.Slot
+	// storeID, inheritedLogID and inheritedEndSlot are set by Open. inheritedLogID is that of the earlier processes' newest
+	// log, and none of them has a record of inheritedEndSlot or later.
+	storeID, inheritedLogID uint64
+	inheritedEndSlot        duty.Slot
+	signedLogs              signedLogRecord
 
 	mutex    sync.Mutex
 	isLoaded bool
@@ -48,7 +51,7 @@ type signedDuty struct {
 }
 
 func newSignatureLog(baseFile runtimeFile) *signatureLog {
-	l := &signatureLog{}
+	l := &signatureLog{signedLogs: signedLogRecord{file: baseFile.appendExtension(".signed-logs")}}
 	for index := range l.files {
 		l.files[index].runtimeFile = baseFile.appendExtension(fmt.Sprint(".signatures", index))
 	}
@@ -60,6 +63,10 @@ func (l *signatureLog) setStore(storeID uint64, c *catalog) {
 	for _, s := range c.selectSegments(func(s *segment) bool { return !s.Slots.IsEmpty() }) {
 		l.inheritedEndSlot = max(l.inheritedEndSlot, s.Slots.Last+1)
 	}
+	for _, s := range c.selectSegments(func(s *segment) bool { return s.FileID != 0 }) {
+		l.inheritedLogID = s.FileID
+	}
+	l.signedLogs.addLogID(l.inheritedLogID)
 }
 
 // AddSignatures returns the status of each signature, and keeps the first of each duty for later processes. It never
@@ -94,10 +101,19 @@ func (l *signatureLog) loadFiles() {
 		return
 	}
 	l.isLoaded = true
+	isComplete, hasAllHeaders := l.signedLogs.hasSavedLogID(l.inheritedLogID), true
+	if isComplete {
+		l.signedLogs.startSaving() // A kill while the files are read must not invalidate them.
+	}
 	for index := range l.files {
-		if file := &l.files[index]; file.readSignatures(l.storeID) != nil {
+		file := &l.files[index]
+		if !isComplete || file.readSignatures(l.storeID) != nil {
 			file.resetFile(l.storeID, l.inheritedEndSlot)
 		}
+		hasAllHeaders = hasAllHeaders && file.length > 0
+	}
+	if !isComplete && hasAllHeaders { // A failed reset can leave the incomplete content.
+		l.signedLogs.startSaving()
 	}
 }
 

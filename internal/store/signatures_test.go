@@ -18,7 +18,7 @@ func TestNoDutyGetsTwoSignatures(t *testing.T) {
 		n, random, hasFaults := newMemoryNode(t, seed), rand.New(rand.NewPCG(seed, 0)), seed%2 == 1
 		isKilled := false
 		n.disk.SetHook(func(_ memfs.Operation, path string) error {
-			if !hasFaults || !strings.Contains(path, ".signatures") || random.IntN(12) > 0 {
+			if !hasFaults || !strings.Contains(path, ".sign") || random.IntN(12) > 0 {
 				return nil
 			}
 			if isKilled = isKilled || random.IntN(3) == 0; isKilled {
