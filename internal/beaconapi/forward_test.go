@@ -287,3 +287,17 @@ func TestRevokedTokenEndsAnEventStream(t *testing.T) {
 		f.expectResponse(f.sendRequest(dataPath, ""), http.StatusUnauthorized, "revoked")
 	})
 }
+
+func TestShortCredentialLeavesAnErrorValidJSON(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, nil)
+		f.config.BeaconHeaders = map[string]http.Header{
+			f.config.BeaconNodes[0]: {"X-Version": {"1"}, "X-Key": {"n long-secret"}},
+		}
+		f.startAndResolveDuties()
+		f.upstreams[0].overridePath(poolPath, respondWith(http.StatusBadRequest,
+			`{"failures":[{"index" :1,"message":"\"key\n\": 1"}],"long-secret":true}`))
+		f.expectResponse(f.sendRequest(poolPath, "[]"), http.StatusBadRequest,
+			`{"failures":[{"index" :1,"message":"\"key\n\": [redacted]"}],"[redacted]":true}`)
+	})
+}

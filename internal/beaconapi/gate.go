@@ -72,8 +72,8 @@ func (h *handler) serveGated(writer http.ResponseWriter, request *http.Request, 
 	}
 	r, err := w.fetchData(ctx, waitContext)
 	w.subscription.Close()
-	if err != nil {
-		return err
+	if _, accessErr := h.checkAccessAgain(request); accessErr != nil || err != nil {
+		return cmp.Or(accessErr, err)
 	}
 	_ = http.NewResponseController(writer).SetWriteDeadline(deadline) // A host's writer need not support it.
 	h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return r, nil })

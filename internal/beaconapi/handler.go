@@ -172,7 +172,7 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 	}
 	if h.HasGate {
 		if format := h.findSubmissionFormat(c); format != nil {
-			h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return h.forwardSubmission(c, format) })
+			h.proxyRequest(writer, request, c.origin, func() (*reply, error) { return h.forwardSubmission(request, c, format) })
 			return nil
 		}
 	}

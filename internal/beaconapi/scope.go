@@ -19,7 +19,7 @@ type scopeRule int
 const (
 	// A resource that scopeRules lacks has the zero rule, and is refused.
 	_ scopeRule = iota
-	// ruleOpen is for data that every beacon node has, and for messages that carry a validator's signature.
+	// ruleOpen is for data that every beacon node has, and for messages whose signature it verifies.
 	ruleOpen
 	// ruleOwnDuties is for the routes of dutyEndpoints, where serveDuties checks the indices.
 	ruleOwnDuties
@@ -36,6 +36,7 @@ var scopeRules = map[string]scopeRule{
 	"node/syncing": ruleOpen, "node/version": ruleOpen, "node/health": ruleOpen, "node/peer_count": ruleOpen,
 	"beacon/genesis": ruleOpen, "beacon/states": ruleOpen, "beacon/headers": ruleOpen, "beacon/pool": ruleOpen,
 	"beacon/blocks": ruleOpen, "beacon/blinded_blocks": ruleOpen, "beacon/execution_payload_envelopes": ruleOpen,
+	"beacon/execution_payload_bids": ruleOpen,
 
 	"validator/attestation_data": ruleOpen, "validator/payload_attestation_data": ruleOpen,
 	"validator/aggregate_attestation": ruleOpen, "validator/aggregate_and_proofs": ruleOpen,
@@ -129,7 +130,15 @@ func (h *handler) parseSettingIndices(c *call) (indices []duty.ValidatorIndex, e
 	return indices, nil
 }
 
-// queryDuties returns the duties of the call's clusters.
+// checkAccessAgain returns the present clusters of the token of request, which a reload can change during a wait.
+func (h *handler) checkAccessAgain(request *http.Request) (clusterIDs []string, err error) {
+	clusterIDs, statusCode, err := h.CheckAccess(request)
+	if err != nil {
+		return nil, newError(statusCode, "%v", err)
+	}
+	return clusterIDs, nil
+}
+
 func checkTopics(clusterIDs, topics []string) error {
 	for _, topic := range topics {
 		if len(clusterIDs) > 0 && !slices.Contains(openTopics, topic) {

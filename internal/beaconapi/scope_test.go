@@ -3,11 +3,14 @@ package beaconapi_test
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -230,5 +233,48 @@ func TestLargeRequestOfAScopedClientHasNoForeignValidator(t *testing.T) {
 			f.expectResponse(f.sendRequest(getAttesterPath(startEpoch), fmt.Sprintf(`[%s"%d","0"]`, own, index)),
 				http.StatusForbidden, fmt.Sprintf("validator %d is not", index))
 		}
+	})
+}
+
+func TestGateChecksTheTokenAgainAfterItsWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		clusterIDs                           []string
+		err                                  error
+		dataStatusCode, submissionStatusCode int
+	}{
+		"revoked":             {nil, errors.New("revoked"), http.StatusUnauthorized, http.StatusUnauthorized},
+		"without the cluster": {[]string{"beta"}, nil, http.StatusOK, http.StatusBadRequest},
+		"without another one": {[]string{"alpha"}, nil, http.StatusOK, http.StatusOK},
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			f := newTenantFixture(t, true)
+			var isChanged atomic.Bool
+			f.options.CheckAccess = func(*http.Request) ([]string, int, error) {
+				if isChanged.Load() {
+					return c.clusterIDs, http.StatusUnauthorized, c.err
+				}
+				return []string{"alpha", "beta"}, http.StatusOK, nil
+			}
+			const slot = startSlot + 4
+			f.restartScheduler()
+			f.sleepUntil(slot, 0)
+			attesters := f.listAssigned(duty.Attester, slot)
+			body := encodeAttestations(false, slot, attesters[slices.IndexFunc(attesters, isEven)])
+			time.AfterFunc(time.Second, func() { isChanged.Store(true) })
+			var requests sync.WaitGroup
+			requests.Go(func() {
+				path := fmt.Sprint("/eth/v1/validator/attestation_data?slot=", slot)
+				f.expectResponse(f.sendRequest(path, ""), c.dataStatusCode, "")
+			})
+			f.expectResponse(f.sendRequest(poolPath, body), c.submissionStatusCode, "")
+			requests.Wait()
+		})
+	}
+}
+
+func TestScopedClientCanPublishABid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newTenantFixture(t, false)
+		f.expectResponse(f.sendRequest("/eth/v1/beacon/execution_payload_bids", "bid"), http.StatusOK, "beacon0.test")
 	})
 }

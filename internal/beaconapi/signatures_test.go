@@ -108,6 +108,19 @@ func TestGateRefusesTheSlotsOfARunWithoutSignatures(t *testing.T) {
 	})
 }
 
+func TestFailedCommitsLoseNoSignatures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatedFixture(t)
+		f.config.FaultFile = harness.WriteFile(t, t.TempDir(), "faults.json", "{}")
+		f.startAndResolveDuties().sleepUntil(signedSlot, 5*time.Second)
+		body := f.encodeSlashableMessages(signedSlot)[poolPath]
+		f.setFaults(`{"sync_error": true}`)
+		f.sleepUntil(signedSlot+3, 0)
+		f.restartScheduler()
+		f.expectResponse(f.sendRequest(poolPath, body), http.StatusOK, "beacon0.test")
+	})
+}
+
 func TestDiskFaultNeitherDelaysNorRepeatsAPublication(t *testing.T) {
 	for _, faults := range []string{`{"disk_full": true}`, `{"sync_stalled": true}`} {
 		runSubtest(t, faults, func(t *testing.T) {

@@ -43,7 +43,7 @@ func (h *handler) findSubmissionFormat(c *call) *submissionFormat {
 // forwardSubmission forwards only the messages whose validator's duty has fired. One request for data serves all
 // validators of a slot, so the gate cannot withhold it from those that are unlisted, are fenced or have attested.
 // It goes on if the client leaves, because a client sends a sync committee message as soon as it has the block.
-func (h *handler) forwardSubmission(c *call, format *submissionFormat) (*reply, error) {
+func (h *handler) forwardSubmission(request *http.Request, c *call, format *submissionFormat) (*reply, error) {
 	ctx, closeAccount, err := h.openDetachedAccount(c)
 	defer closeAccount()
 	if err != nil {
@@ -53,7 +53,7 @@ func (h *handler) forwardSubmission(c *call, format *submissionFormat) (*reply, 
 	if err != nil {
 		return nil, err
 	}
-	acceptedIndices, failures, err := h.partitionMessages(ctx, c, format.dutyType, messages)
+	acceptedIndices, failures, err := h.partitionMessages(ctx, request, c, format.dutyType, messages)
 	if err != nil {
 		return nil, err
 	} else if len(failures) == 0 {
@@ -105,7 +105,7 @@ func listUpstreamFailures(body []byte, forwardedIndices []int) (failures []index
 }
 
 func (h *handler) partitionMessages(
-	ctx context.Context, c *call, dutyType duty.Type, messages []signedMessage,
+	ctx context.Context, request *http.Request, c *call, dutyType duty.Type, messages []signedMessage,
 ) (acceptedIndices []int, failures []indexedError, err error) {
 	view, hasSpec := h.waitForView(ctx, requestTimeout, func(v *View) bool { return v.Spec != nil })
 	if !hasSpec {
@@ -119,6 +119,9 @@ func (h *handler) partitionMessages(
 				return nil, nil, err
 			}
 		}
+	}
+	if c.clusterIDs, err = h.checkAccessAgain(request); err != nil {
+		return nil, nil, err
 	}
 	view = h.Node.GetView()
 	hasFired := func(m *signedMessage) bool {

@@ -92,5 +92,5 @@ func (c *Client) RedactBody(body []byte) []byte {
 	for _, address := range addresses {
 		text = strings.ReplaceAll(text, address, "[redacted]")
 	}
-	return []byte(c.secrets.redactPrefix(text, len(text)))
+	return []byte(c.secrets.redactDocument(text))
 }

@@ -2,8 +2,10 @@ package beaconhttp
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +65,27 @@ func listSecrets(baseURL *url.URL, headers http.Header) secretList {
 // redactText truncates text to maxMessageBytes and replaces each run of secret fragments.
 func (secrets secretList) redactText(text string) string {
 	return secrets.redactPrefix(text, maxMessageBytes)
+}
+
+// jsonStringPattern includes the colon after a key.
+var jsonStringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"(?:\s*:)?`)
+
+// redactDocument redacts all of text. In JSON, it replaces a secret of under secretFragmentBytes only in string values,
+// because one such as "1" also occurs in numbers, keys and escape sequences.
+func (secrets secretList) redactDocument(text string) string {
+	longSecrets := slices.DeleteFunc(slices.Clone(secrets), func(s string) bool { return len(s) < secretFragmentBytes })
+	if len(longSecrets) == len(secrets) || !json.Valid([]byte(text)) {
+		return secrets.redactPrefix(text, len(text))
+	}
+	text = jsonStringPattern.ReplaceAllStringFunc(text, func(token string) string {
+		var value string
+		if json.Unmarshal([]byte(token), &value) != nil { // It is a key.
+			return token
+		}
+		encoded, _ := json.Marshal(secrets.redactPrefix(value, len(value))) // A string always encodes.
+		return string(encoded)
+	})
+	return longSecrets.redactPrefix(text, len(text))
 }
 
 func (secrets secretList) redactPrefix(text string, maxBytes int) string {

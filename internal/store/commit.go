@@ -123,6 +123,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 		s.saveRuntimeOutcomes(outcomes)
 		return errors.Join(err, s.closeFailedLog(err))
 	}
+	s.signatures.signedLogs.confirmLogID()
 	replacesImport := commit.List != 0 && s.state.ListOrigin != stored.ListLoaded
 	applyCommit(&s.state, metadata)
 	s.catalog.runLocked(func() {

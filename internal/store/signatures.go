@@ -66,7 +66,7 @@ func (l *signatureLog) setStore(storeID uint64, c *catalog) {
 	for _, s := range c.selectSegments(func(s *segment) bool { return s.FileID != 0 }) {
 		l.inheritedLogID = s.FileID
 	}
-	l.signedLogs.addLogID(l.inheritedLogID)
+	l.signedLogs.committedID = l.inheritedLogID
 }
 
 // AddSignatures returns the status of each signature, and keeps the first of each duty for later processes. It never

@@ -16,8 +16,15 @@ type signedLogRecord struct {
 
 	mutex    sync.Mutex
 	isSaving bool
-	// previousID is still the newest log after a kill before the first frame of currentID.
-	previousID, currentID uint64
+	// committedID is still the newest log after a kill or a failure of the first commit of currentID.
+	committedID, currentID uint64
+}
+
+// confirmLogID follows each successful commit.
+func (r *signedLogRecord) confirmLogID() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.committedID = r.currentID
 }
 
 // addLogID must precede the log's first frame.
@@ -25,7 +32,7 @@ func (r *signedLogRecord) addLogID(logID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if logID != r.currentID {
-		r.previousID, r.currentID = r.currentID, logID
+		r.currentID = logID
 		r.writeFile()
 	}
 }
@@ -39,7 +46,7 @@ func (r *signedLogRecord) startSaving() {
 
 func (r *signedLogRecord) writeFile() {
 	if r.isSaving { // After a failure, the next process takes the signatures for lost.
-		_ = r.file.overwriteContent(codec.AppendUint64s(nil, r.previousID, r.currentID))
+		_ = r.file.overwriteContent(codec.AppendUint64s(nil, r.committedID, r.currentID))
 	}
 }
 
