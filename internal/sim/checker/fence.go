@@ -85,6 +85,21 @@ func (m *model) addDowntimeFences(t *timeline) {
 	}
 }
 
+// addPauseFences adds the fence of a lost disk for a process that resumes from a pause and finds its marker deleted.
+// A running process restores the marker within twice maxMarkerAge, because a commit writes to the deleted file.
+func (m *model) addPauseFences(t *timeline) {
+	for _, pause := range t.paused {
+		unmarked := interval{pause.start - 2*maxMarkerAge, pause.end}
+		isMarkerDeleted := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+			return fault.Kind == plan.FaultLoseMarker && unmarked.overlaps(interval{fault.Start, fault.startedBy + 1})
+		})
+		isLong := pause.end-pause.start+maxMarkerAge >= takeoverDelay
+		if isMarkerDeleted && isLong && t.running.contains(pause.end) {
+			m.addFence(t, fence{interval: interval{pause.end, pause.end + m.delays.start}, retainedUntil: -infinity})
+		}
+	}
+}
+
 func (m *model) buildFences(t *timeline) {
 	for _, event := range t.historyLosses {
 		// Each start meets the same loss again, until one has had the time to store its fence.
@@ -100,6 +115,7 @@ func (m *model) buildFences(t *timeline) {
 		}
 	}
 	m.addDowntimeFences(t)
+	m.addPauseFences(t)
 	// No lock binds the node that served a validator while it was not listed here. On this host, that node can have
 	// attested as far ahead as a fast clock has moved the cursor.
 	for _, period := range t.unlisted {

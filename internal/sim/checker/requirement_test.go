@@ -182,6 +182,23 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		},
 		{"brief flags", firstNode + "brief_optimistic, slot: 100}", "", duty.Attester, ""},
 
+		{"pause", operator + "pause, duration: 2s}", "", duty.Attester, "140-140 operator_paused"},
+		{
+			"marker deleted in a pause", operator + "pause, duration: 2s}," + operator + "lose_marker, offset: 1s}", "",
+			duty.Attester, "140-140 operator_paused, 141-159 history_unknown",
+		},
+		{
+			"marker deleted in a short pause", operator + "pause, duration: 749ms}," + operator + "lose_marker, offset: 1ms}",
+			"", duty.Attester, "",
+		},
+		{
+			"marker deleted long before a pause", operator + "pause, offset: 501ms, duration: 1499ms}," + operator + "lose_marker}",
+			"", duty.Attester, "140-140 operator_paused",
+		},
+		{
+			"marker deleted after a pause", operator + "pause, duration: 1900ms}," + operator + "lose_marker, offset: 1901ms}",
+			"", duty.Attester, "140-140 operator_paused",
+		},
 		{"restart inside a slot", operator + "kill, duration: 749ms}", "", duty.Attester, ""},
 		{
 			"restart in which a standby can fire", operator + "kill, duration: 750ms}", "", duty.Attester,
