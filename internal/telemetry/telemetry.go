@@ -92,6 +92,8 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 	}
 	// A miss or a late firing counts again, because the earlier process may have stopped before a scrape.
 	switch {
+	case event.Rows == nil && event.Header.Type == duty.Proposer && event.Header.Reason == duty.ReasonNoQuorum:
+		t.eventLogger.observeDuty(&event) // The proposer is probably another staker's.
 	case event.IsRepublished && event.Header.Status != duty.Fired && event.Header.Slot < t.firstSlot:
 		t.metrics.observeDuty(&event)
 	case !event.IsRepublished || event.Header.Status != duty.Fired:

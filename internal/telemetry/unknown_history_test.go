@@ -75,3 +75,18 @@ func TestDowntimeRecordDoesNotReopenAFiredProposal(t *testing.T) {
 		})
 	})
 }
+
+func TestUnknownProposerWithoutAQuorumIsNoMissedProposal(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		header := duty.Event{Kind: duty.DutyEvent, Type: duty.Proposer, Reason: duty.ReasonNoQuorum}
+		for _, status := range []duty.Status{duty.Unconfirmed, duty.Missed} {
+			header.Status = status
+			f.ObserveEvent(record.Record{Header: header})
+			header.Slot++
+		}
+		f.ObserveEvent(record.Record{Header: header, Rows: &record.Rows{Validators: []duty.ValidatorIndex{7}}})
+		f.assertLogs(`"proposal missed" slot=2`)
+		f.assertSamples(`dutyd_duties_missed_total{reason="no_quorum",type="proposer"} 1`,
+			`dutyd_duties_unconfirmed_total{type="proposer"} 0`, `dutyd_proposer_unknown_slots_total 2`)
+	})
+}
