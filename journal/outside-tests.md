@@ -99,6 +99,7 @@ They did not test the bound of 50 ms, systemd, Helm or the example signer. Their
 - Three replicas behind one proxy host share the gateway's 256 connections for queries, which a hung one can fill.
 - A gateway's `/v1/upcoming` compares counts without roots, so a forked replica's count can confirm another's by chance.
 - In one run, a duty that a reorg had moved read `unconfirmed` with the reason `reorg` in a gateway's first slot.
+- No bug: a restarted gateway sends duties as `fired` that a later reorg in their slot has orphaned. A running node sent the same ones.
 - A node answers `/v1/upcoming` with `unresolved` to a client that has half-closed its connection.
 - With three replicas on TLS, two behind nginx, and saturated cores, 97% of one run's queries were `unresolved`.
 

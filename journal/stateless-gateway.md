@@ -27,7 +27,7 @@ that starts without a cursor is never recognised. So the rule would cost each sw
 
 The [review](#review) showed that a refusal keeps the cursor, and [that is built](bugs/signer-switches-to-a-gateway.md). Two pairs of equal requests remain. One without a cursor
 equals a restarted signer's, which must get the slot in progress. A node's slot event has the ID of one from a gateway of 0.4.0, whose refusal would cost an
-upgrade up to an epoch. Deduplication in the Go client would cover neither a restart nor other languages, so it is in `host.StartLog`.
+upgrade up to an epoch. A gateway does [recognise those of its own replicas](bugs/slot-cursor-repeats-moved-attestation.md). Deduplication in the Go client would cover neither a restart nor other languages, so it is in `host.StartLog`.
 
 ## Two signers
 

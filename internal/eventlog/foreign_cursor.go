@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -20,10 +21,16 @@ func NewGatewaySlotID(slot duty.Slot, startedAt time.Time) duty.EventID {
 	return duty.EventID{Slot: slot, Incarnation: uint64(max(startedAt.UnixMilli(), 1))}
 }
 
-// isForeignID is false at a gateway for a node's slot event, because a gateway of release 0.4.0 has the same IDs.
+// SetReplicaGenerations names the processes of a gateway's replicas. The caller must not modify generations afterwards.
+func (l *Log) SetReplicaGenerations(generations []uint64) { l.replicaGenerations.Store(&generations) }
+
+// isForeignID is false at a gateway for the slot event of another node process than its replicas', because a gateway of
+// release 0.4.0 has such IDs too.
 func (l *Log) isForeignID(id duty.EventID, current *snapshot) bool {
 	if l.isPerValidator {
-		return id.Incarnation > maxGatewayIncarnation && id.Sequence > 0
+		generations := l.replicaGenerations.Load()
+		isOfReplica := generations != nil && slices.Contains(*generations, id.Incarnation)
+		return id.Incarnation > maxGatewayIncarnation && (id.Sequence > 0 || isOfReplica)
 	}
 	return id.Incarnation <= maxGatewayIncarnation && current.processGeneration > maxGatewayIncarnation
 }

@@ -48,6 +48,8 @@ type Log struct {
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
 	notices  atomic.Pointer[noticeList]
+	// replicaGenerations is nil unless SetReplicaGenerations is called.
+	replicaGenerations atomic.Pointer[[]uint64]
 
 	deliveries       deliveries.History
 	notifier         notifier

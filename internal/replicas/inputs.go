@@ -61,6 +61,8 @@ type Effects struct {
 	// hasNewHistory is true if a replica has ended a slot, for which a rebuild may not have waited.
 	hasNewHistory bool
 	notices       *noticeSet
+	// generations is nil, or holds each replica's process generation.
+	generations []uint64
 }
 
 // Apply passes the effects to a log of eventlog.NewPerValidator.
@@ -72,6 +74,9 @@ func (e *Effects) Apply(log *eventlog.Log, rebuild RebuildFunc) {
 		log.DropCachedSlots()
 	} else if e.hasNewHistory {
 		log.DropUndecidedSlots()
+	}
+	if e.generations != nil {
+		log.SetReplicaGenerations(e.generations)
 	}
 	log.GetDeliveries().AddGatewayRecords(e.Publish)
 	log.Publish(e.Publish)

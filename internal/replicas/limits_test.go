@@ -153,3 +153,15 @@ func TestSlotWithoutAFiringKeepsItsRecordAfterTwoRestores(t *testing.T) {
 	cursor := f.subscribe(duty.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot)})
 	expectEvents(t, cursor, "101 missed deadline", "attester missed downtime [1]")
 }
+
+func TestGatewayRefusesAReplicasSlotEventAsACursor(t *testing.T) {
+	f, slotEvent := newFixture(t), newEvent(duty.SlotEvent, slot)
+	slotEvent.ID.Incarnation = uint64(f.now.UnixNano())
+	f.receive(1, slotEvent)
+	f.step(replicas.Disconnected{Index: 1})
+	if _, err := f.log.Subscribe(duty.SubscribeOptions{Cursor: slotEvent.ID}); !errors.Is(err, duty.ErrUnavailable) {
+		t.Errorf("a replica's slot event has the error %v, expected %v", err, duty.ErrUnavailable)
+	}
+	slotEvent.ID.Incarnation++ // A gateway of release 0.4.0 has such an ID.
+	f.subscribe(duty.SubscribeOptions{Cursor: slotEvent.ID})
+}

@@ -138,6 +138,10 @@ func (r Received) apply(m *Machine) {
 		sender.slot = event.Slot
 		sender.hasSentSlot = true
 		sender.processGeneration = event.ID.Incarnation
+		sender.lastGeneration = event.ID.Incarnation
+		for index := range m.replicas {
+			m.effects.generations = append(m.effects.generations, m.replicas[index].lastGeneration)
+		}
 		sender.recordUnresolvedTypes(event.Epoch)
 		m.effects.hasNewHistory = true
 		m.removeUnusedSlots()

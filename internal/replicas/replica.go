@@ -19,6 +19,8 @@ type replica struct {
 	roundTrip time.Duration
 	// chain is from the last status that had one.
 	chain *duty.ChainSpec
+	// lastGeneration is the last processGeneration, and outlasts the stream.
+	lastGeneration uint64
 
 	voteCount, disagreementCount, absenceCount uint64
 	voteLag                                    time.Duration
