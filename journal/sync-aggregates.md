@@ -52,6 +52,10 @@ were. They vary the slot duration, latency, Fulu, empty and late blocks, and 15%
 68,902 → 61,159 stale answers. 2,205 → 2,216 firings are early and 136 → 120 late, and the same four seeds fail. Both
 measurements precede the two corrections below that name a seed.
 
+After all corrections, and with that day's changes to other packages, the same plans have firings under another root within
+10% of the table in each row with a fault of an upstream, and none is wrong. The 400 seeds have 39,382 such firings and
+61,801 stale answers, and two fail. 336 new seeds of 1,000 slots from 141030001 ran on the final code: 11 fail, 0 are wrong and 0 repeat a duty. None was traced.
+
 The simulated fork has a block in every slot in two thirds of the plans. A real one has blocks in proportion to its share,
 so the rule of three weak blocks will decide fewer real splits than these rows suggest.
 
