@@ -37,17 +37,18 @@ type signatureLog struct {
 
 type signatureFile struct {
 	*runtimeFile
-	// firstSlot is the first slot whose signatures are all in digests, and endSlot follows the last one there.
+	// firstSlot is the first slot whose signatures are all known, and endSlot follows the last one that has any.
 	firstSlot, endSlot duty.Slot
-	digests            map[signedDuty]uint64
+	digests            map[slotDuties]map[duty.ValidatorIndex]uint64
+	// unreadBlocks holds the earlier processes' verified blocks until their slot is used, so that a start is fast.
+	unreadBlocks map[duty.Slot][]*codec.Decoder
 	// length is the number of valid bytes. It is zero while the file is deleted.
 	length int64
 }
 
-type signedDuty struct {
-	dutyType  duty.Type
-	slot      duty.Slot
-	validator duty.ValidatorIndex
+type slotDuties struct {
+	dutyType duty.Type
+	slot     duty.Slot
 }
 
 func newSignatureLog(baseFile runtimeFile) *signatureLog {
@@ -130,23 +131,41 @@ func (f *signatureFile) readSignatures(storeID uint64) error {
 	block.RequireCondition(string(block.ReadSlice(len(f.bootDigest))) == string(f.bootDigest[:]))
 	block.RequireCondition(block.ReadUint64() == storeID)
 	f.firstSlot = duty.Slot(block.ReadUint64())
-	f.digests = map[signedDuty]uint64{}
+	f.digests = map[slotDuties]map[duty.ValidatorIndex]uint64{}
+	f.unreadBlocks = map[duty.Slot][]*codec.Decoder{}
 	f.length = int64(len(content))
-	for block.CheckComplete() == nil && !blocks.IsAtEnd() {
+	for err = block.CheckComplete(); err == nil && !blocks.IsAtEnd(); err = block.GetError() {
 		block = readBlock()
 		slot := duty.Slot(block.ReadUvarint())
 		f.endSlot = max(f.endSlot, slot+1)
+		f.unreadBlocks[slot] = append(f.unreadBlocks[slot], block)
+	}
+	return err
+}
+
+func (f *signatureFile) decodeBlocks(slot duty.Slot) {
+	for _, block := range f.unreadBlocks[slot] {
 		for block.GetError() == nil && !block.IsAtEnd() {
-			key := signedDuty{duty.Type(block.ReadUvarint()), slot, duty.ValidatorIndex(block.ReadUvarint())}
-			f.digests[key] = block.ReadUint64()
+			dutyType, validator := duty.Type(block.ReadUvarint()), duty.ValidatorIndex(block.ReadUvarint())
+			f.getDigests(dutyType, slot)[validator] = block.ReadUint64()
 		}
 	}
-	return block.CheckComplete()
+	delete(f.unreadBlocks, slot)
+}
+
+func (f *signatureFile) getDigests(dutyType duty.Type, slot duty.Slot) map[duty.ValidatorIndex]uint64 {
+	key := slotDuties{dutyType, slot}
+	if f.digests[key] == nil {
+		f.digests[key] = map[duty.ValidatorIndex]uint64{}
+	}
+	return f.digests[key]
 }
 
 // resetFile drops all signatures. If the header cannot be written, length stays zero.
 func (f *signatureFile) resetFile(storeID uint64, firstSlot duty.Slot) {
-	*f = signatureFile{runtimeFile: f.runtimeFile, firstSlot: firstSlot, digests: map[signedDuty]uint64{}}
+	*f = signatureFile{
+		runtimeFile: f.runtimeFile, firstSlot: firstSlot, digests: map[slotDuties]map[duty.ValidatorIndex]uint64{},
+	}
 	if f.writeLength(0) == nil {
 		_ = f.appendBlock(codec.AppendUint64s(f.bootDigest[:], storeID, uint64(firstSlot))) // saveBlock checks length.
 	}
@@ -160,16 +179,17 @@ func (f *signatureFile) addSignatures(
 	if f.endSlot > 0 && slot/slotsPerSignatureFile > (f.endSlot-1)/slotsPerSignatureFile {
 		f.resetFile(storeID, max(f.firstSlot, f.endSlot))
 	}
-	var addedKeys []signedDuty
+	f.decodeBlocks(slot)
+	var added []record.Signature
 	block := codec.AppendUvarints(nil, uint64(slot))
 	for _, signature := range signatures {
-		key, status := signedDuty{signature.Type, slot, signature.Validator}, record.SignatureFirst
-		switch digest, exists := f.digests[key]; {
+		digests, status := f.getDigests(signature.Type, slot), record.SignatureFirst
+		switch digest, exists := digests[signature.Validator]; {
 		case slot < f.firstSlot:
 			status = record.SignatureUnknown
 		case !exists:
-			f.digests[key] = signature.Digest
-			addedKeys = append(addedKeys, key)
+			digests[signature.Validator] = signature.Digest
+			added = append(added, signature)
 			block = codec.AppendUvarints(block, uint64(signature.Type), uint64(signature.Validator))
 			block = codec.AppendUint64s(block, signature.Digest)
 		case digest != signature.Digest:
@@ -177,12 +197,12 @@ func (f *signatureFile) addSignatures(
 		}
 		statuses = append(statuses, status)
 	}
-	if len(addedKeys) == 0 {
+	if len(added) == 0 {
 		return statuses, nil
 	}
 	if err := f.saveBlock(block); err != nil {
-		for _, key := range addedKeys {
-			delete(f.digests, key)
+		for _, signature := range added {
+			delete(f.getDigests(signature.Type, slot), signature.Validator)
 		}
 		return nil, err
 	}

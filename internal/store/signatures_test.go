@@ -12,6 +12,12 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
+type signedDuty struct {
+	dutyType  duty.Type
+	slot      duty.Slot
+	validator duty.ValidatorIndex
+}
+
 // Each seed has restarts and conflicting signatures. An odd one also has failed operations, kills and power losses.
 func TestNoDutyGetsTwoSignatures(t *testing.T) {
 	for seed := range uint64(60) {
