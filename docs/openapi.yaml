@@ -245,8 +245,9 @@ paths:
     post:
       operationId: checkAcceptance
       summary: >-
-        On the new node, check before the release that it would fire the validators of a draft receipt, whose slots are
-        ignored. It adds no validator, and takes about as long as the acceptance. A refusal yields 409.
+        On the new node, check before the release that it would fire the validators of a draft receipt. If that has a
+        dependent_root, a beacon node must serve it for the epoch of first_slot. It adds no validator, and takes about
+        as long as the acceptance. A refusal yields 409.
       requestBody:
         required: true
         content:

@@ -14,6 +14,7 @@ type HandoverNode interface {
 	IssueHandoverTicket(ctx context.Context, key string) (HandoverTicket, error)
 	// CheckAcceptance does the work of AcceptValidators for the Ticket and the Validators of draft, but adds none.
 	// It returns an error if the node would refuse them, or would fire fewer of their duties than the old node.
+	// A DependentRoot that is not zero is the attester root that an upstream must have for the epoch of FirstSlot.
 	CheckAcceptance(ctx context.Context, draft HandoverReceipt) error
 	// ReleaseValidators stops firing the selected validators after a slot's last duty, and returns once that is stored.
 	// The node's list must no longer name them. For one epoch's duration, a repeated call with the same ticket and

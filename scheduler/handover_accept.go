@@ -24,7 +24,7 @@ func (s *Scheduler) CheckAcceptance(ctx context.Context, draft duty.HandoverRece
 	if err != nil {
 		return err
 	}
-	if err := s.probeUpstreams(ctx, spec, draft.Validators); err != nil {
+	if err := s.probeUpstreams(ctx, spec, &draft); err != nil {
 		return err
 	}
 	s.mutex.Lock()

@@ -68,8 +68,9 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 	if !slices.ContainsFunc(to.Upstreams, isVoting) && slices.ContainsFunc(from.Upstreams, isVoting) {
 		return errors.New("its beacon nodes are frozen, and those of the old node are not")
 	}
-	for _, epoch := range []duty.Epoch{from.Epoch, from.Epoch + 1} {
-		oldRoot, newRoot := getAttesterRoot(from, epoch), getAttesterRoot(to, epoch)
+	for offset, oldRoot := range []duty.Root{getAttesterRoot(from, from.Epoch), getExpectedNextRoot(from)} {
+		epoch := from.Epoch + duty.Epoch(offset)
+		newRoot := getAttesterRoot(to, epoch)
 		if oldRoot != newRoot && !oldRoot.IsZero() && !newRoot.IsZero() {
 			return fmt.Errorf("its attester duties of epoch %d have the dependent root %s, expected the old node's %s",
 				epoch, newRoot, oldRoot)
@@ -79,6 +80,15 @@ func checkNewNode(from, to *duty.NodeStatus) error {
 }
 
 func isVoting(upstream duty.UpstreamStatus) bool { return upstream.State == duty.UpstreamVoting }
+
+// getExpectedNextRoot returns the attester root of from's next epoch, or zero if none of its upstreams votes. The root
+// of a frozen upstream can be stale, and must not prevent a move to a healthy node.
+func getExpectedNextRoot(from *duty.NodeStatus) duty.Root {
+	if !slices.ContainsFunc(from.Upstreams, isVoting) {
+		return duty.Root{}
+	}
+	return getAttesterRoot(from, from.Epoch+1)
+}
 
 // checkUpstreamRoots covers a new node without validators, which has no duties whose root could be compared. Around an
 // epoch's start, its upstreams' root can already be that of the old node's next epoch.
@@ -127,8 +137,12 @@ const (
 
 // checkTransfer sends the new node a draft of the receipt. It refuses a move whose receipt would be refused or would
 // arrive too late, because the validators have no node during its transfer.
-func (t *transfer) checkTransfer(ctx context.Context, from *nodeState, selected []duty.ValidatorStatus) error {
+func (t *transfer) checkTransfer(ctx context.Context, from, to *nodeState, selected []duty.ValidatorStatus) error {
 	draft := duty.HandoverReceipt{Ticket: t.ticket, Validators: selected}
+	if nextEpoch := from.status.Epoch + 1; getAttesterRoot(&to.status, nextEpoch).IsZero() {
+		// checkNewNode has had no root to compare, so the new node requests one.
+		draft.FirstSlot, draft.DependentRoot = from.status.Chain.FirstSlot(nextEpoch), getExpectedNextRoot(&from.status)
+	}
 	for _, validator := range selected {
 		if validator.Index != nil {
 			draft.Unfenced = append(draft.Unfenced, *validator.Index)

@@ -88,7 +88,7 @@ func (m *Move) Run(ctx context.Context) (Result, error) {
 		return Result{}, fmt.Errorf("new node: %w", err)
 	}
 	if len(selected) > 0 {
-		if err := t.checkTransfer(context.WithoutCancel(ctx), &from, selected); err != nil {
+		if err := t.checkTransfer(context.WithoutCancel(ctx), &from, &to, selected); err != nil {
 			return Result{}, err
 		}
 		if m.ReportStart != nil {
