@@ -141,6 +141,10 @@ func (f *fleet) assertCost(n *node, own *signer, window *maintenance.Window, dut
 			f.t.Fatalf("%+v has reached %d operators, expected %d", assigned, count, threshold)
 		}
 	}
+	// The manual's cost assumes healthy beacon nodes. A new process follows its first one's fork for some slots.
+	if n.hasFirstBeaconForked && !isReplica {
+		return
+	}
 	for dutyType, count := range lostCounts {
 		if count > window.LostDuties[dutyType] && window.UnknownSlots[dutyType] == 0 {
 			f.t.Fatalf("%d %s duties are lost, expected at most those of %+v", count, dutyType, window)
@@ -184,6 +188,10 @@ func (f *fleet) checkHandover() bool {
 func (f *fleet) checkExplanations(slot duty.Slot) {
 	for _, s := range f.signers {
 		if s.source.stop == nil {
+			continue
+		}
+		// A node whose only beacon node has failed since its first start has no chain, and so no slots.
+		if status, err := s.source.client.GetStatus(f.t.Context()); err == nil && status.Chain == nil {
 			continue
 		}
 		explanation, err := s.source.client.Explain(f.t.Context(), slot, duty.ExplainOptions{})
