@@ -331,6 +331,7 @@ func TestStartLogStartsNoDutyAgainUnderAnotherID(t *testing.T) {
 		{"the next epoch", false, duty.Attester, 32, 3, []duty.ValidatorIndex{1}, true},
 		{"a moved attestation", false, duty.Attester, 36, 4, []duty.ValidatorIndex{1}, false},
 		{"another validator after the reorg", false, duty.Attester, 36, 4, []duty.ValidatorIndex{2}, true},
+		{"a restart after the reorg", true, duty.Attester, 37, 4, []duty.ValidatorIndex{1}, false},
 	} {
 		var err error
 		if step.isRestart {

@@ -58,7 +58,8 @@ func OpenStartLog(directory string) (*StartLog, error) {
 
 // RecordStart reports whether the host may start the duties of a fired event now: no process has started them, and the
 // deadline has not passed. The record precedes the duty, so a crash can lose the rest of a type's duties in that slot,
-// but never repeats one. A reorg of the dependent root after a restart loses the epoch's remaining attestations.
+// but never repeats one. A restart and a reorg of the dependent root in one epoch, in either order, lose its remaining
+// attestations.
 func (l *StartLog) RecordStart(event duty.Event) (mayStart bool, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

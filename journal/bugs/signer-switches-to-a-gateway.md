@@ -7,7 +7,7 @@
 - **Fix:** An ID shows its source: a node's has a time in nanoseconds, and a gateway's slot event now one in milliseconds. The other's
   cursor gets 503 until its epoch has ended. `StartLog` compares validators, and stores each epoch's dependent roots. A signer without a
   cursor that compares only IDs [remains exposed](../stateless-gateway.md#a-signer-switches-between-a-node-and-a-gateway).
-- **Cost:** Such a signer loses up to an epoch, as the manual's steps do. A host that restarts in an epoch whose dependent root then changes
+- **Cost:** Such a signer loses up to an epoch, as the manual's steps do. A host that restarts in an epoch whose dependent root changes, earlier or later,
   loses that epoch's remaining attestations.
 - **Test:** `TestCursorOfTheOtherKindOfProcessIsRefusedInItsEpoch`, `TestSignerOfANodeGetsNoSecondIDAtAGateway`,
   `TestStartLogStartsNoDutyAgainUnderAnotherID`.
