@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 const slowError = -5 * time.Second
@@ -97,6 +98,15 @@ func TestLeadWinsATieWithoutARecentCommit(t *testing.T) {
 	f.probe(0, 0, slowError)
 	f.probe(1, 0, 0)
 	f.assertDateVote("postponed")
+}
+
+// The input is that of TestLeadWinsATieWithoutARecentCommit, in which a standby would repeat duties.
+func TestFastSecondUpstreamDoesNotPostponeTheFenceOfAReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, "fast-second-upstream-at-a-reboot", `the fences are postponed`)
+	f := newRebootedFixture(t, 2, 0, time.Minute)
+	f.probe(0, 0, 0)
+	f.probe(1, 0, -slowError)
+	f.assertDateVote("unchanged")
 }
 
 func TestFirstUpstreamThatSendsADateBreaksATieOfTheLead(t *testing.T) {

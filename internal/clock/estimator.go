@@ -267,7 +267,7 @@ func (e *Estimator) updateReading(votes voteTally) {
 	}
 	r.Confirmed = e.unconfirmedReason == ""
 	r.HasNoWindow = r.Confirmed && r.Latest.Sub(r.Earliest) >= e.upstreams.spec.SlotDuration
-	if r.Confirmed && !r.HasNoWindow {
+	if r.CanFire() {
 		e.usedUntil = r.Counter
 		e.record.State = max(e.record.State, Used)
 	}

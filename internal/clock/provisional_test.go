@@ -126,6 +126,21 @@ func TestSlowUpstreamDoesNotRejectARightClockAfterADowntimeLongerThanItsError(t 
 	f.assertContainsTrueTime()
 }
 
+// A client, such as dutyd quorum, waits for the events of a node whose status has a confirmed clock.
+func TestStatusHasNoConfirmedClockWhileOnlySlotsAreDelivered(t *testing.T) {
+	const wallError = 2 * mainnetSlot
+	f := newFixture(t, mainnetSlot, 1, wallError)
+	f.probe(0, 0, 0)
+	f.run(clock.GetMaxHeadAge(&f.spec))
+	if !f.reading.Confirmed || !f.reading.HasNoWindow {
+		t.Fatalf("the reading is %+v, expected Confirmed and HasNoWindow", f.reading)
+	}
+	f.assertState("provisional", false)
+	f.stepWall(-wallError)
+	f.probe(0, 0, 0)
+	f.assertAcceptedAfterVote()
+}
+
 // newHaltedFixture boots after downtime, in which the chain has had no block. The Date header fits the wall clock.
 func newHaltedFixture(t *testing.T, downtime, wallError time.Duration, sourceNames ...string) *fixture {
 	f := newFixture(t, mainnetSlot, 1, wallError, sourceNames...)

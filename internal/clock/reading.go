@@ -52,6 +52,9 @@ type Reading struct {
 	Record Record
 }
 
+// CanFire reports whether the reading is Confirmed and leaves a window. The status calls only such a clock confirmed.
+func (r Reading) CanFire() bool { return r.Confirmed && !r.HasNoWindow }
+
 // AcceptedClock is the interval without the time sources, which can be wrong.
 type AcceptedClock struct {
 	ID               ID

@@ -34,7 +34,7 @@ func (e *Estimator) GetStatus() duty.ClockStatus {
 		OffsetSeconds:      r.Estimate.Sub(r.Wall).Seconds(),
 		UncertaintySeconds: max(r.Estimate.Sub(r.Earliest), r.Latest.Sub(r.Estimate)).Seconds(),
 		MarginSeconds:      r.Estimate.Sub(r.Earliest).Seconds(),
-		State:              e.getStateName(), Confirmed: r.Confirmed, Synchronized: !agreed.isEmpty(),
+		State:              e.getStateName(), Confirmed: r.CanFire(), Synchronized: !agreed.isEmpty(),
 		Suspect: e.describeClockFault(),
 	}
 	if status.Synchronized {

@@ -225,7 +225,7 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 		}
 		return []string{"starting: no beacon node has provided the chain's genesis and spec"}
 	}
-	if !m.now.Confirmed || m.now.HasNoWindow {
+	if !m.now.CanFire() {
 		const waiting = "waiting for a beacon node's head, or a time source, to confirm this host's clock"
 		reasons = append(reasons, "clock: "+cmp.Or(m.clock.GetStatus().Suspect, waiting))
 	}

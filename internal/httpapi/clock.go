@@ -24,6 +24,6 @@ func (s *server) findMinimalStatus(request *http.Request) (status minimalStatus,
 	}
 	now, isFound := log.ReadClock()
 	clock := &status.Clock
-	clock.Wall, clock.Earliest, clock.Latest, clock.Confirmed = now.Wall, now.Earliest, now.Latest, now.Confirmed
+	clock.Wall, clock.Earliest, clock.Latest, clock.Confirmed = now.Wall, now.Earliest, now.Latest, now.CanFire()
 	return status, isFound
 }

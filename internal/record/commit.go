@@ -55,7 +55,9 @@ type Commit struct {
 
 // ErrOtherWriter means that a commit has stored nothing, because it has moved the store to a data directory in which
 // another process can have fired. The next commit must have a global fence that is requested after this error.
-var ErrOtherWriter = errors.New("another process has used the data directory")
+var ErrOtherWriter = errors.New(
+	"another process has used the data directory, or the rollback marker was deleted during a pause",
+)
 
 // ErrNotMarked means that the outcomes of a commit are durable, but that the rollback marker could not be written. The
 // rest of the commit may or may not be stored, and must be committed again before anything relies on it.
