@@ -87,6 +87,25 @@ func TestInitializedStandbyRepeatsNoAttestationAfterAReorg(t *testing.T) {
 	switchToInitializedStandby(t, 1)
 }
 
+// The standby's first process stores its list, but no fence. Its init is inside the epoch.
+func TestInitStaysExpiredAfterAnInterruptedFirstStart(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runUntil(slotDuration)
+	standby := memfs.New(2)
+	options := h.options
+	options.FileSystem = standby
+	require.NoError(t, InitStore(options, h))
+	h.runUntil(3 * slotDuration)
+	h.switchFileSystem(standby)
+	h.script.attesterSlot, h.script.isClockUnconfirmed = 6, true
+	h.runUntil(h.now + tick)
+	h.killProcess()
+	h.script.isClockUnconfirmed = false
+	h.runUntil(7 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+}
+
 func TestStandbyThatIsInitializedAtTheSwitchRepeatsNoAttestation(t *testing.T) {
 	knownbug.ExpectFailure(t, "init-at-a-switch", repeatedAttestation)
 	switchToInitializedStandby(t, 0)

@@ -35,7 +35,7 @@ var registry, _ = dutyset.NewRegistry([]duty.Validator{{Index: 1}})
 func (s *futureStart) predictFenceEnds() (ends [duty.TypeCount]time.Time) {
 	const uptimeAtStop = time.Hour
 	uptime := uptimeAtStop + s.startedAt.Sub(s.stoppedAt)
-	start := stored.Start{ListOrigin: stored.ListLoaded, BootID: 1, OpenedUptime: uptime}
+	start := stored.Start{Chain: record.NewChainID(s.spec), ListOrigin: stored.ListLoaded, BootID: 1, OpenedUptime: uptime}
 	if s.hasMarker {
 		start.Marker = stored.Marker{IsOfThisBoot: true, Uptime: uptimeAtStop}
 	} else {

@@ -91,6 +91,7 @@ func (f *fixture) assignSlot(slotIndex duty.Slot) {
 func (f *fixture) newStart(stoppedAt time.Duration) stored.Start {
 	return stored.Start{
 		State: stored.State{Sets: f.ListKnownSets()}, ListOrigin: stored.ListLoaded, BootID: 1,
+		Chain:        record.NewChainID(f.GetSpec()),
 		OpenedUptime: uptimeAtEpochStart + f.now,
 		Marker:       stored.Marker{IsOfThisBoot: true, Uptime: uptimeAtEpochStart + stoppedAt},
 	}

@@ -118,9 +118,10 @@ func (f *fencer) requestStandbyFence(requestedAt clock.Counter) {
 	f.marker.isContinuous = false
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
-	isFirstStart := f.config.Start.ListOrigin == stored.ListNeverUsed
-	standby.PermitsAnyRoot = isFirstStart && f.isInitValid(requestedAt.Sub(f.marker.stoppedAt)+f.getUncountedDowntime())
-	isInitExpired := isFirstStart && !standby.PermitsAnyRoot
+	isInitValid := f.isInitValid(requestedAt.Sub(f.marker.stoppedAt) + f.getUncountedDowntime())
+	standby.PermitsAnyRoot = isInitValid && f.config.Start.ListOrigin == stored.ListNeverUsed
+	// An earlier process can have stored its list and no fence. The commit of the first fence also binds the chain.
+	isInitExpired := !isInitValid && f.config.Start.Chain == (record.ChainID{})
 	if epoch := f.spec.EpochOf(standby.FirstSlot); epoch > 0 && (isInitExpired || f.mayHaveUnknownAttestations(epoch)) {
 		standby.FirstSlot = f.spec.FirstSlot(epoch) - 1 // The fence then covers the epoch.
 	}
