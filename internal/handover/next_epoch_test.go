@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -33,6 +34,18 @@ func TestMoveFromANodeWithFrozenUpstreamsIgnoresItsNextRoot(t *testing.T) {
 		f.sleepUntil(f.getSlot()+3, 0) // The new node has fetched the next epoch.
 		f.moveCluster(f.nodes[0], f.nodes[1], "cluster-2")
 		f.nodes[1].assertValidatorCount(2 * clusterSize)
+	})
+}
+
+func TestMoveFromANodeOnAForkSucceeds(t *testing.T) {
+	if hasRaceDetector {
+		t.Skip("the race detector omits this fleet, so the test cannot fail")
+	}
+	knownbug.ExpectFailure(t, "move-from-a-fork-is-refused", "have the dependent root")
+	runWithDivergedNode(t, 0, beacontest.FaultMinorityFork, func(t *testing.T, f *fleet) {
+		f.nodes[0].removeFromSource("cluster-1")
+		_, err := runCommand(f.nodes[0], f.nodes[1], "cluster-1")
+		require.NoError(t, err)
 	})
 }
 

@@ -82,6 +82,9 @@ func newNodePlan(node *nodeState, options *Options) Plan {
 	if status.Clock.Suspect != "" {
 		plan.addObstacles("the next start can reject this node's clock: " + status.Clock.Suspect)
 	}
+	if isBranchOutvoted(status.Upstreams) {
+		plan.addObstacles("the next start can follow another branch: the beacon nodes on it would win a vote")
+	}
 	for _, warning := range status.Warnings {
 		if slices.Contains(startWarnings, warning.Kind) {
 			plan.addObstacles(fmt.Sprintf("the next start can fail or lack validators: %s: %s", warning.Kind, warning.Message))
@@ -118,6 +121,21 @@ func newNodePlan(node *nodeState, options *Options) Plan {
 		}
 	}
 	return plan
+}
+
+// isBranchOutvoted reports whether the branch in use lacks the most votes, where the first upstream wins a tie. Only
+// evidence that a restart discards then keeps it in use.
+func isBranchOutvoted(upstreams []duty.UpstreamStatus) bool {
+	lead := 0
+	for _, upstream := range upstreams {
+		if upstream.State == duty.UpstreamVoting && upstream.OnWinningBranch {
+			lead++
+		} else if upstream.State == duty.UpstreamVoting {
+			lead--
+		}
+	}
+	isFirstAgainst := len(upstreams) > 0 && upstreams[0].State == duty.UpstreamVoting && !upstreams[0].OnWinningBranch
+	return lead < 0 || lead == 0 && isFirstAgainst
 }
 
 func (n *nodeState) describeProposals(window *Window) string {

@@ -119,6 +119,29 @@ func TestRestartBesideAnotherBranchOrChainAvoidsAnEpochsStart(t *testing.T) {
 	}
 }
 
+func TestBranchThatARestartWouldElectIsAnObstacle(t *testing.T) {
+	inUse, forked := duty.UpstreamStatus{State: duty.UpstreamVoting}, duty.UpstreamStatus{State: duty.UpstreamVoting}
+	inUse.OnWinningBranch = true
+	runWithFixture(t, 1, chainValidatorCount, nil, func(t *testing.T, f *fixture) {
+		for _, test := range []struct {
+			upstreams []duty.UpstreamStatus
+			isSafe    bool
+		}{
+			{[]duty.UpstreamStatus{inUse, forked}, true},
+			{[]duty.UpstreamStatus{forked, inUse, inUse}, true},
+			{[]duty.UpstreamStatus{{State: duty.UpstreamUnreachable}, inUse}, true},
+			{[]duty.UpstreamStatus{forked, inUse}, false},
+			{[]duty.UpstreamStatus{inUse, forked, forked}, false},
+		} {
+			node := f.readNodeState()
+			node.status.Upstreams = test.upstreams
+			if plan := newNodePlan(node, &Options{Duration: second}); plan.IsSafe != test.isSafe {
+				t.Errorf("with %+v, the obstacles are %q, expected safe to be %t", test.upstreams, plan.Obstacles, test.isSafe)
+			}
+		}
+	})
+}
+
 func TestWaitDoesNotRelyOnAnAssumedLock(t *testing.T) {
 	configure := func(config *beacontest.Config) {
 		config.Chain.Periods = []beacontest.Period{

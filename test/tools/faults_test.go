@@ -50,15 +50,7 @@ func (f *fleet) injectFault() {
 		index, kind := f.random.IntN(len(n.beacons)), chooseValue(f.random, beaconFaults...)
 		f.logStep("beacon node %d of the %d of %s has the fault %s", index, len(n.beacons), n.host, kind)
 		require.NoError(f.t, n.beacons[index].AddFault(beacontest.Fault{Kind: kind, Start: f.reference.Now()}))
-		if index == 0 && kind == beacontest.FaultMinorityFork {
-			n.hasFirstBeaconForked = true
-		}
-		f.repairs = append(f.repairs, func() {
-			n.beacons[index].ClearFaults()
-			if index == 0 {
-				n.hasFirstBeaconForked = false
-			}
-		})
+		f.repairs = append(f.repairs, n.beacons[index].ClearFaults)
 	}
 }
 

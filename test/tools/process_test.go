@@ -84,8 +84,6 @@ type node struct {
 	beacons       []*beacontest.Node
 	clockOffsetMS int
 	current       *scheduler.Scheduler
-	// hasFirstBeaconForked is true while beacons[0] has a FaultMinorityFork.
-	hasFirstBeaconForked bool
 
 	listMutex sync.Mutex
 	clusters  []string

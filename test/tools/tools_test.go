@@ -141,10 +141,6 @@ func (f *fleet) assertCost(n *node, own *signer, window *maintenance.Window, dut
 			f.t.Fatalf("%+v has reached %d operators, expected %d", assigned, count, threshold)
 		}
 	}
-	// The manual's cost assumes healthy beacon nodes. A new process follows its first one's fork for some slots.
-	if n.hasFirstBeaconForked && !isReplica {
-		return
-	}
 	for dutyType, count := range lostCounts {
 		if count > window.LostDuties[dutyType] && window.UnknownSlots[dutyType] == 0 {
 			f.t.Fatalf("%d %s duties are lost, expected at most those of %+v", count, dutyType, window)
