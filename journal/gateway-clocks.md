@@ -44,4 +44,9 @@ followed the attestation in the rebuilt slot. The model has one duty, and could 
 The model has the default offset of 4 s. With an offset of 0, an error that the partner's interval still overlaps can fence the wrong epoch, as at
 [a single node](indistinguishable-clock-cases.md). A replica whose clock is corrected later moves its own fence.
 
+On real processes, a replica that was wiped on a clock 6.4 s slow repeated 3 attestations at a restarted gateway before this rule, and none with it. It still
+repeats them if its clock is corrected between its vote and that restart, inside one slot. The vote's own times look right, because they are from the wrong clock.
+Only the moved fence in the replica's status shows the fault. A gateway could refuse an attestation that such a fence covers, but a status also outlasts a fence that
+an upstream has just lifted. The replica could instead expire its own record. Neither is modelled or built.
+
 The simulator's statuses had no interval, so its gateways had always taken their own clocks for contradicted. They now have one.

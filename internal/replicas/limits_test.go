@@ -66,6 +66,23 @@ func TestRestartedGatewayFiresNoSecondAttestationThoughAReplicaVotesTwice(t *tes
 	}
 }
 
+// The replica has voted on a wrong clock. Its correction has moved the fence, and precedes the second gateway's start.
+func TestRestartedGatewayFiresNoSecondAttestationAfterAClockCorrection(t *testing.T) {
+	knownbug.ExpectFailure(t, "corrected-replica-votes-twice", "as fired 2 times")
+	first, second := newFixture(t), startFixture(t, slot+1)
+	first.receive(0, newVote(1))
+	first.receive(1, newVote(1))
+	second.step(replicas.Replayed{Index: 1, Event: newVote(1)})
+	second.reportClocks(0, 0, 0)
+	fenced := newClockReport(0, second.now.Add(maxDrift))
+	fenced.SentAt = newSample(second.now)
+	fenced.Status.Ready = false
+	fenced.Status.Store.FencedUntil = spec.EpochStart(spec.EpochOf(slot) + 1)
+	second.step(fenced)
+	voteAgainAfterAWipe(second)
+	expectOneFiring(t, countFirings(t, first.cursor, second.cursor))
+}
+
 func TestSignerOfANodeGetsNoSecondIDAtAGateway(t *testing.T) {
 	f, performed := newFixture(t), newVote(1)
 	performed.ID.Incarnation = uint64(f.now.UnixNano())
