@@ -46,8 +46,9 @@ type setting struct {
 	// isAccepted is true once an upstream has accepted the setting, or an equal one that it replaces. It also is for a
 	// queued one, whose client does not learn of a failure.
 	isAccepted bool
-	// isRepetition is true if it replaces an equal entry, and no entry between them has changed its fee recipients.
-	isRepetition bool
+	// changeSequence is the sequence of the first of the equal entries that it replaces, if no entry between them has
+	// changed its fee recipients. Otherwise it is sequence.
+	changeSequence uint64
 	// generations has the disconnect count under which an upstream has taken the setting.
 	generations map[*beaconhttp.Client]uint64
 	// attemptCounts counts the attempts in progress.
@@ -75,9 +76,10 @@ func isOverdue(s *setting, client *beaconhttp.Client) bool {
 
 func (s *setting) getSize() int { return max(cap(s.call.body), firstBufferBytes) }
 
-// changesFeeRecipient skips repetitions, so that a client's periodic requests cost no comparison of their targets.
-func changesFeeRecipient(s, other *setting) bool {
-	return !s.isRepetition && s.resource == preparationResource && s.canOverride(other)
+// changesFeeRecipient reports whether s has changed a fee recipient since earlier. It compares the sequences first, so
+// that a client's periodic requests cost no comparison of their targets.
+func changesFeeRecipient(s, earlier *setting) bool {
+	return s.changeSequence > earlier.sequence && s.resource == preparationResource && s.canOverride(earlier)
 }
 
 func (s *setting) canOverride(other *setting) bool {
@@ -93,21 +95,22 @@ func (l *settingLog) addSetting(
 	defer l.mutex.Unlock()
 	l.lastSequence++
 	entry := &setting{
-		call: c, resource: c.getResource(), targets: targets, sequence: l.lastSequence,
+		call: c, resource: c.getResource(), targets: targets, sequence: l.lastSequence, changeSequence: l.lastSequence,
 		owner: settingOwner{c.origin.flow.Tenant, c.getResource()}, expiresAt: time.Now().Add(retention),
 		generations: map[*beaconhttp.Client]uint64{}, attemptCounts: map[*beaconhttp.Client]int{},
 	}
 	for _, candidate := range candidates {
 		entry.attemptCounts[candidate.Client] = 1
 	}
+	var repeated *setting
 	l.removeEntries(func(earlier *setting) bool {
 		isEqual := earlier.call.path == c.path && bytes.Equal(earlier.call.body, c.body)
 		if isEqual && earlier.isAccepted {
 			entry.isAccepted = true
-			entry.isRepetition = true
+			repeated, entry.changeSequence = earlier, earlier.changeSequence
 			entry.generations = maps.Clone(earlier.generations)
-		} else if entry.isRepetition && changesFeeRecipient(earlier, entry) {
-			entry.isRepetition = false
+		} else if repeated != nil && changesFeeRecipient(earlier, repeated) {
+			repeated, entry.changeSequence = nil, entry.sequence
 			clear(entry.generations)
 		}
 		return isEqual

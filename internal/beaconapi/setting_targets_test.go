@@ -144,6 +144,7 @@ func TestHungRepetitionCountsAsTakenUnlessItWasOverridden(t *testing.T) {
 		"unchanged":         {[]string{first, unrelated}, "beacon0.test"},
 		"changed":           {[]string{first, changed}, "beacon1.test"},
 		"changed twice":     {[]string{changed, first, changed}, "beacon1.test"},
+		"change repeated":   {[]string{first, changed, changed}, "beacon1.test"},
 		"changed and reset": {[]string{first, changed, first}, "beacon0.test"},
 	} {
 		runSubtest(t, name, func(t *testing.T) {
