@@ -83,7 +83,7 @@ func newNodePlan(node *nodeState, options *Options) Plan {
 		plan.addObstacles("the next start can reject this node's clock: " + status.Clock.Suspect)
 	}
 	if isBranchOutvoted(status.Upstreams) {
-		plan.addObstacles("the next start can follow another branch: the beacon nodes on it would win a vote")
+		plan.addObstacles("the next start can follow another branch: the one in use would not win a vote")
 	}
 	for _, warning := range status.Warnings {
 		if slices.Contains(startWarnings, warning.Kind) {
@@ -123,19 +123,19 @@ func newNodePlan(node *nodeState, options *Options) Plan {
 	return plan
 }
 
-// isBranchOutvoted reports whether the branch in use lacks the most votes, where the first upstream wins a tie. Only
-// evidence that a restart discards then keeps it in use.
+// isBranchOutvoted reports whether the branch in use lacks the most votes, where only the first upstream's vote wins a
+// tie. Only evidence that a restart discards then keeps it in use.
 func isBranchOutvoted(upstreams []duty.UpstreamStatus) bool {
-	lead := 0
-	for _, upstream := range upstreams {
+	votesFor, votesAgainst, hasFirstVote := 0, 0, false
+	for index, upstream := range upstreams {
 		if upstream.State == duty.UpstreamVoting && upstream.OnWinningBranch {
-			lead++
+			votesFor++
+			hasFirstVote = hasFirstVote || index == 0
 		} else if upstream.State == duty.UpstreamVoting {
-			lead--
+			votesAgainst++
 		}
 	}
-	isFirstAgainst := len(upstreams) > 0 && upstreams[0].State == duty.UpstreamVoting && !upstreams[0].OnWinningBranch
-	return lead < 0 || lead == 0 && isFirstAgainst
+	return votesAgainst > votesFor || votesAgainst > 0 && votesAgainst == votesFor && !hasFirstVote
 }
 
 func (n *nodeState) describeProposals(window *Window) string {

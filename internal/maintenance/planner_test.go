@@ -132,6 +132,8 @@ func TestBranchThatARestartWouldElectIsAnObstacle(t *testing.T) {
 			{[]duty.UpstreamStatus{{State: duty.UpstreamUnreachable}, inUse}, true},
 			{[]duty.UpstreamStatus{forked, inUse}, false},
 			{[]duty.UpstreamStatus{inUse, forked, forked}, false},
+			{[]duty.UpstreamStatus{{State: duty.UpstreamUnreachable}, forked, inUse}, false},
+			{[]duty.UpstreamStatus{{State: duty.UpstreamUnreachable}, inUse, forked}, false},
 		} {
 			node := f.readNodeState()
 			node.status.Upstreams = test.upstreams
