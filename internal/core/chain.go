@@ -64,6 +64,7 @@ func (m *Machine) updateChain() {
 		}
 	}
 	if m.spec == nil {
+		m.updateSlotTime()
 		return
 	}
 	if m.views == nil {
@@ -73,13 +74,18 @@ func (m *Machine) updateChain() {
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
 	m.updateReportedHeads()
-	m.now.Record.SlotTime = m.identity.UpdateSlotTime(&m.now)
-	m.clock.SetSlotTime(m.now.Record.SlotTime)
+	m.updateSlotTime()
 	if m.now.Confirmed {
 		m.advanceEpoch(m.spec.EpochOf(m.getEpochSlot()))
 	} else if len(m.votes) > 0 {
 		m.advanceEpoch(m.getEpoch()) // The schedule must follow a change of the forks.
 	}
+}
+
+// updateSlotTime puts the slot time in the clock's record, which outlasts a wipe.
+func (m *Machine) updateSlotTime() {
+	m.now.Record.SlotTime = m.identity.UpdateSlotTime(&m.now)
+	m.clock.SetSlotTime(m.now.Record.SlotTime)
 }
 
 // updateParameters does not wait for a confirmed clock after a restart, because every head is early under a stored spec
@@ -195,6 +201,7 @@ func (m *Machine) saveState() {
 	// chain.
 	reported, isConfirmed := m.identity.GetReportedSpec()
 	if reported == nil || (!m.identity.IsBound() && m.wasStoreBound()) {
+		m.saveSlotTime()
 		return
 	}
 	var buffer [16]stored.Set
@@ -224,6 +231,14 @@ func (m *Machine) saveState() {
 	if hasNewChainState || next.LookupTimestamp != m.savedState.LookupTimestamp || !slices.Equal(sets, m.savedState.Sets) {
 		next.Sets, next.LaggingBranches = append([]stored.Set(nil), sets...), slices.Clone(m.views.GetLaggingBranches())
 		m.savedState, m.effects.State = next, new(next)
+	}
+}
+
+// saveSlotTime emits the slot time while the store gets no spec, because a reboot deletes the clock's record.
+func (m *Machine) saveSlotTime() {
+	if slotTime := m.now.Record.SlotTime; slotTime != m.savedState.SlotTime {
+		m.savedState.SlotTime = slotTime
+		m.effects.State = new(m.savedState)
 	}
 }
 

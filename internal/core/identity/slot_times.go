@@ -47,10 +47,14 @@ func (t *Tracker) HasSlotTimeOfAChange() bool {
 	return t.hasSlotTime() && record.NewSlotTime(&unchanged, t.slotTime.Slot) != t.slotTime
 }
 
-// UpdateSlotTime returns the slot time for the clock's record. It requires a spec. Duties fire early under a change of
-// the slot duration that has not taken place, so after a change it is the end of each epoch, and never moves back.
+// UpdateSlotTime returns the slot time for the clock's record. Slots are published early under a change of the slot
+// duration that has not taken place, even while no head permits duties. So after a change it is the end of each epoch,
+// and never moves back.
 func (t *Tracker) UpdateSlotTime(now *clock.Reading) record.SlotTime {
-	if !t.isBound || !t.isSlotDurationProven || t.precedesSlotTime(now) {
+	if !t.isBound || t.precedesSlotTime(now) {
+		return t.slotTime
+	}
+	if !t.isSlotDurationProven && !hasChangedSlotDuration(t.spec, now) {
 		return t.slotTime
 	}
 	if !now.Confirmed || t.hasScheduleConflict { // No slot is published.
