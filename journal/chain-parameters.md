@@ -65,6 +65,23 @@ The untraced range shows no gain: one plan stopped failing, and another began. F
 - In 72000241 and 72000335, the vote's winners announce a change to shorter slots that does not take place. In the second, the upstreams also lag, so no head is on time under either schedule. Keeping
   the former times until a head proves the change was not built: at a real change from 12 s to 10 s it delays each further proposal by 2 s more, and in an outage it loses stored duties.
 
+### A third attempt
+
+Two lost records followed [slots that were published under an unproven change](bugs/unproven-change-records-no-slot-time.md). Either of two rules removes both. The table
+has the 43 of 1,178 plans from 140100001 and 140200001 whose totals the two rules together changed.
+
+| Rule | Lost records | Canonical firings | Failing plans | Firings before, and after their slot |
+|-|-|-|-|-|
+| Before | 2 | 59,832 | 36 | 5,638, 180 |
+| A slot time is no proof of a change, so a new store waits for a current head (`experiments/parameterplans/current_head_after_a_change.patch`) | 0 | 58,977 | 42 | 4,860, 236 |
+| The slot time follows the published slots | 0 | 59,851 | 36 | 5,608, 180 |
+
+The first rule looked like the root cause, and was written first. But after a real change it withholds slots from a wiped node beside lagging upstreams, so the second was chosen.
+
+With 600 plans from 146000001, the 1,800 had 13 plans with a repeat and 11 with a lost record. Four of them had no new host, but
+[a start without a spec before a reboot](bugs/start-without-a-spec-loses-the-slot-time.md), like 72000125. With both fixes, 11 repeats and 5 lost records remain in 12 plans.
+Each has a standby beside frozen upstreams with slots that are too long. Only those that had failed and 680 others were run again, and none of those began to repeat or lose a record.
+
 ### Earlier seeds
 
 The plans of the seeds 2000579 and 2005364, which once repeated a slot and lost a record, pass with their own and 20 other seeds. So do the seeds 2005574, 2007809

@@ -23,10 +23,11 @@ The standby plans are those of `experiments/handoverplans` with a standby. 600 r
 | 16 of the 25 | The only upstream or the first of two shares the standby's error. | `standby-with-a-wrong-clock`, `first-of-two-shares-a-fast-clock` |
 | The other 9 | The standby is 1.5 s fast. | `slightly-fast-standby` |
 | The 3 seeds, and replica seed 92100168 | The standby is 20 s or more fast, and its only upstream sends no `Date`. | `standby-with-a-wrong-clock` |
-| The 8 parameter plans | A host without a slot time meets frozen upstreams with slots that are too long. | `frozen-head-fits-a-wrong-slot-duration` |
+| The 8 parameter plans | A host without a slot time meets frozen upstreams with slots that are too long. One had lost it through [a bug](bugs/start-without-a-spec-loses-the-slot-time.md). | `frozen-head-fits-a-wrong-slot-duration` |
 
 Two lost records that were shrunk follow a wrong change to shorter slots and two history losses, beside a frozen upstream (140100149, 140200517). The record is on
-the disk, but a subscriber has passed its slot. A guess: the process in between publishes slots under an unproven duration, and records no slot time.
+the disk, but a subscriber has passed its slot. The process in between had published slots under an unproven duration, and recorded no slot time.
+That was [fixed later](bugs/unproven-change-records-no-slot-time.md).
 
 ## Rules that were tried and not kept
 
@@ -45,7 +46,8 @@ promises the limit of 1 s. It also leaves out a switch that follows the manual, 
   clock would cover them. Not built: a plain restart during a wrong step would then stay silent for the step's size after the correction.
 - **A block's execution timestamp** proves the slot duration even of a frozen head. dutyd reads no blocks. A real beacon node with a wrong duration could not have
   imported that block, so the case needs a proxy that takes the spec from another network. It would also decide `old-head-on-a-young-chain`, whose input is otherwise
-  that of a chain with slightly longer slots and a current head.
+  that of a chain with slightly longer slots and a current head. The request for sync aggregates does not suffice: it needs a public extension of the client,
+  a wait before a new host's first slot, and from Gloas on the payload's envelope, because the block then has no timestamp. Nobody has built that, so both are open defects.
 - **Headers from the new branch down to the attesters' root** would decide `reorg-at-a-start-blocks-the-epoch`, with up to an epoch of requests. The revocation must be
   durable before them, because a kill would lose the sign.
 
@@ -62,6 +64,23 @@ promises the limit of 1 s. It also leaves out a switch that follows the manual, 
 
 `early-block-after-a-reboot` and the rest of `slow-upstream-after-reboot` have [their pairs](indistinguishable-clock-cases.md) already, and
 [the three early commits](soak.md) a failed search. That a step of a provisional clock ends `spanning` in an outage is no bug: a reboot at that moment has the same evidence.
+
+## The fence of a deleted marker
+
+Six replica seeds that pass at `dd29cab6` failed with `P5/not_fired`: 143003187, 143003327, 143003461, 143003566, 143003578 and 143003984. Each shrinks to a marker that is
+deleted during a pause, so none is another draw of latencies. A model that had not written the fence ran each shrunk plan with ten other seeds:
+
+| Failing runs of 60 | At `dd29cab6` | With the fence | With the checker's new rule |
+|-|-|-|-|
+| With the deletion | 0 | 53 | 0 |
+| Without it | 0 | 0 | 0 |
+
+The fence stays. It needs a deleted runtime directory, which no promise covers and which is the manual's way to say that another node has fired. Without it, the
+same input repeats duties. In 559 plans from 146001001 that delete a marker around a pause, a suspension, a disk fault, a kill or a clock step, only pauses and
+suspensions lost required duties, in 78 plans.
+
+Two guesses for the checker's rule were wrong. The node's epoch lock does not shorten this fence, which is that of a lost disk (36 plans). A deletion up to 384 ms before
+the pause counted too (2 plans), probably because a commit writes to the deleted file and postpones the refresh. The rule allows 500 ms.
 
 ## Old seeds
 
