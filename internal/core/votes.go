@@ -76,6 +76,7 @@ func (m *Machine) countVotes() {
 		m.updateSignedBlocks(v)
 		*e = quorum.Election{
 			Reports: e.Reports, Previous: v.choice, SignedBlocks: v.signedBlocks, Now: m.now.Elapsed, Slot: m.getSlot(),
+			BoundarySlot: m.spec.FirstSlot(v.boundary),
 		}
 		if index > 0 {
 			e.EarlierReports, e.Earlier = m.votes[index-1].election.Reports, m.votes[index-1].choice

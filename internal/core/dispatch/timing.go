@@ -17,6 +17,10 @@ func (d *Dispatcher) getAttemptTime(
 	if last == nil || d.shouldRace(task, j, upstream) {
 		return allowedAt, false
 	}
+	// A block reports no progress, and a duplicate would divide a slow link. The next head serves as well.
+	if j.key.kind == exchange.FetchParticipation && d.countAttempts(j, upstream) > 0 {
+		return clock.Never, false
+	}
 	lostAt := last.yieldsAt
 	for _, a := range d.attempts {
 		switch {

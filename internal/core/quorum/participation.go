@@ -69,7 +69,7 @@ func (e *Election) findOutweighedViews() (outweighed UpstreamSet, unreadSince cl
 	outweighed, endorsed := e.Earlier.Outweighed, e.FindEndorsedBlock()
 	for index := 0; index < len(e.Reports) && !endorsed.Root.IsZero(); index++ {
 		root := e.Reports[index].Root
-		if root.IsZero() || root == endorsed.Root {
+		if root.IsZero() || root == endorsed.Root || e.isBranchUnread(root) {
 			continue
 		}
 		isIgnored, isHeadCovered := e.compareRoot(root, &endorsed)
@@ -82,6 +82,15 @@ func (e *Election) findOutweighedViews() (outweighed UpstreamSet, unreadSince cl
 		}
 	}
 	return outweighed, unreadSince
+}
+
+// isBranchUnread reports whether no block of root has been read, although a reachable view has one as its head. Such a
+// branch can have a majority of its own committee too.
+func (e *Election) isBranchUnread(root duty.Root) bool {
+	isRead := slices.ContainsFunc(e.SignedBlocks, func(block SignedBlock) bool { return block.Root == root })
+	return !isRead && slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+		return r.Root == root && r.HeadSlot > e.BoundarySlot && r.LeaseState != chainview.Unreachable
+	})
 }
 
 // compareRoot reports whether the network has ignored root since the last view moved there, and whether the blocks that

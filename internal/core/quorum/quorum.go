@@ -105,8 +105,10 @@ type Election struct {
 	EarlierReports []chainview.UpstreamRoot
 	Earlier        Choice
 	Previous       Choice
-	// SignedBlocks holds the blocks that have been read during a split, in the order of their slots.
+	// SignedBlocks holds the blocks that have been read during a split, in the order of their slots. All are after
+	// BoundarySlot, the first slot of the boundary.
 	SignedBlocks []SignedBlock
+	BoundarySlot duty.Slot
 	Now          clock.Instant
 	Slot         duty.Slot
 	// silentVoters holds the unreachable views that RetainUnreachableVotes has given a vote. They can have been
