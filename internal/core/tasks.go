@@ -201,6 +201,9 @@ func (m *Machine) addFetchTask(fetch *schedule.Fetch) {
 			// Every validator attests in this epoch, but few propose, and their duplicates would share the queues.
 			isDueNow := request.Endpoint == dutyset.AttesterEndpoint && request.Epoch == m.getEpoch()
 			task.IsRaced = isDueNow && !fetch.IsConfirmation && m.now.Elapsed < task.MayLagUntil
+			if request.Epoch == m.getEpoch() && fetch.Answered == 0 && !fetch.IsConfirmation {
+				task.VoteCount = (len(m.upstreams) + 1) / 2 // The first upstream wins a tie.
+			}
 		} else {
 			task.Scope.Since = m.getAltairHeadTime()
 		}

@@ -55,6 +55,8 @@ type Task struct {
 	IsOrdered bool
 	// IsRaced is true if duties wait for the answer, so that several sources can be asked at once.
 	IsRaced bool
+	// VoteCount is the number of sources whose answers the waiting duties need, or zero.
+	VoteCount int
 }
 
 // Scope distinguishes tasks with the same arguments. A task with another scope starts without attempts or backoff.
