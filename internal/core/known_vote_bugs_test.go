@@ -24,6 +24,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"silent-return-to-older-head":              `actual \[unresolved unverified\], expected a350`,
 		"unresolved-without-headers":               `at 352\+600ms: actual \[unresolved unverified\]`,
 		"first-sync-committee-is-late":             `at 352\+10s: actual \[unresolved fetching\]`,
+		"vote-on-rows-outlasts-a-deadline":         `at 342\+0s: actual \[\]`,
 		"forked-majority-fails":                    `at 346\+2s: actual \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
