@@ -57,6 +57,7 @@ is the target that release 0.4.0 was built to. Its three *outcomes* are [those o
 | [Random histories of the Beacon API](beacon-api-histories.md) | What overlapping faults can be required to leave intact, and the bugs that they showed |
 | [The gate's signatures](gate-signatures.md) | Unsynced digests in the runtime directory, and why a refusal or a late answer releases nothing |
 | [Classes of Beacon API routes](beacon-api-classes.md) | One forwarding rule each for reads, signed messages and settings, and what the gate cannot do |
+| [Settings and partitions](settings-and-partitions.md) | Why peers ignored both Lodestar nodes after a partition, and why settings still go to every node |
 | [Gloas](gloas.md) | Proposer preferences and payloads are notices; the port to Lodestar 2.2.0 |
 | [Access](access.md) | A scope is the cluster filter; when a polled list is partial; why the chart never runs `init` |
 

@@ -97,8 +97,8 @@ A run after a semicolon had fewer neighbours, and most of those a build with the
 The excess with slow duties is in slots 2 and 3, before the fault. That of the kills of dutyd was traced without the gate, to its downtime and to slots that Lodestar skipped after it. With the gate,
 two further blocks were lost near the client's kills, and were not traced.
 
-**The last row is unexplained.** In five of six runs through dutyd, and in none of three direct ones, every duty after the partition was lost. Where the logs were read, the beacon nodes had stayed at slot 33. In the one log that was
-searched, the network's next block never reached the first node, by gossip or otherwise. No request of dutyd was found to cause that. One difference is that dutyd sends the client's block to both nodes.
+In the last row, every duty after the partition was lost in five of six runs through dutyd, and in none of three direct ones. The network's node
+[had penalized both beacon nodes](settings-and-partitions.md) for their changes of subnets.
 
 ## Answers after the deadline
 

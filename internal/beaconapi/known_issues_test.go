@@ -72,3 +72,24 @@ func TestDutyRequestInAReorgIsAnsweredWithin50Milliseconds(t *testing.T) {
 		f.expectResponseWithin(50*time.Millisecond, getAttesterPath(startEpoch), `["1"]`, "pubkey")
 	})
 }
+
+// Each of these settings makes Lodestar's beacon node join every attestation subnet before the validator's proposal,
+// and its peers penalize a leave and a join that a partition delivers together. Lodestar's client sends them only to
+// its first node, so the second keeps its peers. This test checks dutyd's part of that cause, and models no peers.
+// It conflicts with TestSettingsReachEveryUpstream; see journal/settings-and-partitions.md.
+func TestUnusedUpstreamGetsNoSettings(t *testing.T) {
+	knownbug.ExpectFailure(t, "settings-reach-an-unused-upstream", `upstream 1 has received 1 requests for .*, expected 0`)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, nil).startAndResolveDuties()
+		for _, name := range []string{"prepare_beacon_proposer", "beacon_committee_subscriptions", "proposer_preferences"} {
+			path := "/eth/v1/validator/" + name
+			f.expectResponse(f.sendRequest(path, "[]"), http.StatusOK, "")
+			time.Sleep(slotDuration)
+			for index, expectedCount := range []int{1, 0} {
+				if count := len(f.upstreams[index].takeRequests(path)); count != expectedCount {
+					t.Errorf("upstream %d has received %d requests for %s, expected %d", index, count, name, expectedCount)
+				}
+			}
+		}
+	})
+}
