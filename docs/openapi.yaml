@@ -818,6 +818,7 @@ components:
         marker_on_disk: {type: boolean, description: The runtime directory is not on tmpfs.}
         error: {type: string}
         fenced_until: {$ref: "#/components/schemas/Time"}
+        revoked_until: {$ref: "#/components/schemas/Time", description: A clock correction has shown that the attestations fired before this time can be repeats. A gateway does not count them.}
         lacks_records: {type: boolean, description: The data directory has changed and lacks records of this epoch.}
         unsaved_list: {type: boolean, description: The last change of the validators in use is not stored yet.}
         commit_lead_seconds: {type: number}

@@ -5,7 +5,7 @@ import "time"
 // NodeStatus describes a scheduler at one instant.
 type NodeStatus struct {
 	// Clusters is set only for a token that is limited to these clusters. Its status has no counts, no errors of
-	// upstreams, and of the store only FencedUntil.
+	// upstreams, and of the store only FencedUntil and RevokedUntil.
 	Clusters []string `json:"clusters,omitempty"`
 	// Ready is true if the node can fire all of its duties. Otherwise NotReadyReasons says why.
 	Ready           bool     `json:"ready"`
@@ -173,6 +173,9 @@ type StoreStatus struct {
 	Error string `json:"error,omitempty"`
 	// FencedUntil is set while duties are reported missed with ReasonHistoryUnknown. All firing resumes then.
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
+	// RevokedUntil is the end of the epoch into which a clock correction moves the fence of a history loss. Attestations
+	// that the node has fired before that time can be repeats, so a gateway does not count them.
+	RevokedUntil time.Time `json:"revoked_until,omitzero"`
 	// LacksRecords is true if a change of the data directory has lost records of this epoch. Any start is then fenced.
 	LacksRecords bool `json:"lacks_records,omitempty"`
 	// HasUnsavedList is true from a change of the validators in use until that is stored. A start would take those

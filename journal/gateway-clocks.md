@@ -44,9 +44,38 @@ followed the attestation in the rebuilt slot. The model has one duty, and could 
 The model has the default offset of 4 s. With an offset of 0, an error that the partner's interval still overlaps can fence the wrong epoch, as at
 [a single node](indistinguishable-clock-cases.md). A replica whose clock is corrected later moves its own fence.
 
-On real processes, a replica that was wiped on a clock 6.4 s slow repeated 3 attestations at a restarted gateway before this rule, and none with it. It still
-repeats them if its clock is corrected between its vote and that restart, inside one slot. The vote's own times look right, because they are from the wrong clock.
-Only the moved fence in the replica's status shows the fault. A gateway could refuse an attestation that such a fence covers, but a status also outlasts a fence that
-an upstream has just lifted. The replica could instead expire its own record. Neither is modelled or built.
+On real processes, a replica that was wiped on a clock 6.4 s slow repeated 3 attestations at a restarted gateway before this rule, and none with it.
 
 The simulator's statuses had no interval, so its gateways had always taken their own clocks for contradicted. They now have one.
+
+## A clock that is corrected after the vote
+
+The rule above compares present clocks. With a correction between the vote and a gateway's restart, 3 of 14 validators still attested twice on real processes.
+The model now lets a correction, a restart, a downtime, an addition or a reboot follow the vote, which can be fired or read 3 s late.
+
+| Refuse a vote if | Repeats (of 7,680) | Lost on right clocks (of 5,280) |
+|-|-|-|
+| The present clocks conflict (kept in every row) | 3,840 | 0 |
+| The two votes' own times differ by over 1.1 s | 2,560 | 1,760 |
+| The vote's interval has ended when it arrives | 0 | 1,760 |
+| The status has any fence of the epoch | 2,880 | 3,960 |
+| The status has a history loss's fence that has moved into the epoch | 2,880 | 0 |
+| Or one that waits to move while the clock is `spanning` | 1,920 | 0 |
+| Or one that a step will move, which the node has not processed yet | 960 | 0 |
+| **All three, and a restarted node delivers no attestation of a fenced epoch again** | 0 | 0 |
+
+The first guess was that `fired_at`, `clock_earliest` and `clock_latest` decide it. They cannot: a slow replica fires when its own clock shows the due time,
+so its record equals that of a right one. Only the arrival differs, and a gateway that starts later reads every vote late. Those two rules refuse a late or paused replica.
+
+The node knows more, because its counter dates the wipe on the corrected clock. `fenced_until` does not say why a fence exists, so the status has the new
+`store.revoked_until`. Expiring the record in the node's event log would need no field. I did not build it: published records are immutable, and it would not reach a
+vote that is already in the gateway's socket.
+
+My first version read only the last step's fences. The status extrapolates the clock, so until the actor's next step it showed an interval that overlapped the
+partner's, and no revocation. I found that by reading. The status now predicts the move from the same reading.
+
+The model enumerates these cases and has no concurrency. It does not have a legal step, or a pause that the counter misses. The latter
+[looks like a correction](indistinguishable-clock-cases.md), and moves the fence already. It now also revokes that replica's earlier votes of the slot.
+
+200 seeds of `--replicas --slots 100` from 147000001 have the same firings and misses before and after (655,151 firings, no failed plan). That shows only the absence of a cost,
+because neither run has this repeat.

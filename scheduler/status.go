@@ -24,9 +24,9 @@ func (s *Scheduler) GetStatus() duty.NodeStatus {
 
 // getMachineStatus returns the part of the status that takes constant time.
 func (s *Scheduler) getMachineStatus() duty.NodeStatus {
-	status, now := *s.status.Load(), s.actor.ReadClock()
+	status := *s.status.Load()
+	now := s.actor.FillClockStatus(&status)
 	status.FaultInjection, status.SnapshotVersion = s.faults != nil, s.actor.GetSnapshot().Version
-	status.Clock.Wall, status.Clock.Estimate, status.Clock.Earliest, status.Clock.Latest = now.Wall, now.Estimate, now.Earliest, now.Latest
 	status.Clock.MaxDriftSeconds = s.config.MaxDrift.Seconds()
 	status.Clock.DateLeadSeconds = now.Accepted.DateLead.Seconds()
 	status.Store.CommitLeadSeconds = s.config.CommitLead.Seconds()

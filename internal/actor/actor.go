@@ -66,6 +66,8 @@ type Actor struct {
 	log        *eventlog.Log
 	snapshot   atomic.Pointer[Snapshot]
 	reading    atomic.Pointer[clock.Reading]
+	// historyLoss is that of the last status without a revocation.
+	historyLoss atomic.Pointer[firing.HistoryLoss]
 	// stepDeadline is the clock.Instant after which the next step follows a pause. It is stored after the snapshot.
 	stepDeadline atomic.Int64
 

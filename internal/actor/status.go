@@ -7,12 +7,24 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
 )
 
 // stalledOperationThreshold is the duration from which a store operation is reported as stalled.
 const stalledOperationThreshold = time.Second
+
+// FillClockStatus updates a result of GetStatus to the present, and returns the reading. It is safe for concurrent use.
+func (a *Actor) FillClockStatus(status *duty.NodeStatus) clock.Reading {
+	now := a.ReadClock()
+	status.Clock.Wall, status.Clock.Estimate = now.Wall, now.Estimate
+	status.Clock.Earliest, status.Clock.Latest = now.Earliest, now.Latest
+	if end := a.historyLoss.Load().PredictRevocation(status.Chain, &now); end.After(status.Store.RevokedUntil) {
+		status.Store.RevokedUntil = end
+	}
+	return now
+}
 
 // GetStatus describes the machine and the store as of the last step.
 func (a *Actor) GetStatus() duty.NodeStatus {
@@ -25,6 +37,10 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 	status.Store.HasUnsavedList = a.committedGeneration < a.stateWriter.generation
 	for index := range status.Epochs {
 		status.Epochs[index].IsStored = a.stateWriter.isStored(&status.Epochs[index])
+	}
+	status.Store.RevokedUntil = firingStatus.RevokedUntil
+	if firingStatus.RevokedUntil.IsZero() { // A concurrent FillClockStatus can still have the status without it.
+		a.historyLoss.Store(firingStatus.HistoryLoss)
 	}
 	for _, fence := range firingStatus.Fences {
 		if fence.End.After(status.Store.FencedUntil) {

@@ -44,7 +44,8 @@ type scopedEpoch struct {
 }
 
 type scopedStore struct {
-	FencedUntil time.Time `json:"fenced_until,omitzero"`
+	FencedUntil  time.Time `json:"fenced_until,omitzero"`
+	RevokedUntil time.Time `json:"revoked_until,omitzero"`
 }
 
 type scopedReplica struct {
@@ -66,8 +67,8 @@ func restrictStatus(status *duty.NodeStatus, grant *access.Grant) any {
 		SnapshotVersion: status.SnapshotVersion,
 		Slot:            status.Slot, Epoch: status.Epoch, Chain: status.Chain, Head: status.Head,
 		DisabledTypes: status.DisabledTypes, FaultInjection: status.FaultInjection, Clock: status.Clock,
-		Subscribers: restrictSubscribers(status.Subscribers, grant), Store: scopedStore{status.Store.FencedUntil},
-		ReplicaID: status.ReplicaID,
+		Subscribers: restrictSubscribers(status.Subscribers, grant), ReplicaID: status.ReplicaID,
+		Store: scopedStore{status.Store.FencedUntil, status.Store.RevokedUntil},
 	}
 	scoped.Clock.Sources = slices.Clone(status.Clock.Sources)
 	for index := range scoped.Clock.Sources {

@@ -73,8 +73,12 @@ func (m *Machine) markSpentAttestations(counted *tally, vote *report) {
 
 // listConflictingVoters returns the replicas with which an attestation's vote is no quorum, because their clocks
 // conflict and one of the two can have fenced the wrong epoch. That takes a start in about the vote's epoch, or a vote
-// before that epoch, which a wipe can still precede.
+// before that epoch, which a wipe can still precede. Once the wrong clock is corrected, only the replica's revocation
+// shows it.
 func (m *Machine) listConflictingVoters(vote *report) (voters replicaSet) {
+	if sender := &m.replicas[vote.Index]; sender.statusID == vote.Voter.ID && sender.revokedUntil.After(vote.SlotStart) {
+		return allReplicas
+	}
 	firstSlot := m.spec.FirstSlot(m.spec.EpochOf(vote.Slot))
 	for index := range m.replicas {
 		if m.replicas[index].requestedSlot+1 >= firstSlot {

@@ -104,6 +104,25 @@ func TestReplicaWithAWrongClockCostsNoAttestation(t *testing.T) {
 	f.expectEvents("attester fired [1]")
 }
 
+func TestOnlyARevocationOfItsEpochKeepsAnAttestationFromCounting(t *testing.T) {
+	epochStart, epochEnd := spec.EpochStart(spec.EpochOf(slot)), spec.EpochStart(spec.EpochOf(slot)+1)
+	for store, expectedCount := range map[duty.StoreStatus]int{
+		{FencedUntil: epochEnd}: 1, {RevokedUntil: epochStart}: 1, {RevokedUntil: epochEnd}: 0,
+	} {
+		f := newFixture(t)
+		report := newClockReport(0, f.now.Add(maxDrift))
+		report.Status.Store = store
+		f.step(report)
+		f.receive(0, newVote(1))
+		f.receive(1, newVote(1))
+		if count := countFirings(t, f.cursor); count != expectedCount {
+			t.Errorf("with the store %+v, two votes fired %d times, expected %d", store, count, expectedCount)
+		}
+		f.receive(2, newVote(1))
+		expectOneFiring(t, expectedCount+countFirings(t, f.cursor))
+	}
+}
+
 func TestReplicaWithAWrongClockVotesIfItHasRunSinceBeforeTheEpoch(t *testing.T) {
 	f := startFixture(t, slot-32)
 	f.advanceTo(slot, 4*time.Second)

@@ -15,6 +15,8 @@ type replica struct {
 	statusID, statusError string
 	// clockGap is the distance between its clock's interval and the gateway's. If it is positive, one of them is wrong.
 	clockGap time.Duration
+	// revokedUntil is duty.StoreStatus.RevokedUntil of the last successful status request.
+	revokedUntil time.Time
 	// roundTrip is the duration of the last successful status request.
 	roundTrip time.Duration
 	// chain is from the last status that had one.
@@ -62,6 +64,7 @@ func (r *replica) setStatus(report StatusReport, now *clock.Reading) {
 		return
 	}
 	r.statusID = report.ID
+	r.revokedUntil = report.Status.Store.RevokedUntil
 	r.roundTrip = report.Duration
 	r.clockGap = 0
 	if replicaClock := &report.Status.Clock; replicaClock.Confirmed {

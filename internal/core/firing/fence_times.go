@@ -61,6 +61,7 @@ func (f *fencer) extendFence(fence *fence, dueBefore time.Time, lastEpoch duty.E
 	if !dueBefore.After(fence.DueBefore) && lastEpoch <= fence.LastEpoch {
 		return
 	}
+	fence.hasMovedEpoch = fence.hasMovedEpoch || (fence.hasTimes() && lastEpoch > fence.LastEpoch)
 	if dueBefore.After(fence.DueBefore) {
 		fence.DueBefore = dueBefore
 	}

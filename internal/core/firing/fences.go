@@ -52,6 +52,8 @@ type fence struct {
 	checkedSets []*dutyset.Set
 	// pendingLatest is the upper bound on the time of the request if the clock's pending votes show a lead, or zero.
 	pendingLatest time.Time
+	// hasMovedEpoch is true once this process has increased a LastEpoch that was already set.
+	hasMovedEpoch bool
 }
 
 // hasTimes reports whether DueBefore is set. That includes a fence of format 1, which has times but no clock.

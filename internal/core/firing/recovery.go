@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/miss"
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -102,9 +103,14 @@ func (f *Firer) resumeRecoveredRecords() {
 // canDeliverAgain reports whether a recovered record whose root is in use can be delivered as fired. The earlier
 // process may have aborted it for a removal. After a history loss, a lost record can have fired its duties under
 // another ID. A standby cannot have, because its own fence blocks them, so the fence of a downtime does not count. A
-// record after firstSlot was written on a fast clock, so the fence of a history loss since then can end before it.
+// record after firstSlot was written on a fast clock, so the fence of a history loss since then can end before it. An
+// attestation in a fenced epoch was fired on a slow clock.
 func (f *Firer) canDeliverAgain(r *record.Record) bool {
 	if f.fencer.getHistoryLossEnd().After(r.Header.SlotStart) || r.Header.Slot > f.history.firstSlot {
+		return false
+	}
+	lostEnd, _ := f.fencer.getLostEpochEnds()
+	if dutytable.IsUniquePerEpoch(r.Header.Type) && lostEnd.After(r.Header.SlotStart) {
 		return false
 	}
 	return !f.hasUnlistedValidator(r)

@@ -16,6 +16,10 @@ type Status struct {
 	HasCommitted, HasStarted bool
 	// Fences holds the fences that still block a duty.
 	Fences []FenceStatus
+	// RevokedUntil is duty.StoreStatus.RevokedUntil.
+	RevokedUntil time.Time
+	// HistoryLoss is the newest one of this boot, or nil.
+	HistoryLoss *HistoryLoss
 	// IsSlotFenced is true if a fence blocks every duty of the cursor's slot.
 	IsSlotFenced bool
 	// PrecedesHandover is true until the first slot of validators that a handover has added.
@@ -90,6 +94,10 @@ func (f *Firer) GetStatus() Status {
 func (f *fencer) fillStatus(status *Status) {
 	status.PrecedesHandover = f.precedesHandover(f.cursor.slot)
 	status.IsTakingOver = f.getTakeoverDelay() > 0
+	status.HistoryLoss = f.findLastHistoryLoss()
+	if _, end := f.getLostEpochEnds(); end.After(f.now.Earliest) {
+		status.RevokedUntil = end
+	}
 	for index := range f.fences {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]

@@ -216,10 +216,7 @@ func (p *process) getVoter() replicas.Voter {
 // getStatus returns the part of /v1/status that a gateway uses.
 func (p *process) getStatus() *duty.NodeStatus {
 	status := p.actor.GetStatus()
-	reading := p.actor.ReadClock()
-	status.Clock.Estimate = reading.Estimate
-	status.Clock.Earliest = reading.Earliest
-	status.Clock.Latest = reading.Latest
+	p.actor.FillClockStatus(&status)
 	if status.Chain != nil {
 		status.Slot = status.Chain.SlotAt(status.Clock.Estimate)
 	}
