@@ -152,3 +152,13 @@ Long seeds 9700001 to 9700500 had not been looked at. These have a wrong firing 
 | 500 long from 9100001 | 18 (5) | 16 (4) | 9100047, 9100144, 9100287 and others |
 
 The long seeds' wrong firings fell from 234 to 45, and their avoidable loss rose from 711 to 1,007. The later checker exempts less beside slow `Date` headers.
+
+## At `78a36a93`
+
+Of the 800 long seeds from 148000001, 27 fail. None has a repeat or a lost record, and none is traced. Two have a wrong answer:
+
+- 148000468 has `P3/wrong_answer`, and is wrong at `dd29cab6` too.
+- 148000652 has `P3/stale_answer`, and passes at `dd29cab6`. That can be a regression, or another draw of latencies.
+
+The others end in 038, 054, 064, 146, 179, 197, 200, 267, 271, 305, 320, 362, 437, 580, 602, 643, 655, 665, 667, 672, 673, 713, 726, 796
+and 800. The short seed 147001185 fires a wrong proposal at both commits, and is now the plan `v1_proposer_follows_exchanged_event_roots`.

@@ -70,6 +70,9 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_balancer_has_a_frozen_backend": {
 		bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules,
 	},
+	"v1_proposer_follows_exchanged_event_roots": {
+		bugName: "overlapping-faults-use-an-orphan", ruleNames: "P2/orphaned_definition",
+	},
 	"first_forks_in_empty_slots_without_a_healthy_majority": {
 		bugName: "fork-beside-empty-slots", missClass: "unsettled_upstream_fault",
 	},
