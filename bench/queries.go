@@ -75,7 +75,8 @@ func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, star
 	defer connection.Close()
 	reader, keys := bufio.NewReader(connection), q.newHotKeys()
 	latencies, wait := map[string][]float64{}, reorgWait{reorgAt: q.getPeakReorgTime()}
-	for sequence := connectionIndex; ctx.Err() == nil; sequence += queryConnectionCount {
+	// Connecting can outlast ctx on a busy host, and a load without a query has no percentages.
+	for sequence := connectionIndex; sequence == connectionIndex || ctx.Err() == nil; sequence += queryConnectionCount {
 		sendAt, isOnSchedule := time.Now(), true
 		if q.queriesPerSecond > 0 {
 			sendAt = start.Add(time.Duration(sequence) * time.Second / time.Duration(q.queriesPerSecond))

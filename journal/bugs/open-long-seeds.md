@@ -158,7 +158,7 @@ The long seeds' wrong firings fell from 234 to 45, and their avoidable loss rose
 Of the 800 long seeds from 148000001, 27 fail. None has a repeat or a lost record, and none is traced. Two have a wrong answer:
 
 - 148000468 has `P3/wrong_answer`, and is wrong at `dd29cab6` too.
-- 148000652 has `P3/stale_answer`, and passes at `dd29cab6`. That can be a regression, or another draw of latencies.
+- 148000652 has `P3/stale_answer`, and passes at `dd29cab6`. With 8 other draws of latencies, neither commit has a stale answer.
 
 The others end in 038, 054, 064, 146, 179, 197, 200, 267, 271, 305, 320, 362, 437, 580, 602, 643, 655, 665, 667, 672, 673, 713, 726, 796
 and 800. The short seed 147001185 fires a wrong proposal at both commits, and is now the plan `v1_proposer_follows_exchanged_event_roots`.
