@@ -117,3 +117,10 @@ They did not test the bound of 50 ms, systemd, Helm or the example signer. Their
 - In one run, a hung list URL at the new node delayed the end of `dutyd handover` by 30 s.
 - A handover's trial request tests only the attester route, and not the lookup.
 - The exporter's cache of a gateway's list ignores the replicas' states. The check of the next epoch ignores sync and payload duties.
+
+**From a review of the changed checks**
+
+- `TestLargeSelectionsAtADistanceEndInTime` checks only the time, and would pass without a resolved query.
+- No test covers a token's way from an HTTP request into a gateway's bulk queues, or a scoped status's `revoked_until`.
+- The plan of `late-return-from-a-fork-without-a-stream` now has the rate 3. With the rate 100, 3 of 150 seeds still fail.
+- A replica's revoked votes include its later duties of that slot. A clock correction by a reboot in a locked epoch probably revokes none.
